@@ -10,6 +10,9 @@ import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.replication.cluster.GatewayMode;
 import dev.lantern.replication.cluster.Lease;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -56,6 +59,7 @@ public final class RequestDispatcher implements MerchantHandler {
   private final Host host;
   private final HeldRequests heldRequests;
   private final ResponseHeaders headers;
+  private final Set<ServedRequest> servedRequests = new LinkedHashSet<>();
   private GatewayMode mode = GatewayMode.STANDBY;
   private long forwardingEndNanos;
   private long nextConnectionCloseNanos;
@@ -97,6 +101,9 @@ public final class RequestDispatcher implements MerchantHandler {
     }
     mode = newMode;
     hasMisdirectedConnections = newMode == GatewayMode.STANDBY;
+    if (newMode == GatewayMode.STANDBY) {
+      refuseServedRequests();
+    }
     runTick();
   }
 
@@ -185,11 +192,19 @@ public final class RequestDispatcher implements MerchantHandler {
   private void serveRequest(
       MerchantRequest request, Consumer<MerchantResponse> responder, long epoch) {
     headers.updateEpoch(epoch);
-    api.handleRequest(
-        request,
-        response ->
-            responder.accept(
-                lease.isValid(epoch) ? response : ApiError.NOT_ACTIVE.createResponse()));
+    ServedRequest servedRequest = new ServedRequest(responder, epoch);
+    servedRequests.add(servedRequest);
+    api.handleRequest(request, servedRequest);
+  }
+
+  /**
+   * Without a lease these requests can only end in this refusal, so their merchants need not wait
+   * for an acquirer or a shard timeout. The operations continue, and still report their results.
+   */
+  private void refuseServedRequests() {
+    for (ServedRequest request : List.copyOf(servedRequests)) {
+      request.accept(ApiError.NOT_ACTIVE.createResponse());
+    }
   }
 
   /**
@@ -203,6 +218,24 @@ public final class RequestDispatcher implements MerchantHandler {
       hasMisdirectedConnections = false;
       nextConnectionCloseNanos = nowNanos + CONNECTION_CLOSE_INTERVAL_NANOS;
       host.closeConnections();
+    }
+  }
+
+  /** Passes on the first response to a request that the API is serving, and drops a second. */
+  private final class ServedRequest implements Consumer<MerchantResponse> {
+    private final Consumer<MerchantResponse> responder;
+    private final long epoch;
+
+    private ServedRequest(Consumer<MerchantResponse> responder, long epoch) {
+      this.responder = responder;
+      this.epoch = epoch;
+    }
+
+    @Override
+    public void accept(MerchantResponse response) {
+      if (servedRequests.remove(this)) {
+        responder.accept(lease.isValid(epoch) ? response : ApiError.NOT_ACTIVE.createResponse());
+      }
     }
   }
 }

@@ -61,6 +61,29 @@ final class RequestDispatcherTest {
   }
 
   @Test
+  void refusesARequestInFlightAsSoonAsItIsDeposedAndOnlyOnce() {
+    active.sendPayment();
+    runFor(100);
+    active.stopServing();
+    assertThat(active.getStatuses()).containsExactly(503);
+
+    active.startServing(1);
+    runFor(1_000);
+    assertThat(active.getStatuses()).containsExactly(503);
+    assertThat(active.dispatcher.getUnansweredCount()).isZero();
+  }
+
+  @Test
+  void withholdsAnApprovalAfterTheLeaseHasExpiredAlthoughTheModeLags() {
+    active.sendPayment();
+    runFor(500);
+    active.lease.release();
+    runFor(1_000);
+
+    assertThat(active.getStatuses()).containsExactly(503);
+  }
+
+  @Test
   void startsNothingOnceTheLeaseHasExpiredAlthoughTheModeLags() {
     active.lease.release();
     active.sendPayment();
