@@ -14,6 +14,12 @@ public interface Disk {
   /** Writes the remaining bytes of {@code bytes}, creating the file if it is absent. */
   void writeBytes(String name, long offset, ByteBuffer bytes) throws IOException;
 
+  /**
+   * Durably writes {@code length} zeros, creating the file if it is absent. Any thread may call it
+   * for a file that the writing thread does not use.
+   */
+  void writeZeros(String name, long offset, int length) throws IOException;
+
   /** Makes the content of the file survive a power loss. */
   void syncFile(String name) throws IOException;
 

@@ -50,10 +50,14 @@ public final class FileDisk implements Disk {
 
   @Override
   public void writeBytes(String name, long offset, ByteBuffer bytes) throws IOException {
-    FileChannel channel = getWriteChannel(name);
-    long position = offset;
-    while (bytes.hasRemaining()) {
-      position += channel.write(bytes, position);
+    writeFully(getWriteChannel(name), offset, bytes);
+  }
+
+  @Override
+  public void writeZeros(String name, long offset, int length) throws IOException {
+    try (FileChannel channel = openForWriting(name)) {
+      writeFully(channel, offset, ByteBuffer.allocate(length));
+      channel.force(false);
     }
   }
 
@@ -82,12 +86,23 @@ public final class FileDisk implements Disk {
       for (String previousName : writeChannels.keySet()) {
         closeWriteChannel(previousName);
       }
-      channel =
-          FileChannel.open(
-              directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+      channel = openForWriting(name);
       writeChannels.put(name, channel);
     }
     return channel;
+  }
+
+  private FileChannel openForWriting(String name) throws IOException {
+    return FileChannel.open(
+        directory.resolve(name), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+  }
+
+  private static void writeFully(FileChannel channel, long offset, ByteBuffer bytes)
+      throws IOException {
+    long position = offset;
+    while (bytes.hasRemaining()) {
+      position += channel.write(bytes, position);
+    }
   }
 
   private void closeWriteChannel(String name) throws IOException {

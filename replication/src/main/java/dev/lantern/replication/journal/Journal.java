@@ -35,7 +35,7 @@ public final class Journal {
   /**
    * What the journal runs on. Each executor runs one task at a time, in order.
    *
-   * @param background reads entries and removes segments
+   * @param background reads entries, and prepares and removes segment files
    * @param random used under the journal's lock only
    */
   public record Environment(
@@ -62,6 +62,7 @@ public final class Journal {
   private boolean isWriting;
   private long writeStartNanos;
   private long removedBeforeSequence;
+  private long spareRequestSequence;
 
   /** Recovers the journal on {@code environment.disk()}, or creates an empty one. */
   public Journal(Environment environment, Settings settings) throws IOException {
@@ -210,12 +211,29 @@ public final class Journal {
       removedBeforeSequence = frame.oldestSequence();
       executeIo(environment.background(), () -> files.removeSegmentsBefore(frame.oldestSequence()));
     }
+    // By the middle of a segment, an obsolete one would have been recycled.
+    if (frame.offset() >= settings.segmentBytes() / 2
+        && frame.segment().sequence() > spareRequestSequence) {
+      spareRequestSequence = frame.segment().sequence();
+      prepareSpareFile();
+    }
     synchronized (this) {
       isWriting = false;
       if (!openFrameCallbacks.isEmpty()) {
         startWrite();
       }
     }
+  }
+
+  /** Takes one task for each step, so that reads of entries do not wait for the whole file. */
+  private void prepareSpareFile() {
+    executeIo(
+        environment.background(),
+        () -> {
+          if (!files.prepareSpareFile(settings.segmentBytes())) {
+            prepareSpareFile();
+          }
+        });
   }
 
   /** Begins each segment with every shard's state, so that recovery needs no older segment. */

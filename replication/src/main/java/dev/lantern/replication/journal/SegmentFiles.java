@@ -8,17 +8,25 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 
 /**
  * Creates and removes segment files. An obsolete file is reused for the next segment, because an
- * fsync of overwritten blocks needs no file system metadata and is about three times faster.
+ * fsync of overwritten blocks needs no file system metadata and is about three times faster. While
+ * the journal grows, and no file is obsolete, one is filled with zeros instead.
  */
 final class SegmentFiles {
   private static final String SPARE_FILE = "spare";
   private static final String NEW_FILE = "new";
+  private static final String BLANK_FILE = "blank";
+
+  /** Small enough that the journal's own fsyncs do not queue behind one write of zeros. */
+  private static final int ZERO_CHUNK_BYTES = 256 * 1024;
 
   private final Disk disk;
   private final Deque<SegmentHeader> segments;
 
   /** Set by the background thread, cleared by the writer thread. */
   private volatile boolean hasSpareFile;
+
+  /** Background thread: the zeros written so far. */
+  private long blankFileBytes;
 
   SegmentFiles(Disk disk, Collection<SegmentHeader> segments) throws IOException {
     this.disk = disk;
@@ -51,6 +59,26 @@ final class SegmentFiles {
         hasSpareFile = true;
       }
     }
+  }
+
+  /**
+   * Background thread: takes one step toward a spare file of {@code segmentBytes}, and returns
+   * whether there is one.
+   */
+  boolean prepareSpareFile(long segmentBytes) throws IOException {
+    if (hasSpareFile) {
+      return true;
+    }
+    if (blankFileBytes < segmentBytes) {
+      int length = (int) Math.min(ZERO_CHUNK_BYTES, segmentBytes - blankFileBytes);
+      disk.writeZeros(BLANK_FILE, blankFileBytes, length);
+      blankFileBytes += length;
+      return false;
+    }
+    disk.renameFile(BLANK_FILE, SPARE_FILE);
+    blankFileBytes = 0;
+    hasSpareFile = true;
+    return true;
   }
 
   boolean containsSegment(SegmentHeader segment) {

@@ -2,7 +2,6 @@ package dev.lantern.replication.journal;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Locale;
 import java.util.zip.CRC32C;
 
 /**
@@ -19,9 +18,11 @@ record SegmentHeader(long diskId, long sequence, long salt, long previousLength)
 
   private static final int MAGIC = 0x4c4a4e4c; // "LJNL"
   private static final int FORMAT_VERSION = 1;
+  private static final int FILE_NAME_DIGIT_COUNT = 16;
 
   String getFileName() {
-    return String.format(Locale.ROOT, "%016d%s", sequence, FILE_SUFFIX);
+    String digits = Long.toString(sequence);
+    return "0".repeat(Math.max(0, FILE_NAME_DIGIT_COUNT - digits.length())) + digits + FILE_SUFFIX;
   }
 
   ByteBuffer encode() {

@@ -89,9 +89,31 @@ final class FollowerGroup {
     return minimum;
   }
 
-  void startRound(boolean isHeartbeat) {
+  /** Returns the round trip of the slowest required follower outside the leader's site, or 0. */
+  long getRemoteRoundTripNanos() {
+    long roundTripNanos = 0;
+    for (Member member : requiredMembers) {
+      FollowerStream stream = streamsByNode.get(member.getNode());
+      if (stream != null && !stream.isLocal()) {
+        roundTripNanos = Math.max(roundTripNanos, stream.getRoundTripNanos());
+      }
+    }
+    return roundTripNanos;
+  }
+
+  void startHeartbeatRound() {
     round++;
-    streamsByNode.values().forEach(stream -> stream.sendRound(isHeartbeat));
+    streamsByNode.values().forEach(stream -> stream.sendRound(round, true));
+  }
+
+  /** Starts a round at the other locations. {@link #continueRoundLocally} must follow. */
+  void startRoundRemotely() {
+    round++;
+    sendRound(false);
+  }
+
+  void continueRoundLocally() {
+    sendRound(true);
   }
 
   void updateView(ClusterView view) {
@@ -156,6 +178,14 @@ final class FollowerGroup {
     streamsByNode.values().forEach(FollowerStream::close);
   }
 
+  private void sendRound(boolean isLocal) {
+    for (FollowerStream stream : streamsByNode.values()) {
+      if (stream.isLocal() == isLocal) {
+        stream.sendRound(round, false);
+      }
+    }
+  }
+
   private List<Member> findHealthyMembers() {
     List<Member> members = new ArrayList<>();
     for (FollowerStream stream : streamsByNode.values()) {
@@ -183,7 +213,7 @@ final class FollowerGroup {
       FollowerStream stream =
           new FollowerStream(context, node, nextIndex, stateMachine, this::createAppend);
       streamsByNode.put(node, stream);
-      stream.sendRound(true);
+      stream.sendRound(round, true);
     }
   }
 

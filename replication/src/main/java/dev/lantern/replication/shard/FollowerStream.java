@@ -27,7 +27,12 @@ final class FollowerStream {
   private final Supplier<Append.Builder> appendFactory;
   private final Deque<InFlightRange> inFlightRanges = new ArrayDeque<>();
 
+  private final boolean isLocal;
   private long nextIndex;
+
+  /** The end of the log at the last round. Later entries wait for the next one. */
+  private long offeredIndex;
+
   private long inFlightBytes;
   private long streamId;
   private boolean isReading;
@@ -41,6 +46,10 @@ final class FollowerStream {
   private long durableVersion;
   private long acknowledgedRound;
 
+  private long timedRound;
+  private long timedRoundStartNanos;
+  private long roundTripNanos;
+
   /** {@code appendFactory} supplies the leader's current version, round and base. */
   FollowerStream(
       ShardContext context,
@@ -50,6 +59,7 @@ final class FollowerStream {
       Supplier<Append.Builder> appendFactory) {
     this.context = context;
     this.node = node;
+    this.isLocal = context.getLocation(node) == context.getLocation(context.getSelf().getNode());
     this.nextIndex = nextIndex;
     this.stateMachine = stateMachine;
     this.appendFactory = appendFactory;
@@ -57,6 +67,16 @@ final class FollowerStream {
 
   String getNode() {
     return node;
+  }
+
+  /** Returns whether the follower is in the leader's site. */
+  boolean isLocal() {
+    return isLocal;
+  }
+
+  /** Returns how long a recent round took to be acknowledged, or 0 before the first. */
+  long getRoundTripNanos() {
+    return roundTripNanos;
   }
 
   /** Returns the process that sent the acknowledgements, or null before the first one. */
@@ -113,8 +133,13 @@ final class FollowerStream {
     }
   }
 
-  /** Sends the current round, with new entries if flow control allows any. */
-  void sendRound(boolean isHeartbeat) {
+  /** Sends the current {@code round}, with new entries if flow control allows any. */
+  void sendRound(long round, boolean isHeartbeat) {
+    offeredIndex = context.log().getLastIndex();
+    if (timedRound == 0) {
+      timedRound = round;
+      timedRoundStartNanos = context.loop().scheduler().getMonotonicNanos();
+    }
     boolean isStreaming = !isSilent() && snapshot == null;
     if (!isStreaming || nextIndex <= context.log().getStart().getIndex()) {
       // Probe with the end of the log; the rejection tells where the follower is.
@@ -137,6 +162,10 @@ final class FollowerStream {
       closeSnapshot();
     }
     acknowledgedRound = Math.max(acknowledgedRound, result.getRound());
+    if (timedRound != 0 && acknowledgedRound >= timedRound) {
+      timedRound = 0;
+      roundTripNanos = context.loop().scheduler().getMonotonicNanos() - timedRoundStartNanos;
+    }
     // A non-member discards its log on a new version (R4), so an index counts only for its version.
     if (result.getDurableVersion() > durableVersion) {
       durableVersion = result.getDurableVersion();
@@ -199,7 +228,7 @@ final class FollowerStream {
       long fromIndex = nextIndex;
       log.readEntries(
           fromIndex,
-          log.getLastIndex(),
+          offeredIndex,
           entries -> {
             isReading = false;
             if (fromIndex == nextIndex && !entries.isEmpty() && canSendEntries()) {
@@ -217,7 +246,7 @@ final class FollowerStream {
         && snapshot == null
         && inFlightBytes < MAX_IN_FLIGHT_BYTES
         && nextIndex > context.log().getStart().getIndex()
-        && nextIndex <= context.log().getLastIndex();
+        && nextIndex <= offeredIndex;
   }
 
   private void sendAppend(List<Entry> entries) {

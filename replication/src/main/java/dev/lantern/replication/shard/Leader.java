@@ -35,6 +35,7 @@ final class Leader implements Leadership {
   private final long epoch;
   private final long termStartIndex;
   private final FollowerGroup followers;
+  private final LocalBatchTimer localBatchTimer;
   private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
   private final List<Cancellable> handlerRegistrations = new ArrayList<>();
   private final List<ByteString> openCommands = new ArrayList<>();
@@ -62,6 +63,7 @@ final class Leader implements Leadership {
     this.epoch = view.getShards(context.shard()).getEpoch();
     this.termStartIndex = context.log().getLastIndex() + 1;
     this.followers = new FollowerGroup(context, view, applier.getStateMachine(), termStartIndex);
+    this.localBatchTimer = new LocalBatchTimer(context.loop().scheduler(), this::flushLocally);
   }
 
   /** Replicates the term's first entry, which commits the adopted log once the set is installed. */
@@ -116,7 +118,7 @@ final class Leader implements Leadership {
     followers.reviewMembership(ownDurableIndex);
     if (++ticksSinceRound >= ReplicationSettings.HEARTBEAT_TICKS) {
       ticksSinceRound = 0;
-      followers.startRound(true);
+      followers.startHeartbeatRound();
     }
     advanceCommit();
     updateStallTicks();
@@ -206,8 +208,15 @@ final class Leader implements Leadership {
     if (!openCommands.isEmpty()) {
       appendOpenCommands();
     }
-    followers.startRound(false);
-    syncOwnLog();
+    followers.startRoundRemotely();
+    localBatchTimer.requestRun(followers.getRemoteRoundTripNanos());
+  }
+
+  private void flushLocally() {
+    if (!isStopped) {
+      followers.continueRoundLocally();
+      syncOwnLog();
+    }
   }
 
   private void appendOpenCommands() {

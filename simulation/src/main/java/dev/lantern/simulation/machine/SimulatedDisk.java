@@ -93,6 +93,12 @@ final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public void writeZeros(String name, long offset, int length) throws IOException {
+    writeBytes(name, offset, ByteBuffer.allocate(length));
+    syncFile(name);
+  }
+
+  @Override
   public void syncFile(String name) throws IOException {
     getFile(name).unsyncedRanges.clear();
   }

@@ -68,6 +68,22 @@ class JournalRecoveryTest {
         .doesNotContain("0000000000000001.segment");
   }
 
+  @Property(tries = 20, seed = "4")
+  void startsSegmentsAtFullLengthWhileTheJournalGrows(@ForAll long seed) throws IOException {
+    Fixture fixture = new Fixture(seed);
+    ShardLog log = fixture.shards.getFirst().log;
+    String secondSegment = "0000000000000002.segment";
+
+    while (!fixture.disk.listFiles().contains(secondSegment)) {
+      log.appendEntry(Entry.newBuilder().setTerm(1).build());
+      log.sync(() -> {});
+      fixture.world.runFor(ONE_MINUTE_NANOS);
+    }
+
+    assertThat(fixture.disk.readBytes(secondSegment, 0, Integer.MAX_VALUE).remaining())
+        .isEqualTo(SETTINGS.segmentBytes());
+  }
+
   private static final class Fixture {
     private final SimulatedWorld world;
     private final RandomGenerator random;
