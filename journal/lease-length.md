@@ -47,6 +47,7 @@ None of these was measured alone on real processes. Each has a test in `Takeover
 - The standby is credited only with what it could do throughout the last 3 s. Without this, the site
   that reconnects first after an acquirer outage would take over.
 - A failed ingress probe counts only from two witnesses, and only while no merchant request arrives.
+  That rule proved too strict: see [separate-machines.md](separate-machines.md).
   An overloaded gateway may answer a probe late, but it still receives requests.
 - Work leaves a store after 0.6 s of silence or 0.8 s of disk stall, and goes only to one below 0.3 s,
   so a stall of all disks at once raises no term.

@@ -23,6 +23,7 @@ final class ClusterHealth {
   private static final long MAX_STEP_MILLIS = 2 * TICK_MILLIS;
   private static final long OBSERVATION_LIFETIME_MILLIS = 600;
   private static final long MERCHANT_SILENCE_MILLIS = 700;
+  private static final double DIVERTED_TRAFFIC_RATIO = 10;
   private static final long STEADY_MILLIS = 1500;
 
   private record Observation(WitnessObservation message, long timeMillis) {}
@@ -94,8 +95,9 @@ final class ClusterHealth {
   }
 
   /**
-   * Returns false if two witnesses' probes of {@code site} fail and no merchant request arrives
-   * there. Arriving requests tell an overloaded site from one that is cut off.
+   * Returns false if two witnesses' probes of {@code site} fail and merchant requests stay away.
+   * Arriving requests tell an overloaded site from one that is cut off, unless nearly all go to the
+   * other site: a few clients may bypass a failed load balancer.
    */
   boolean isIngressReachable(Location site) {
     long failedProbeCount =
@@ -103,7 +105,18 @@ final class ClusterHealth {
             .filter(this::isFresh)
             .filter(it -> it.message().getUnreachableSitesList().contains(site.getLabel()))
             .count();
-    return failedProbeCount < 2 || receivesRequests(site);
+    return failedProbeCount < 2 || (receivesRequests(site) && !isTrafficDiverted(site));
+  }
+
+  private boolean isTrafficDiverted(Location site) {
+    return countRecentRequests(site.getOtherSite())
+        > DIVERTED_TRAFFIC_RATIO * countRecentRequests(site);
+  }
+
+  private double countRecentRequests(Location site) {
+    return getLiveGateways(site).stream()
+        .mapToDouble(gateway -> getNode(gateway).getRecentRequestCount(nowMillis))
+        .sum();
   }
 
   /** Returns whether a merchant request has recently arrived at {@code site}. */

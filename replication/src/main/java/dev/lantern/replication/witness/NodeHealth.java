@@ -14,12 +14,14 @@ final class NodeHealth {
   private static final long FAILED_SILENCE_MILLIS = 600;
   private static final long SUSPECT_DISK_STALL_MILLIS = 300;
   private static final long FAILED_DISK_STALL_MILLIS = 800;
+  private static final double REQUEST_DECAY_MILLIS = 500;
 
   private final Map<Integer, ReplicaReport> replicasByShard = new HashMap<>();
   private NodeReport report = NodeReport.getDefaultInstance();
   private long previousIncarnation;
   private long reportMillis = NEVER_MILLIS;
   private long merchantRequestMillis = NEVER_MILLIS;
+  private double recentRequestCount;
   private long failureMillis;
 
   /** Keeps {@code next} unless it is a duplicate or was overtaken by a later report. */
@@ -28,8 +30,11 @@ final class NodeHealth {
       if (next.getSentNanos() - report.getSentNanos() <= 0) {
         return;
       }
-      if (next.getGateway().getMerchantRequestCount()
-          > report.getGateway().getMerchantRequestCount()) {
+      long newRequestCount =
+          next.getGateway().getMerchantRequestCount()
+              - report.getGateway().getMerchantRequestCount();
+      if (newRequestCount > 0) {
+        recentRequestCount = getRecentRequestCount(nowMillis) + newRequestCount;
         merchantRequestMillis = nowMillis;
       }
     } else if (next.getIncarnation() == previousIncarnation
@@ -67,6 +72,12 @@ final class NodeHealth {
 
   long getMerchantRequestMillis() {
     return merchantRequestMillis;
+  }
+
+  /** Returns the number of merchant requests, with weights that fall exponentially with age. */
+  double getRecentRequestCount(long nowMillis) {
+    return recentRequestCount
+        * StrictMath.exp((merchantRequestMillis - nowMillis) / REQUEST_DECAY_MILLIS);
   }
 
   /** Returns the node's replica of {@code shard}; one that it does not report is empty. */

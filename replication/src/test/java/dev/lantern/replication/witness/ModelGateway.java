@@ -18,6 +18,7 @@ final class ModelGateway implements GatewayHost {
   final List<GatewayMode> modes = new ArrayList<>();
   List<String> reachableAcquirers = ACQUIRERS;
   boolean receivesRequests;
+  int requestsPerReport = 1;
   int inFlightCount;
   long workerDelayNanos;
   private final WitnessCluster cluster;
@@ -49,7 +50,7 @@ final class ModelGateway implements GatewayHost {
 
   @Override
   public long getMerchantRequestCount() {
-    requestCount += receivesRequests ? 1 : 0;
+    requestCount += receivesRequests ? requestsPerReport : 0;
     return requestCount;
   }
 

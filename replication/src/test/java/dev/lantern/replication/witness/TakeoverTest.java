@@ -80,6 +80,23 @@ class TakeoverTest {
   }
 
   @Test
+  void takesOverWhenIngressIsCutAndNearlyAllRequestsArriveAtTheStandby() {
+    ModelGateway active = cluster.getGateway("a-gateway-1");
+    ModelGateway standby = cluster.getGateway("b-gateway-1");
+    active.receivesRequests = true;
+    standby.receivesRequests = true;
+    active.requestsPerReport = 1000;
+    standby.requestsPerReport = 3000;
+    cluster
+        .findNodes("witness")
+        .forEach(w -> cluster.getWitness(w).setIngressReachable(Location.A, false));
+    assertNoTakeoverFor(10_000);
+
+    active.requestsPerReport = 1;
+    assertTakeover(2400, "merchants cannot reach site a");
+  }
+
+  @Test
   void ignoresOneWitnessWhoseProbeFails() {
     cluster.getWitness(cluster.getLeader()).setIngressReachable(Location.A, false);
 
