@@ -84,12 +84,9 @@ final class SettlementViews {
   }
 
   static TransactionView toView(AcquirerTransaction transaction) {
-    long reference = transaction.getReference();
     return new TransactionView(
         formatLabel(transaction.getKind()).replace("transaction_kind_", ""),
-        reference >= 0 && reference <= AcquirerReferences.MAX_REFERENCE
-            ? AcquirerReferences.formatReference(reference)
-            : Long.toUnsignedString(reference),
+        AcquirerReferences.formatReference(transaction.getReference()),
         Long.toUnsignedString(transaction.getTransactionId()),
         transaction.getAmount(),
         transaction.getCurrency());

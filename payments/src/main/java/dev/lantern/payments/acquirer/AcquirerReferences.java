@@ -10,30 +10,33 @@ import java.util.Locale;
  * around continues under another terminal id.
  */
 public final class AcquirerReferences {
-  /** The largest reference that eight base-36 characters and a STAN can represent: 61 bits. */
+  /** The largest own reference: what eight base-36 characters and a STAN represent, 61 bits. */
   public static final long MAX_REFERENCE = (1L << 61) - 1;
 
   private static final int RADIX = 36;
   private static final int STAN_COUNT = 999_999;
+  private static final int TERMINAL_ID_LENGTH = 8;
+  private static final long TERMINAL_COUNT = Math.powExact((long) RADIX, TERMINAL_ID_LENGTH);
 
   private AcquirerReferences() {}
 
-  /** Returns the 12-character form: ISO field 37, and the reference in JSON and in reports. */
+  /**
+   * Returns the 12-character form: ISO field 37, and the reference in JSON and in reports. It
+   * accepts every result of {@link #parseReference}, since the void of a foreign transaction must
+   * repeat the reference that the acquirer listed.
+   */
   public static String formatReference(long reference) {
-    if (reference < 0 || reference > MAX_REFERENCE) {
-      throw new IllegalArgumentException("reference=" + reference + " does not fit in 61 bits");
-    }
     return formatBase36(reference, 12);
   }
 
   /** Inverts {@link #formatReference}. */
   public static long parseReference(String text) {
-    return Long.parseLong(text, RADIX);
+    return Long.parseUnsignedLong(text, RADIX);
   }
 
-  /** Returns ISO field 41. */
+  /** Returns ISO field 41. It wraps around only for a foreign reference. */
   public static String formatTerminalId(long reference) {
-    return formatBase36(reference / STAN_COUNT, 8);
+    return formatBase36(reference / STAN_COUNT % TERMINAL_COUNT, TERMINAL_ID_LENGTH);
   }
 
   /** Returns ISO field 11, from 1 to 999,999. */
@@ -51,8 +54,8 @@ public final class AcquirerReferences {
     return Integer.parseUnsignedInt(text, RADIX);
   }
 
-  private static String formatBase36(long value, int length) {
-    String digits = Long.toString(value, RADIX).toUpperCase(Locale.ROOT);
-    return "0".repeat(length - digits.length()) + digits;
+  private static String formatBase36(long value, int minLength) {
+    String digits = Long.toUnsignedString(value, RADIX).toUpperCase(Locale.ROOT);
+    return "0".repeat(Math.max(0, minLength - digits.length())) + digits;
   }
 }

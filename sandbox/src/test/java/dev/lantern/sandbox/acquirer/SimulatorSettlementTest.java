@@ -88,6 +88,22 @@ final class SimulatorSettlementTest {
         .isEqualTo(acquirer.equals("a") ? Status.OK : Status.REJECTED);
   }
 
+  /** Acquirer e speaks ISO 8583, whose field has 12 characters, and d speaks JSON. */
+  @ParameterizedTest
+  @CsvSource({"e, ZZZZZZZZZZZZ", "d, ZZZZZZZZZZZZ", "d, 3000000000000"})
+  void reversesListedTransactionWithForeignReference(String acquirer, String reference) {
+    AcquirerOperation sale =
+        createOperation().toBuilder().setReference(Long.parseUnsignedLong(reference, 36)).build();
+    fixture.obtainApproval(acquirer, createSale(sale));
+    AcquirerTransaction listed =
+        fixture.sendCall(acquirer, createListing(0, 10)).getTransactions(0);
+    AcquirerOperation stray =
+        AcquirerOperation.newBuilder().setReference(listed.getReference()).build();
+
+    assertThat(fixture.getStatus(acquirer, createReversal(stray, listed.getTransactionId())))
+        .isEqualTo(Status.MATCHED);
+  }
+
   @Test
   void recordsItemThatTwoBatchesList() {
     AcquirerOperation sale = createOperation();
