@@ -26,6 +26,7 @@ import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.simulation.SettlementFixture.SentCall;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import dev.lantern.simulation.acquirer.ModelTransaction;
+import dev.lantern.simulation.machine.GatewayMachine;
 import dev.lantern.simulation.machine.Machine;
 import java.time.Duration;
 import java.util.List;
@@ -87,6 +88,33 @@ class BatchCloseTest {
   }
 
   @ParameterizedTest
+  @EnumSource
+  void sendsNothingWhenAGatewayResumesAfterTheVoidOfItsIntents(AcquirerContract contract) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1);
+    fixture.startPayments(200);
+    for (int i = 0; i < 200; i++) {
+      fixture.submitPayment();
+    }
+    // The intents have left the gateway, and their grants wait in its socket.
+    fixture.runFor(Duration.ofMillis(10));
+    List<GatewayMachine> gateways =
+        fixture.cluster.getMachines(GatewayMachine.class).stream()
+            .filter(gateway -> gateway.getNode().location() == Location.A)
+            .toList();
+    gateways.forEach(gateway -> gateway.setPaused(true));
+    fixture.runFor(Duration.ofSeconds(10));
+    fixture.waitUntilResolved(Duration.ofSeconds(120));
+    assertThat(fixture.readOutcomes()).filteredOn(Outcome.VOIDED::equals).hasSize(200);
+
+    gateways.forEach(gateway -> gateway.setPaused(false));
+    fixture.runFor(Duration.ofSeconds(5));
+    fixture.closeBatch();
+
+    assertThat(fixture.acquirer.getTransactions()).hasSize(200);
+    fixture.checkSettlement();
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"E", "F"})
   void settlesOneChargeOfEachDuplicatedRequest(AcquirerContract contract) {
     SettlementFixture fixture = new SettlementFixture(contract, 1);
@@ -141,8 +169,14 @@ class BatchCloseTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"E, NORMAL", "D, NORMAL", "E, REJECT_RECOVERY"})
-  void meetsTheCutoffWithTenThousandPaymentsInDoubt(AcquirerContract contract, Mode firstMinute) {
+  @CsvSource({
+    "E, NORMAL, false",
+    "D, NORMAL, false",
+    "E, REJECT_RECOVERY, true",
+    "F, NORMAL, true"
+  })
+  void meetsTheCutoffWithTenThousandPaymentsInDoubt(
+      AcquirerContract contract, Mode firstMinute, boolean expectsVoids) {
     SettlementFixture fixture = new SettlementFixture(contract, 1, Duration.ofMinutes(6));
     fixture.runUntilMs(fixture.cutoffMs - DRAIN_MARGIN_MS - 3_000);
     fixture.acquirer.setMode(Mode.DROP_RESPONSES);
@@ -158,8 +192,7 @@ class BatchCloseTest {
     fixture.runFor(Duration.ofSeconds(30));
 
     fixture.checkSettlement();
-    assertThat(fixture.readOutcomes().contains(Outcome.VOIDED))
-        .isEqualTo(firstMinute == Mode.REJECT_RECOVERY);
+    assertThat(fixture.readOutcomes().contains(Outcome.VOIDED)).isEqualTo(expectsVoids);
   }
 
   @ParameterizedTest
