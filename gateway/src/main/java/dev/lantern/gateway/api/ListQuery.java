@@ -5,14 +5,13 @@ import static dev.lantern.payments.account.MerchantListings.CURSOR_ORDER;
 import dev.lantern.gateway.api.OperationStore.ObjectId;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.parameters.Parameters;
-import dev.lantern.payments.account.MerchantListings;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.ListCursor;
 import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Listing;
+import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationView;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -84,18 +83,14 @@ final class ListQuery {
     });
   }
 
-  /** Answers with a page of {@code views}, which are the whole list. */
-  void respondWithViews(List<OperationView> views) {
-    Comparator<OperationView> oldestFirst = Comparator.comparing(this::getCursor, CURSOR_ORDER);
-    resolveCursor(() -> {
-      List<OperationView> matches =
-          views.stream()
-              .filter(view -> MerchantListings.isWithinBounds(query, getCursor(view)))
-              .sorted(query.getOldestFirst() ? oldestFirst : oldestFirst.reversed())
-              .toList();
-      int count = Math.min(matches.size(), query.getLimit());
-      respondWithPage(matches.subList(0, count), matches.size() > count);
-    });
+  /** Answers with a page of {@code operations}, which are the whole list. */
+  void respondWithOperations(List<Operation> operations) {
+    resolveCursor(() ->
+        store.readPage(
+            call,
+            query.addListings(order).build(),
+            operations.stream().map(operation -> Operations.getCursor(operation, order)).toList(),
+            page -> respondWithPage(page.getViewsList(), page.getHasMore())));
   }
 
   private void parseCreatedRange(Parameters parameters) {
@@ -144,23 +139,20 @@ final class ListQuery {
     }
   }
 
-  private ListCursor getCursor(OperationView view) {
-    return Operations.getCursor(view.getOperation(), order);
-  }
-
   private void resolveCursor(Runnable continuation) {
     if (cursorId == null) {
       continuation.run();
       return;
     }
-    store.findOriginal(
+    store.findCursor(
         call,
         cursorId,
-        view -> {
+        order,
+        cursor -> {
           if (query.getOldestFirst()) {
-            restrictNewerThan(getCursor(view));
+            restrictNewerThan(cursor);
           } else {
-            restrictOlderThan(getCursor(view));
+            restrictOlderThan(cursor);
           }
           continuation.run();
         });

@@ -4,13 +4,17 @@ import com.google.protobuf.ByteString;
 import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.payments.client.PaymentQueries;
+import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Balance;
 import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.FindOperationResponse;
+import dev.lantern.payments.proto.ListCursor;
 import dev.lantern.payments.proto.ListOperations;
+import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.OperationView;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -61,10 +65,21 @@ final class OperationStore {
     findObject(call, id, FindOperation.newBuilder(), found -> onFound.accept(found.getView()));
   }
 
-  /** Finds an object as its own operation left it, which needs no replication round (R7). */
+  /** Finds an object as its own operation left it, without a replication round if it is final. */
   void findOriginal(ApiCall call, ObjectId id, Consumer<OperationView> onFound) {
     FindOperation.Builder query = FindOperation.newBuilder().setAsEvent(true);
     findObject(call, id, query, found -> onFound.accept(found.getView()));
+  }
+
+  /** Finds the position of an object in {@code listing}, without a replication round. */
+  void findCursor(ApiCall call, ObjectId id, Listing listing, Consumer<ListCursor> onFound) {
+    findObject(
+        call,
+        id,
+        FindOperation.newBuilder()
+            .setAsEvent(true)
+            .setReadsIntentOnly(!Operations.isEventListing(listing)),
+        found -> onFound.accept(Operations.getCursor(found.getView().getOperation(), listing)));
   }
 
   /** Finds a payment together with its capture, cancellation and refunds. */
@@ -93,6 +108,15 @@ final class OperationStore {
         query.setMerchant(call.getMerchant().number()).build(),
         call.guardCallback(onPage),
         call::respondUnavailable);
+  }
+
+  /** Reads a page of {@code entries}, which an earlier read found for the call's merchant. */
+  void readPage(
+      ApiCall call,
+      ListOperations query,
+      List<ListCursor> entries,
+      Consumer<OperationPage> onPage) {
+    queries.readPage(query, entries, call.guardCallback(onPage), call::respondUnavailable);
   }
 
   void getBalance(ApiCall call, Consumer<Balance> onBalance) {

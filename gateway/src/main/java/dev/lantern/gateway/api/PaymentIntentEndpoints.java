@@ -62,7 +62,8 @@ final class PaymentIntentEndpoints {
           boolean isPayment =
               found.hasView()
                   && ObjectType.PAYMENT_INTENT.existsFor(found.getView().getOperation());
-          query.respondWithViews(isPayment ? List.of(found.getView()) : List.of());
+          query.respondWithOperations(
+              isPayment ? List.of(found.getView().getOperation()) : List.of());
         });
   }
 

@@ -79,11 +79,8 @@ final class RefundEndpoints {
         call,
         paymentId,
         found ->
-            query.respondWithViews(
-                found.getFollowUpsList().stream()
-                    .filter(ObjectType.REFUND::existsFor)
-                    .map(refund -> OperationView.newBuilder().setOperation(refund).build())
-                    .toList()));
+            query.respondWithOperations(
+                found.getFollowUpsList().stream().filter(ObjectType.REFUND::existsFor).toList()));
   }
 
   private void retrieveRefund(ApiCall call) {

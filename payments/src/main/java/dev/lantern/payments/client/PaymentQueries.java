@@ -2,10 +2,8 @@ package dev.lantern.payments.client;
 
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Topology;
-import dev.lantern.payments.account.MerchantListings;
 import dev.lantern.payments.ledger.BalanceSum;
 import dev.lantern.payments.operation.KeyHash;
-import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Balance;
 import dev.lantern.payments.proto.FindOperation;
@@ -14,15 +12,11 @@ import dev.lantern.payments.proto.GetBalance;
 import dev.lantern.payments.proto.ListCursor;
 import dev.lantern.payments.proto.ListEntries;
 import dev.lantern.payments.proto.ListOperations;
-import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
-import dev.lantern.payments.proto.OperationView;
-import dev.lantern.payments.proto.ReadOperations;
 import dev.lantern.replication.shard.ShardClient;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,12 +75,26 @@ public final class PaymentQueries {
         lists ->
             readPage(
                 query,
-                lists.stream()
-                    .flatMap(list -> list.getEntriesList().stream())
-                    .sorted(MerchantListings.getOrder(query))
-                    .toList(),
+                lists.stream().flatMap(list -> list.getEntriesList().stream()).toList(),
                 onPage,
                 onTimeout),
+        onTimeout);
+  }
+
+  /**
+   * Returns the page that {@code query} takes from {@code entries}, which a confirmed read has
+   * listed, in any order. Large objects make it end before its limit, after at least one.
+   */
+  public void readPage(
+      ListOperations query,
+      List<ListCursor> entries,
+      Consumer<OperationPage> onPage,
+      Runnable onTimeout) {
+    PageAssembler assembler = new PageAssembler(query, entries);
+    callShards(
+        assembler.createReads(),
+        OperationPage.getDefaultInstance(),
+        parts -> onPage.accept(assembler.mergeParts(parts)),
         onTimeout);
   }
 
@@ -115,42 +123,6 @@ public final class PaymentQueries {
     }
   }
 
-  private void readPage(
-      ListOperations query,
-      List<ListCursor> entries,
-      Consumer<OperationPage> onPage,
-      Runnable onTimeout) {
-    Listing listing = query.getListings(0);
-    Map<Integer, ReadOperations.Builder> reads = new TreeMap<>();
-    for (ListCursor entry : entries.subList(0, Math.min(entries.size(), query.getLimit()))) {
-      reads
-          .computeIfAbsent(
-              References.getShard(entry.getReference()), _ -> ReadOperations.newBuilder())
-          .setAsEvents(Operations.isEventListing(listing))
-          .addReferences(entry.getReference());
-    }
-    Map<Integer, Message> requests = new TreeMap<>();
-    reads.forEach((shard, read) -> requests.put(shard, read.build()));
-    Comparator<OperationView> order =
-        Comparator.comparing(
-            view -> Operations.getCursor(view.getOperation(), listing),
-            MerchantListings.getOrder(query));
-    callShards(
-        requests,
-        OperationPage.getDefaultInstance(),
-        parts ->
-            onPage.accept(
-                OperationPage.newBuilder()
-                    .addAllViews(
-                        parts.stream()
-                            .flatMap(part -> part.getViewsList().stream())
-                            .sorted(order)
-                            .toList())
-                    .setHasMore(entries.size() > query.getLimit())
-                    .build()),
-        onTimeout);
-  }
-
   private Map<Integer, Message> addressAllShards(Message request) {
     Map<Integer, Message> requests = new TreeMap<>();
     for (int shard = 1; shard <= paymentShardCount; shard++) {
@@ -160,7 +132,7 @@ public final class PaymentQueries {
   }
 
   private <R extends Message> void callShards(
-      Map<Integer, Message> requestsByShard,
+      Map<Integer, ? extends Message> requestsByShard,
       R prototype,
       Consumer<List<R>> onResponses,
       Runnable onTimeout) {

@@ -6,7 +6,10 @@ import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.TableKeys;
 import dev.lantern.payments.proto.ExportOperations;
 import dev.lantern.payments.proto.ExportPage;
+import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.PaymentState;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -44,18 +47,30 @@ final class ExportPageReader {
             TableKeys.PAYMENT_STATE.createKey(page.getNextSequence()),
             false,
             this::visitPaymentState);
+    List<Operation> intents = findIntents();
     state.getStorage().scanRecords(firstSequence, this::visitRecord);
-    for (OpenOperation open : state.getOpenOperations()) {
-      long sequence = References.getSequence(open.getIntent().getReference());
-      if (sequence >= page.getNextSequence()) {
-        break;
-      }
-      if (sequence >= firstSequence) {
-        page.addOperations(open.getIntent().toByteString());
+    for (Operation intent : intents) {
+      if (References.getSequence(intent.getReference()) < page.getNextSequence()) {
+        page.addOperations(intent.toBuilder().clearDetails().build().toByteString());
       }
     }
     paymentStates.forEach(this::addFollowUps);
     return page.build();
+  }
+
+  private List<Operation> findIntents() {
+    List<Operation> intents = new ArrayList<>();
+    for (OpenOperation open : state.getOpenOperations()) {
+      long sequence = References.getSequence(open.getIntent().getReference());
+      if (sequence >= page.getNextSequence() || intents.size() == MAX_RECORD_COUNT) {
+        page.setNextSequence(Math.min(sequence, page.getNextSequence()));
+        break;
+      }
+      if (sequence >= firstSequence) {
+        intents.add(open.getIntent());
+      }
+    }
+    return intents;
   }
 
   private boolean visitPaymentState(byte[] key, byte[] value) {

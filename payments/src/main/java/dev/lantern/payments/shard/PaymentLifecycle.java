@@ -147,7 +147,10 @@ final class PaymentLifecycle {
         .build();
   }
 
-  /** Returns the capture, cancellation and refunds that {@code state} names, oldest first. */
+  /**
+   * Returns the capture, cancellation and refunds that {@code state} names, oldest first. They lack
+   * their details, which can add up to 10 MB.
+   */
   List<Operation> getFollowUps(PaymentState state) {
     List<Long> references = new ArrayList<>(state.getRefundReferencesList());
     references.add(state.getCaptureReference());
@@ -155,7 +158,7 @@ final class PaymentLifecycle {
     return references.stream()
         .filter(reference -> reference != 0)
         .sorted()
-        .map(operations::getOperation)
+        .map(reference -> operations.getOperation(reference).toBuilder().clearDetails().build())
         .toList();
   }
 

@@ -10,6 +10,7 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.OperationView;
+import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ReadEvents;
 import dev.lantern.payments.proto.ReadOperations;
 import dev.lantern.replication.shard.Leadership;
@@ -33,7 +34,7 @@ final class QueryService {
 
   void handleFindOperation(FindOperation query, Consumer<Message> responder) {
     Operation operation = findOperation(query);
-    if (operation != null && isImmutable(operation)) {
+    if (operation != null && isImmutable(query, operation)) {
       responder.accept(describeOperation(query, operation));
     } else {
       leadership.confirmLeadership(
@@ -44,10 +45,16 @@ final class QueryService {
   /** Needs no confirmation of its own: it follows a confirmed listing, on no older a leader. */
   OperationPage readOperations(ReadOperations query) {
     OperationPage.Builder page = OperationPage.newBuilder();
+    int byteCount = 0;
     for (long reference : query.getReferencesList()) {
+      if (query.getMaxBytes() > 0 && byteCount >= query.getMaxBytes()) {
+        break;
+      }
       Operation operation = state.findOperation(reference);
       if (operation != null) {
-        page.addViews(createView(operation, query.getAsEvents()));
+        OperationView view = createView(operation, query.getAsEvents());
+        page.addViews(view);
+        byteCount += view.getSerializedSize();
       }
     }
     return page.build();
@@ -82,10 +89,12 @@ final class QueryService {
         : null;
   }
 
-  /** These are read on the way to something else, which should not cost a second round. */
-  private static boolean isImmutable(Operation operation) {
+  /** Returns whether no later journal entry can change what {@code query} reads. */
+  private static boolean isImmutable(FindOperation query, Operation operation) {
     return operation.getKind() == OperationKind.PAYMENT_METHOD
-        || operation.getKind() == OperationKind.KEY_CLAIM;
+        || operation.getKind() == OperationKind.KEY_CLAIM
+        || (query.getAsEvent()
+            && (query.getReadsIntentOnly() || operation.getOutcome() != Outcome.PENDING));
   }
 
   private FindOperationResponse describeOperation(

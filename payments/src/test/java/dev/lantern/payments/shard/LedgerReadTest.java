@@ -4,6 +4,7 @@ import static dev.lantern.payments.shard.SimulatedShards.MERCHANT;
 import static dev.lantern.payments.shard.SimulatedShards.createFollowUp;
 import static dev.lantern.payments.shard.SimulatedShards.createSale;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.MessageTypes;
@@ -16,19 +17,20 @@ import dev.lantern.payments.operation.TableKeys;
 import dev.lantern.payments.proto.AuditReport;
 import dev.lantern.payments.proto.Balance;
 import dev.lantern.payments.proto.EventBatch;
-import dev.lantern.payments.proto.ExportOperations;
 import dev.lantern.payments.proto.ExportPage;
-import dev.lantern.payments.proto.ListCursor;
+import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
+import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ReadEvents;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -85,8 +87,31 @@ final class LedgerReadTest {
                       MerchantListings.getOrder(query.build())))
               .toList();
 
-      assertThat(listAllPages(query)).hasSize(3_000).isEqualTo(expected);
+      assertThat(cluster.listAllPages(query))
+          .hasSize(Math.ceilDiv(3_000, 37))
+          .flatMap(OperationPage::getViewsList)
+          .map(OperationView::getOperation)
+          .isEqualTo(expected);
     }
+  }
+
+  @Test
+  void readsCursorsWithoutReplicationRound() {
+    cluster.acquirers.nextStatus = () -> Status.UNKNOWN;
+    var unused = cluster.startOperation(createSale("pending", 1));
+    cluster.runForSeconds(3);
+    long pendingReference = cluster.findByKey("pending").getOperation().getReference();
+    cluster.shards.forEach(TestShardGroup::stallJournal);
+    FindOperation.Builder query = FindOperation.newBuilder().setAsEvent(true);
+
+    assertThat(
+            cluster.findOperation(query.setReference(payments.getFirst().getReference())).hasView())
+        .isTrue();
+    query.setReference(pendingReference);
+    assertThatThrownBy(() -> cluster.findOperation(query))
+        .as("a pending outcome needs the round")
+        .isInstanceOf(CancellationException.class);
+    assertThat(cluster.findOperation(query.setReadsIntentOnly(true)).hasView()).isTrue();
   }
 
   @Test
@@ -146,20 +171,13 @@ final class LedgerReadTest {
 
     List<Operation> operations = new ArrayList<>();
     List<Long> referencesWithFollowUps = new ArrayList<>();
-    ExportPage page = ExportPage.getDefaultInstance();
-    do {
-      ExportOperations request =
-          ExportOperations.newBuilder()
-              .setFirstSequence(page.getNextSequence())
-              .setEndSequence(page.getEndSequence())
-              .build();
-      page = cluster.callLeader(1, request, ExportPage.getDefaultInstance());
+    for (ExportPage page : cluster.exportAllPages(1)) {
       for (ByteString record : page.getOperationsList()) {
         operations.add(MessageTypes.parseMessage(Operation.getDefaultInstance(), record));
       }
       page.getFollowUpsList()
           .forEach(entry -> referencesWithFollowUps.add(entry.getPaymentReference()));
-    } while (page.getNextSequence() < page.getEndSequence());
+    }
 
     assertThat(operations)
         .filteredOn(operation -> operation.getKind() == OperationKind.SALE)
@@ -229,24 +247,5 @@ final class LedgerReadTest {
     return payments.stream()
         .filter(payment -> References.getShard(payment.getReference()) == 1)
         .toList();
-  }
-
-  private List<Operation> listAllPages(ListOperations.Builder query) {
-    List<Operation> operations = new ArrayList<>();
-    while (true) {
-      OperationPage page =
-          cluster.runQuery((onPage, onTimeout) ->
-              cluster.queries.listOperations(query.build(), onPage, onTimeout));
-      page.getViewsList().forEach(view -> operations.add(view.getOperation()));
-      if (!page.getHasMore()) {
-        return operations;
-      }
-      ListCursor cursor = Operations.getCursor(operations.getLast(), query.getListings(0));
-      if (query.getOldestFirst()) {
-        query.setNewerThan(cursor);
-      } else {
-        query.setOlderThan(cursor);
-      }
-    }
   }
 }

@@ -12,15 +12,21 @@ import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.Answer;
 import dev.lantern.payments.client.PaymentClient;
 import dev.lantern.payments.client.PaymentQueries;
+import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.AuditReport;
 import dev.lantern.payments.proto.AuditStarted;
 import dev.lantern.payments.proto.Balance;
+import dev.lantern.payments.proto.ExportOperations;
+import dev.lantern.payments.proto.ExportPage;
 import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.GetAuditReport;
+import dev.lantern.payments.proto.ListCursor;
+import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.StartAudit;
 import dev.lantern.replication.cluster.Lease;
@@ -172,6 +178,40 @@ final class SimulatedShards {
   <R extends Message> R callLeader(int shard, Message request, R prototype) {
     return runQuery((onResult, onTimeout) ->
         shardClient.call(shard, request, prototype, TIMEOUT_NANOS, onResult, onTimeout));
+  }
+
+  List<OperationPage> listAllPages(ListOperations.Builder query) {
+    List<OperationPage> pages = new ArrayList<>();
+    while (true) {
+      OperationPage page =
+          runQuery((onPage, onTimeout) -> queries.listOperations(query.build(), onPage, onTimeout));
+      pages.add(page);
+      if (!page.getHasMore()) {
+        return pages;
+      }
+      ListCursor cursor =
+          Operations.getCursor(page.getViewsList().getLast().getOperation(), query.getListings(0));
+      if (query.getOldestFirst()) {
+        query.setNewerThan(cursor);
+      } else {
+        query.setOlderThan(cursor);
+      }
+    }
+  }
+
+  List<ExportPage> exportAllPages(int shard) {
+    List<ExportPage> pages = new ArrayList<>();
+    ExportPage page = ExportPage.getDefaultInstance();
+    do {
+      ExportOperations request =
+          ExportOperations.newBuilder()
+              .setFirstSequence(page.getNextSequence())
+              .setEndSequence(page.getEndSequence())
+              .build();
+      page = callLeader(shard, request, ExportPage.getDefaultInstance());
+      pages.add(page);
+    } while (page.getNextSequence() < page.getEndSequence());
+    return pages;
   }
 
   /** Audits {@code shard}, and returns each store's report. */
