@@ -23,7 +23,13 @@
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>docs/**</include>
+        <include>examples/**</include>
+        <include>journal/**</include>
       </includes>
+      <excludes>
+        <exclude>examples/*/node_modules/**</exclude>
+        <exclude>examples/*/target/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
   <dependencySets>

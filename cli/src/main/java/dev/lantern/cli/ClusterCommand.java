@@ -17,6 +17,7 @@ import picocli.CommandLine.Parameters;
     subcommands = RebuildWitnessesCommand.class)
 final class ClusterCommand {
   private static final Duration MOVE_TIMEOUT = Duration.ofDays(1);
+  private static final String STORE_HELP = "The name of the store in the configuration file.";
 
   /** The options of every audited command. */
   static final class AuditOptions {
@@ -53,7 +54,9 @@ final class ClusterCommand {
   @Command(
       name = "retire-site",
       description = "Declare a site lost for good, and allow approvals to exist at one location.")
-  void retireSite(@Mixin AuditOptions options, @Parameters(paramLabel = "SITE") Location site)
+  void retireSite(
+      @Mixin AuditOptions options,
+      @Parameters(paramLabel = "SITE", description = "a or b.") Location site)
       throws InterruptedException {
     options.executeCommand(
         OperatorAction.OPERATOR_ACTION_RETIRE_SITE,
@@ -64,7 +67,9 @@ final class ClusterCommand {
   @Command(
       name = "reinstate-site",
       description = "Require two locations again, once a retired site has caught up.")
-  void reinstateSite(@Mixin AuditOptions options, @Parameters(paramLabel = "SITE") Location site)
+  void reinstateSite(
+      @Mixin AuditOptions options,
+      @Parameters(paramLabel = "SITE", description = "a or b.") Location site)
       throws InterruptedException {
     options.executeCommand(
         OperatorAction.OPERATOR_ACTION_REINSTATE_SITE,
@@ -97,13 +102,17 @@ final class ClusterCommand {
   }
 
   @Command(name = "add-store", description = "Move a share of the replicas to a running store.")
-  void addStore(@Mixin AuditOptions options, @Parameters(paramLabel = "NAME") String store)
+  void addStore(
+      @Mixin AuditOptions options,
+      @Parameters(paramLabel = "NAME", description = STORE_HELP) String store)
       throws InterruptedException {
     options.moveReplicas(OperatorAction.OPERATOR_ACTION_ADD_STORE, store);
   }
 
   @Command(name = "retire-store", description = "Move all replicas off a store, running or lost.")
-  void retireStore(@Mixin AuditOptions options, @Parameters(paramLabel = "NAME") String store)
+  void retireStore(
+      @Mixin AuditOptions options,
+      @Parameters(paramLabel = "NAME", description = STORE_HELP) String store)
       throws InterruptedException {
     options.moveReplicas(OperatorAction.OPERATOR_ACTION_RETIRE_STORE, store);
   }

@@ -43,8 +43,8 @@ final class RebuildWitnessesCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (epoch < 2 || activeSite == Location.THIRD) {
-      throw new OperationException("--epoch must be at least 2, and --active-site a or b");
+    if (epoch < 2) {
+      throw new OperationException("--epoch must be at least 2, got " + epoch);
     }
     ClusterConfiguration configuration = cluster.readConfiguration();
     WitnessStateFile.createFile(

@@ -1,5 +1,7 @@
 package dev.lantern.cli.dev;
 
+import dev.lantern.common.runtime.Role;
+import dev.lantern.common.security.Secrets;
 import dev.lantern.sandbox.acquirer.AcquirerLogCommand;
 import dev.lantern.sandbox.cluster.ClusterManifest;
 import dev.lantern.sandbox.cluster.ClusterSettingsOptions;
@@ -41,10 +43,18 @@ public final class DevCommand {
     cluster.start(DevCommand::printProgress);
     ClusterManifest manifest = cluster.getManifest();
     System.err.printf(
-        "Ready at %s%n  CA certificate: %s%n  API keys:       %s%n  Everything else: %s%n",
+        "Ready at %s%n  CA certificate: %s%n  API keys:       %s%n"
+            + "  Console:        %s/console (user admin; the password is in %s)%n"
+            + "  Nodes and URLs: %s%n",
         manifest.url(),
         manifest.caCertificate(),
         manifest.merchantsFile(),
+        manifest.nodes().stream()
+            .filter(node -> node.role().equals(Role.WITNESS.getLabel()))
+            .findFirst()
+            .orElseThrow()
+            .adminUrl(),
+        new Secrets(cluster.getDirectory().getSecretsDirectory()).getAdminTokenFile(),
         cluster.getDirectory().getManifestFile());
   }
 

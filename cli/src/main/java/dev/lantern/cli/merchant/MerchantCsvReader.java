@@ -31,7 +31,6 @@ final class MerchantCsvReader {
   private static final Pattern NON_LETTERS = Pattern.compile("[^a-z]");
   private static final Pattern WHITESPACE = Pattern.compile("[\\h\\v]+");
   private static final Pattern EXPONENT_NOTATION = Pattern.compile("\\d[.,]\\d+E\\+\\d+");
-  private static final Pattern EMAIL = Pattern.compile("[^@ ]+@[^@ ]+");
 
   /** One merchant. {@code rowNumber} counts from 1, as a spreadsheet does. */
   record Row(@JsonIgnore long rowNumber, String reference, String name, String email) {}
@@ -154,10 +153,7 @@ final class MerchantCsvReader {
     }
     String name = MerchantAdminApi.requireText("name", getCell(record, Column.NAME));
     String email = getCell(record, Column.EMAIL);
-    if (!email.isEmpty()
-        && !EMAIL.matcher(MerchantAdminApi.requireText("email", email)).matches()) {
-      throw new IllegalArgumentException("'" + email + "' is not an email address");
-    }
+    MerchantAdminApi.checkEmail(email);
     Long earlierRowNumber = rowNumbersByReference.putIfAbsent(reference, record.getRecordNumber());
     if (earlierRowNumber != null) {
       throw new IllegalArgumentException(

@@ -115,14 +115,18 @@ public final class CloseClient {
     return status.acquirer() + ": " + step;
   }
 
-  private static <T> T callThroughOutage(Supplier<T> call) throws InterruptedException {
+  private <T> T callThroughOutage(Supplier<T> call) throws InterruptedException {
     long deadlineNanos = System.nanoTime() + OUTAGE_TIMEOUT.toNanos();
-    while (true) {
+    for (int attempt = 1; ; attempt++) {
       try {
         return call.get();
       } catch (AdminException e) {
         if (e.getStatus() != HTTP_UNAVAILABLE || System.nanoTime() - deadlineNanos > 0) {
           throw e;
+        }
+        if (attempt == 1) {
+          progressListener.accept(
+              "Retrying for up to " + OUTAGE_TIMEOUT.toSeconds() + " s. " + e.getMessage());
         }
         Thread.sleep(POLL_PERIOD);
       }

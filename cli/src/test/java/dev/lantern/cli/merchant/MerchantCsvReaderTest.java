@@ -47,7 +47,7 @@ final class MerchantCsvReaderTest {
             "row 5: reference 'm1' is already in row 4",
             "row 7: name is required",
             "row 8: it has more cells than the header",
-            "row 9: 'nobody' is not an email address",
+            "row 9: email 'nobody' is not an email address",
             "row 10: reference '1.23457E+11' was rounded",
             "row 11: a quotation mark is never closed");
   }

@@ -10,6 +10,7 @@ import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -27,6 +28,7 @@ import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.exc.InvalidFormatException;
+import tools.jackson.databind.exc.InvalidNullException;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.ValueInstantiationException;
 import tools.jackson.databind.module.SimpleModule;
@@ -62,10 +64,15 @@ public final class ConfigurationFile {
   /** Reads {@code file}, or throws an {@link OperationException} that names the key and cause. */
   public static ClusterConfiguration read(Path file) {
     if (!Files.isRegularFile(file)) {
-      throw new OperationException("Configuration file " + file + " does not exist");
+      String cause = Files.exists(file) ? " is not a regular file" : " does not exist";
+      throw new OperationException("Configuration file " + file + cause);
     }
     try {
-      rejectUnknownKeys(MAPPER.readTree(file), MAPPER.constructType(ClusterConfiguration.class));
+      JsonNode root = MAPPER.readTree(file);
+      if (!root.isObject()) {
+        throw new OperationException(file + ": expected a YAML mapping with keys such as nodes");
+      }
+      rejectUnknownKeys(root, MAPPER.constructType(ClusterConfiguration.class));
       return MAPPER
           .readerFor(ClusterConfiguration.class)
           .withAttribute(Path.class, file.toAbsolutePath())
@@ -150,6 +157,9 @@ public final class ConfigurationFile {
               + invalid.getValue()
               + "'";
       case MismatchedInputException missing when isMissingKey(missing) -> "this key is required";
+      case InvalidNullException _ -> "expected a value";
+      case MismatchedInputException mismatch when mismatch.getTargetType() != null ->
+          "expected " + describeType(mismatch.getTargetType());
       default ->
           error.getOriginalMessage()
               + (error.getLocation() == null || error.getLocation().getLineNr() < 1
@@ -163,6 +173,15 @@ public final class ConfigurationFile {
   }
 
   private static String describeType(Class<?> type) {
+    if (Collection.class.isAssignableFrom(type)) {
+      return "a list, with '- ' before each item";
+    }
+    if (type == Endpoint.class || type == ServiceAddress.class) {
+      return "host:port, in quotation marks if the host is an IPv6 address";
+    }
+    if (type.isRecord() || Map.class.isAssignableFrom(type)) {
+      return "a mapping of keys to values";
+    }
     if (!type.isEnum()) {
       return "a value of type " + type.getSimpleName().toLowerCase(Locale.ROOT);
     }

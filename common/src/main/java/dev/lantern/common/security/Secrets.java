@@ -88,7 +88,7 @@ public final class Secrets {
     }
   }
 
-  Path getAdminTokenFile() {
+  public Path getAdminTokenFile() {
     return directory.resolve("admin.token");
   }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConfigurationFileTest {
   private static final String VALID_TEXT =
@@ -113,6 +114,10 @@ class ConfigurationFileTest {
           drain_margin_ms: 9   | # none             | acquirers[0].settlement.drain_margin_ms: this key is required
           weight: 1            | weight: -1         | acquirers[0]: weight
           Europe/London        | Europe/Londn       | acquirers[0].settlement.cutoff_zone:
+          - name: first        | `  name: first`    | acquirers: expected a list
+          {a: "x:1", b: "x:2"} | x:1                | acquirers[0].connection.endpoints: expected a mapping
+          admin: g1:7001       | admin: 7001        | nodes[0].admin: expected host:port
+          "x:2"                | null               | acquirers[0].connection.endpoints.b: expected a value
           sites:               | sites: [           | line
           """)
   void namesKeyAndCause(String original, String replacement, String expectedMessage) {
@@ -120,6 +125,13 @@ class ConfigurationFileTest {
         .isInstanceOf(OperationException.class)
         .hasMessageContaining("lantern.yaml: ")
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "# A comment.", "the-content-of-admin.token"})
+  void rejectsOtherFileWithoutPrintingItsContent(String text) {
+    assertThatThrownBy(() -> readText(text))
+        .hasMessageEndingWith("lantern.yaml: expected a YAML mapping with keys such as nodes");
   }
 
   private ClusterConfiguration readText(String text) throws IOException {

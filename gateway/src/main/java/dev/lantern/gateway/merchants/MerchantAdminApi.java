@@ -25,6 +25,8 @@ public final class MerchantAdminApi {
 
   private static final int MAX_TEXT_LENGTH = 200;
 
+  private static final Pattern EMAIL = Pattern.compile("[^@ ]+@[^@ ]+");
+
   private MerchantAdminApi() {}
 
   /** A merchant to create. The constructor throws for a value that the API does not accept. */
@@ -33,7 +35,7 @@ public final class MerchantAdminApi {
     public NewMerchant {
       requireText("name", name);
       checkText("reference", reference);
-      checkText("email", email);
+      checkEmail(email);
       parseKeyHash(apiKeySha256);
     }
   }
@@ -99,6 +101,14 @@ public final class MerchantAdminApi {
     }
     checkText(field, value);
     return value;
+  }
+
+  /** Throws unless {@code email} is absent, empty or has the form of an email address. */
+  public static void checkEmail(@Nullable String email) {
+    checkText("email", email);
+    if (email != null && !email.isEmpty() && !EMAIL.matcher(email).matches()) {
+      throw new IllegalArgumentException("email '" + email + "' is not an email address");
+    }
   }
 
   private static void checkText(String field, @Nullable String value) {

@@ -42,7 +42,8 @@ final class GroupRecovery {
     }
     return acceptor.getRecord().hasAccepted()
         ? "it waits for its disk"
-        : "no witness has a state file; run 'lantern init' for a new cluster";
+        : "no witness has a state file; if the stores have data, see 'lantern cluster"
+            + " rebuild-witnesses', and for a new cluster 'lantern init --witness'";
   }
 
   /** Completes the recovery if possible, and otherwise repeats the unanswered requests. */

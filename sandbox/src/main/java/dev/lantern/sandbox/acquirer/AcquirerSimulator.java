@@ -91,9 +91,12 @@ final class AcquirerSimulator implements AutoCloseable {
   void applyMode(SimulatorMode mode, int minMs, int maxMs) {
     switch (mode) {
       case SLOW -> {
-        if (minMs < 0 || maxMs < minMs) {
+        if (minMs < 0 || maxMs < Math.max(1, minMs)) {
           throw new IllegalArgumentException(
-              "slow needs 0 <= --min-ms <= --max-ms, got " + minMs + " and " + maxMs);
+              "slow needs 0 <= --min-ms <= --max-ms and --max-ms >= 1, got "
+                  + minMs
+                  + " and "
+                  + maxMs);
         }
         slowRange = new LatencyRange(minMs, maxMs);
         faults.remove(SimulatorMode.DOWN);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExecutionException;
+import picocli.CommandLine.Model.PositionalParamSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
@@ -52,9 +53,12 @@ public final class FaultCommands {
             .toList();
   }
 
-  /** Checks the syntax of {@code words}, and returns the action that injects the fault. */
+  /**
+   * Checks the syntax and target of {@code words}, and returns the action that injects the fault.
+   */
   Runnable parseFault(List<String> words) {
     ParseResult parsed = parseWords(new CommandLine(this), words);
+    checkTargets(parsed.subcommand());
     return () -> {
       try {
         new CommandLine.RunLast().execute(parsed);
@@ -217,17 +221,25 @@ public final class FaultCommands {
   @Command(name = "heal", description = "End that cut, or all cuts.")
   void healCuts(
       @Parameters(paramLabel = "FAULT", arity = "0..1") @Nullable String fault,
-      @Parameters(paramLabel = "SITE", arity = "0..1") @Nullable String target) {
+      @Parameters(paramLabel = "TARGET", arity = "0..1") @Nullable String target) {
     List<String> labels = Stream.of(Cut.Type.values()).map(Cut.Type::getLabel).toList();
     if (fault != null && !labels.contains(fault)) {
       throw new OperationException("Expected one of the cuts " + labels + ", got '" + fault + "'");
     }
-    if (target != null) {
-      processes.findNodes(target);
-    }
     network.removeCuts(cut ->
         (fault == null || cut.type().getLabel().equals(fault))
             && (target == null || cut.target().isEmpty() || cut.target().equalsIgnoreCase(target)));
+  }
+
+  /** Lets the demo reject a mistyped target before it starts a cluster. */
+  private void checkTargets(ParseResult fault) {
+    for (PositionalParamSpec parameter : fault.matchedPositionals()) {
+      switch (parameter.paramLabel()) {
+        case "TARGET", "NODE" -> processes.findNodes(parameter.getValue());
+        case "SITE" -> parseSite(parameter.getValue());
+        default -> {}
+      }
+    }
   }
 
   private void addCut(Cut.Type type, String target, Direction direction) {

@@ -127,7 +127,7 @@ public final class SandboxCluster {
     processes.killAll();
   }
 
-  /** Throws unless {@code words} name a fault and have its arguments. */
+  /** Throws unless {@code words} name a fault, its arguments and an existing target. */
   public void checkFaultSyntax(List<String> words) {
     parseFault(words);
   }

@@ -224,5 +224,6 @@ final class SimulatorOperationTest extends SharedFixtureTest {
     assertThatThrownBy(() -> fixture.setMode("g", "down")).hasMessageContaining("acquirer 'g'");
     assertThatThrownBy(() -> fixture.setMode("a", "fast")).hasMessageContaining("mode 'fast'");
     assertThatThrownBy(() -> fixture.setLatency("a", -1)).hasMessageContaining("--min-ms");
+    assertThatThrownBy(() -> fixture.setLatency("a", 0)).hasMessageContaining("--max-ms >= 1");
   }
 }
