@@ -144,6 +144,13 @@ groups:
         annotations:
           summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days"
           runbook: docs/runbook.md#lanterncertificateexpiring
+      - alert: LanternClockWrong
+        expr: abs(lantern_clock_error_seconds) > 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The system clock of {{ $labels.instance }} is wrong"
+          runbook: docs/runbook.md#lanternclockwrong
       - alert: LanternHeapNearlyFull
         expr: jvm_memory_used_bytes{job="lantern", area="heap"} / jvm_memory_max_bytes > 0.9
         for: 10m

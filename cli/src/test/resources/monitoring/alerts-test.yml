@@ -35,6 +35,7 @@ tests:
       - {series: 'lantern_storage_corruptions_total', values: 0x2000}
       - {series: 'lantern_peer_dropped_messages_total', values: 7x2000}
       - {series: 'lantern_certificate_expiry_timestamp_seconds', values: 9000000x2000}
+      - {series: 'lantern_clock_error_seconds', values: 0x2000}
       - {series: 'jvm_memory_used_bytes{job="lantern", area="heap"}', values: 60x2000}
       - {series: 'jvm_memory_max_bytes{job="lantern", area="heap"}', values: 100x2000}
       - {series: 'lantern_acquirer_connected_loops{acquirer="d"}', values: 4x2000}
@@ -82,6 +83,7 @@ tests:
       - {series: 'lantern_storage_corruptions_total', values: 1x2000}
       - {series: 'lantern_peer_dropped_messages_total', values: 0+9x2000}
       - {series: 'lantern_certificate_expiry_timestamp_seconds', values: 900000x2000}
+      - {series: 'lantern_clock_error_seconds', values: -30x2000}
       - {series: 'jvm_memory_used_bytes{job="lantern", area="heap"}', values: 95x2000}
       - {series: 'jvm_memory_max_bytes{job="lantern", area="heap"}', values: 100x2000}
       - {series: 'lantern_acquirer_connected_loops{acquirer="d"}', values: 0x2000}
@@ -114,6 +116,7 @@ tests:
           - {labels: '{alertname="LanternPeerUnreachable"}', value: 1}
           - {labels: '{alertname="LanternPeerMessagesDropped"}', value: 1}
           - {labels: '{alertname="LanternCertificateExpiring"}', value: 1}
+          - {labels: '{alertname="LanternClockWrong"}', value: 1}
           - {labels: '{alertname="LanternHeapNearlyFull"}', value: 1}
           - {labels: '{alertname="LanternAcquirerUnreachable"}', value: 1}
           - {labels: '{alertname="LanternAcquirerFailing"}', value: 1}

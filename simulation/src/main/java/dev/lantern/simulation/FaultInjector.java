@@ -127,8 +127,10 @@ final class FaultInjector {
       }
       case WRONG_WALL_CLOCK -> {
         long errorMillis = random.nextLong(-MAX_CLOCK_ERROR_MILLIS, MAX_CLOCK_ERROR_MILLIS);
-        machines.forEach(machine -> machine.setWallClockErrorMillis(errorMillis));
-        yield () -> machines.forEach(machine -> machine.setWallClockErrorMillis(0));
+        // The witnesses correct one location's clocks, so half of the faults reach every clock.
+        List<Machine> clocks = errorMillis % 2 == 0 ? machines : List.copyOf(cluster.getMachines());
+        clocks.forEach(machine -> machine.setWallClockErrorMillis(errorMillis));
+        yield () -> clocks.forEach(machine -> machine.setWallClockErrorMillis(0));
       }
       case ACQUIRER_CUT -> cluster.getAcquirerLinks().addCut(isTarget, random.nextBoolean());
       case ACQUIRER_FAULT -> {

@@ -200,7 +200,7 @@ class BatchCloseTest {
   void followsTheAcquirersClockAtACutoff(AcquirerContract contract, int wallClockErrorHours) {
     SettlementFixture fixture = new SettlementFixture(contract, 1, Duration.ofMinutes(8));
     long errorMs = Duration.ofHours(wallClockErrorHours).toMillis();
-    fixture.applyToSite(Location.A, machine -> machine.setWallClockErrorMillis(errorMs));
+    fixture.setAllClockErrors(errorMs);
     long marginStartMs = fixture.cutoffMs - DRAIN_MARGIN_MS;
 
     while (fixture.getNowMs() < fixture.cutoffMs + 20_000) {

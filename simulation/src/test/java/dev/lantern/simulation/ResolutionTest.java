@@ -164,7 +164,7 @@ class ResolutionTest {
     fixture.startPayments(10);
     fixture.runFor(Duration.ofSeconds(2));
     fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
-    fixture.applyToSite(Location.A, machine -> machine.setWallClockErrorMillis(20_000));
+    fixture.setAllClockErrors(20_000);
     fixture.runFor(FINAL_ANSWER_TIMEOUT);
     fixture.acquirer.setMode(Mode.NORMAL);
 

@@ -111,6 +111,11 @@ final class SettlementFixture {
     cluster.getMachines().stream().filter(m -> m.getNode().location() == site).forEach(action);
   }
 
+  /** Makes every location's clocks wrong alike, which the witnesses cannot correct. */
+  void setAllClockErrors(long errorMs) {
+    cluster.getMachines().forEach(machine -> machine.setWallClockErrorMillis(errorMs));
+  }
+
   /** Submits {@code count} sales at once, and returns when they have been sent. */
   void startPayments(int count) {
     int expectedSendCount = getSentCalls(AcquirerCall.KindCase.AUTHORIZE).size() + count;

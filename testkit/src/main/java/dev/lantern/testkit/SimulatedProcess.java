@@ -5,6 +5,7 @@ import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.common.runtime.WallClock;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -19,6 +20,7 @@ public final class SimulatedProcess implements Scheduler {
   private final SimulatedWorld world;
   private final String node;
   private final long monotonicOriginNanos;
+  private final WallClock wallClock;
   private final Map<HandlerKey, BiConsumer<Address, Message>> handlers = new HashMap<>();
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private long wallClockErrorMillis;
@@ -29,6 +31,9 @@ public final class SimulatedProcess implements Scheduler {
     this.world = world;
     this.node = node;
     this.monotonicOriginNanos = world.getRandom().nextLong(-(1L << 60), 1L << 60);
+    this.wallClock =
+        new WallClock(
+            () -> world.getWallClockMillis() + wallClockErrorMillis, this::getMonotonicNanos);
   }
 
   public boolean isAlive() {
@@ -69,8 +74,8 @@ public final class SimulatedProcess implements Scheduler {
   }
 
   @Override
-  public long getWallClockMillis() {
-    return world.getWallClockMillis() + wallClockErrorMillis;
+  public WallClock getWallClock() {
+    return wallClock;
   }
 
   @Override

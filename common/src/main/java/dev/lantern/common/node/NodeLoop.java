@@ -5,6 +5,7 @@ import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.common.runtime.WallClock;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
@@ -17,14 +18,21 @@ import java.util.random.RandomGenerator;
 public final class NodeLoop implements Scheduler {
   private final EventLoop eventLoop;
   private final Network network;
+  private final WallClock wallClock;
   private final Rpc rpc;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
   /** Wraps {@code eventLoop}, on which {@code network} must deliver its messages. */
-  public NodeLoop(EventLoop eventLoop, Network network) {
+  public NodeLoop(EventLoop eventLoop, Network network, WallClock wallClock) {
+    this.wallClock = wallClock;
     this.eventLoop = eventLoop;
     this.network = network;
     this.rpc = new Rpc(this, network);
+  }
+
+  /** Returns a clock over the operating system's clocks. */
+  public static WallClock createWallClock() {
+    return new WallClock(System::currentTimeMillis, System::nanoTime);
   }
 
   /** Returns the epoll event loop, for channels that should share this thread. */
@@ -61,8 +69,8 @@ public final class NodeLoop implements Scheduler {
   }
 
   @Override
-  public long getWallClockMillis() {
-    return System.currentTimeMillis();
+  public WallClock getWallClock() {
+    return wallClock;
   }
 
   @Override

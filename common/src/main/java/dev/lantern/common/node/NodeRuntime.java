@@ -6,6 +6,7 @@ import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.ConfigurationFile;
 import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.common.runtime.WallClock;
 import dev.lantern.common.security.Secrets;
 import dev.lantern.common.security.TlsIdentity;
 import dev.lantern.common.transport.PacedIoHandler;
@@ -15,6 +16,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.core.metrics.Gauge;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmMetrics;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -50,6 +52,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final PeerDirectory peers;
   private final ConfigurationWatcher watcher;
   private final PrometheusRegistry metrics = new PrometheusRegistry();
+  private final WallClock wallClock = NodeLoop.createWallClock();
   private final AdminServer adminServer;
   private final DataDirectoryLock directoryLock;
   private final PeerTransport transport;
@@ -74,13 +77,18 @@ public final class NodeRuntime implements AutoCloseable {
     transport = new PeerTransport(node, peers, secrets, eventLoops);
     List<NodeLoop> nodeLoops = new ArrayList<>();
     for (int index = 0; index < eventLoops.size(); index++) {
-      nodeLoops.add(new NodeLoop(eventLoops.get(index), transport.getNetwork(index)));
+      nodeLoops.add(new NodeLoop(eventLoops.get(index), transport.getNetwork(index), wallClock));
     }
     loops = List.copyOf(nodeLoops);
 
     JvmMetrics.builder().register(metrics);
     transport.registerMetrics(metrics);
     registerCertificateMetrics();
+    GaugeWithCallback.builder()
+        .name("lantern_clock_error_seconds")
+        .help("How far the system clock is ahead of the time on which two locations agree")
+        .callback(gauge -> gauge.call(wallClock.getErrorMillis() / 1000.0))
+        .register(metrics);
     adminServer.addStreamRoute(
         "GET",
         "/metrics",

@@ -13,8 +13,16 @@ public interface Scheduler extends Executor {
   /** Returns the monotonic clock. Only differences are meaningful. */
   long getMonotonicNanos();
 
-  /** Returns Unix time, which can be wrong by hours. Safety must never depend on it. */
-  long getWallClockMillis();
+  /** Returns the clock that all loops of the process share. */
+  WallClock getWallClock();
+
+  /**
+   * Returns Unix time. It is wrong if the clocks of two locations are, so safety must never depend
+   * on it.
+   */
+  default long getWallClockMillis() {
+    return getWallClock().getMillis();
+  }
 
   /** Runs {@code task} on this loop after at least {@code delayNanos}. */
   Cancellable schedule(long delayNanos, Runnable task);

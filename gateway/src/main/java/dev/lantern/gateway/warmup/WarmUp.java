@@ -115,7 +115,9 @@ public final class WarmUp {
       int requestCount,
       BooleanSupplier isCancelled) {
     Address address = new Address(NODE, 1);
-    NodeLoop loop = new NodeLoop(eventLoop, new LoopbackNetwork(address, eventLoop));
+    NodeLoop loop =
+        new NodeLoop(
+            eventLoop, new LoopbackNetwork(address, eventLoop), NodeLoop.createWallClock());
     RequestDispatcher dispatcher = loop.callAndWait(() -> createDispatcher(loop, address));
     ConnectionGroup connections =
         new ConnectionGroup(eventLoop, serverContext, HttpLimits.createDefaults(), dispatcher);

@@ -14,6 +14,7 @@ import dev.lantern.payments.acquirer.proto.ReverseCall;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.resolution.proto.LaneId;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;

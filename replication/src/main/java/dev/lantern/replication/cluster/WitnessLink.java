@@ -25,6 +25,9 @@ final class WitnessLink {
   static final long REPORT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_UNANSWERED_PERIODS = 5;
 
+  /** The time in a slower response is too uncertain to judge the system clock by. */
+  private static final long MAX_CLOCK_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final Scheduler scheduler;
   private final Network network;
   private final List<String> witnesses;
@@ -51,6 +54,7 @@ final class WitnessLink {
         (source, response) -> {
           if (response.getIncarnation() == incarnation && witnesses.contains(source.node())) {
             responses.recordResponse(source.node());
+            adoptAgreedTime(response);
             onResponse.accept(source.node(), response);
           }
         });
@@ -78,6 +82,7 @@ final class WitnessLink {
             .setNode(network.getLocalAddress().node())
             .setIncarnation(incarnation)
             .setSentNanos(scheduler.getMonotonicNanos())
+            .setSystemTimeMillis(scheduler.getWallClock().getSystemMillis())
             .setViewRevision(view.getRevision())
             .addAllSilentWitnesses(responses.getSilentNodes())
             .build());
@@ -85,6 +90,16 @@ final class WitnessLink {
 
   void broadcastMessage(Message message) {
     witnesses.forEach(witness -> network.send(Address.ofControlLoop(witness), message));
+  }
+
+  private void adoptAgreedTime(NodeReportResponse response) {
+    long roundTripNanos = scheduler.getMonotonicNanos() - response.getSentNanos();
+    if (response.getAgreedTimeMillis() != 0 && roundTripNanos <= MAX_CLOCK_ROUND_TRIP_NANOS) {
+      scheduler
+          .getWallClock()
+          .setReference(
+              response.getAgreedTimeMillis(), response.getSentNanos() + roundTripNanos / 2);
+    }
   }
 
   private void applyUpdate(ViewUpdate update) {

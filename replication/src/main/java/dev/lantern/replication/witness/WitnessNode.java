@@ -12,6 +12,7 @@ import dev.lantern.replication.consensus.WitnessGroup;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.MembershipChange;
 import dev.lantern.replication.proto.NodeReport;
+import dev.lantern.replication.proto.NodeReportResponse;
 import dev.lantern.replication.proto.OperatorCommand;
 import dev.lantern.replication.proto.WitnessObservation;
 import dev.lantern.replication.proto.WitnessState;
@@ -49,6 +50,7 @@ public final class WitnessNode {
   private final ClusterHealth health;
   private final ClusterController controller;
   private final LeaseGrantor grantor;
+  private final ClockQuorum clocks;
   private final ViewPublisher publisher;
   private final WitnessGroup group;
   private final Map<Integer, MembershipChange> queuedChangesByShard = new TreeMap<>();
@@ -80,6 +82,7 @@ public final class WitnessNode {
     this.health = new ClusterHealth(topology);
     this.controller = new ClusterController(topology, health, timings, eventLog);
     this.grantor = new LeaseGrantor(scheduler, topology, network.getLocalAddress().node(), timings);
+    this.clocks = new ClockQuorum(scheduler, topology, network.getLocalAddress().node());
     this.publisher = new ViewPublisher(scheduler, network, topology);
     this.group = new WitnessGroup(scheduler, network, peers, disk, this::handleCommit);
     this.lastTickNanos = scheduler.getMonotonicNanos();
@@ -142,6 +145,7 @@ public final class WitnessNode {
         TimeUnit.NANOSECONDS.toMillis(scheduler.getMonotonicNanos() - lastTickNanos);
     lastTickNanos += TimeUnit.MILLISECONDS.toNanos(elapsedMillis);
     health.advanceClock(elapsedMillis);
+    clocks.updateAgreement();
     trackLeadership();
     if (state.hasView()) {
       shareObservation();
@@ -187,8 +191,11 @@ public final class WitnessNode {
       return;
     }
     health.recordReport(report);
+    clocks.recordReport(report);
     if (!isRelayed && state.hasView()) {
-      network.send(source, grantor.respondToReport(report, state.getView()));
+      NodeReportResponse response = grantor.respondToReport(report, state.getView());
+      network.send(
+          source, response.toBuilder().setAgreedTimeMillis(clocks.getAgreedMillis()).build());
       publisher.repairNode(report);
       relayToLeader(report);
     }

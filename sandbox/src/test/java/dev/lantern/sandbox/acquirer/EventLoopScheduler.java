@@ -2,8 +2,10 @@ package dev.lantern.sandbox.acquirer;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.common.runtime.WallClock;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -22,8 +24,8 @@ record EventLoopScheduler(EventLoop eventLoop) implements Scheduler {
   }
 
   @Override
-  public long getWallClockMillis() {
-    return System.currentTimeMillis();
+  public WallClock getWallClock() {
+    return NodeLoop.createWallClock();
   }
 
   @Override

@@ -1,0 +1,89 @@
+package dev.lantern.replication.witness;
+
+import dev.lantern.common.runtime.Location;
+import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.common.runtime.Topology;
+import dev.lantern.common.runtime.WallClock;
+import dev.lantern.replication.proto.NodeReport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Finds the time on which the system clocks of two locations agree. A location's time is the median
+ * of its nodes' clocks, so neither one node nor one location's time service can move the result.
+ */
+final class ClockQuorum {
+  private static final long READING_LIFETIME_MILLIS = 1_000;
+
+  /** A system clock's distance from this witness's monotonic clock. */
+  private record Reading(Location location, long offsetMillis, long receivedMillis) {}
+
+  private final Scheduler scheduler;
+  private final Topology topology;
+  private final String witness;
+  private final Map<String, Reading> readingsByNode = new HashMap<>();
+  private OptionalLong agreedOffsetMillis = OptionalLong.empty();
+
+  ClockQuorum(Scheduler scheduler, Topology topology, String witness) {
+    this.scheduler = scheduler;
+    this.topology = topology;
+    this.witness = witness;
+  }
+
+  /** Counts the clock in {@code report}, which release 0.1.0 does not send. */
+  void recordReport(NodeReport report) {
+    if (report.getSystemTimeMillis() != 0) {
+      recordReading(report.getNode(), report.getSystemTimeMillis());
+    }
+  }
+
+  /** Recomputes the agreed time, and makes it the reference of this witness's own clock. */
+  void updateAgreement() {
+    recordReading(witness, scheduler.getWallClock().getSystemMillis());
+    long oldestMillis = getMonotonicMillis() - READING_LIFETIME_MILLIS;
+    readingsByNode.values().removeIf(reading -> reading.receivedMillis() < oldestMillis);
+    long[] offsets =
+        Stream.of(Location.values())
+            .flatMapToLong(it -> findMedian(it).stream())
+            .sorted()
+            .toArray();
+    agreedOffsetMillis = OptionalLong.empty();
+    for (int index = 1; index < offsets.length; index++) {
+      if (offsets[index] - offsets[index - 1] <= WallClock.TOLERANCE_MILLIS) {
+        // Every adjacent pair of at most three values includes the one at index 1.
+        agreedOffsetMillis = OptionalLong.of(offsets[1]);
+        scheduler.getWallClock().setReference(getAgreedMillis(), scheduler.getMonotonicNanos());
+      }
+    }
+  }
+
+  /** Returns the agreed Unix time, or 0 if no two locations agree. */
+  long getAgreedMillis() {
+    return agreedOffsetMillis.isEmpty() ? 0 : getMonotonicMillis() + agreedOffsetMillis.getAsLong();
+  }
+
+  private void recordReading(String node, long systemMillis) {
+    long nowMillis = getMonotonicMillis();
+    readingsByNode.put(
+        node, new Reading(topology.getNode(node).location(), systemMillis - nowMillis, nowMillis));
+  }
+
+  private OptionalLong findMedian(Location location) {
+    long[] offsets =
+        readingsByNode.values().stream()
+            .filter(reading -> reading.location() == location)
+            .mapToLong(Reading::offsetMillis)
+            .sorted()
+            .toArray();
+    return offsets.length == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(offsets[offsets.length / 2]);
+  }
+
+  private long getMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(scheduler.getMonotonicNanos());
+  }
+}

@@ -1,0 +1,88 @@
+package dev.lantern.replication.witness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.lantern.testkit.SimulatedProcess;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ClockQuorumTest {
+  private static final long MAX_ERROR_MILLIS = 50;
+
+  private final WitnessCluster cluster = WitnessCluster.startCluster(1);
+
+  @ParameterizedTest
+  @CsvSource({"a-store-1, P8D", "a-, P8D", "a-, -PT3H", "b-, PT3S", "witness-, -P400D"})
+  void correctsTheClocksOfOneNodeOrLocationAtOnce(String prefix, Duration error) {
+    setClockErrors(prefix, error);
+
+    checkClocksFor("", 3_000);
+
+    assertThat(getProcess(cluster.findNodes(prefix).getFirst()).getWallClock().getErrorMillis())
+        .isCloseTo(error.toMillis(), within(MAX_ERROR_MILLIS));
+  }
+
+  @Test
+  void keepsTheLastAgreedTimeWhileNoTwoLocationsAgree() {
+    cluster.killNodes("b-");
+    setClockErrors("a-", Duration.ofDays(8));
+
+    checkClocksFor("a-", 10_000);
+  }
+
+  @Test
+  void correctsANodeThatStartsWithAWrongClockBeforeItLeads() {
+    cluster.killNodes("a-store-1");
+    cluster.runFor(2_000);
+    cluster.startNodes("a-store-1");
+    setClockErrors("a-store-1", Duration.ofDays(8));
+
+    cluster.runFor(200);
+
+    assertThat(cluster.getView().getShardsList())
+        .noneMatch(shard -> shard.getLeader().getNode().equals("a-store-1"));
+    checkClocksFor("", 1_000);
+  }
+
+  @Test
+  void ignoresTheTimeInDelayedResponses() {
+    cluster.pauseNodes("a-store-1");
+    cluster.runFor(10_000);
+    cluster.resumeNodes("a-store-1");
+
+    checkClocksFor("", 1_000);
+  }
+
+  @Test
+  void followsACorrectionOfAllClocks() {
+    setClockErrors("", Duration.ofHours(1));
+
+    cluster.runFor(1_000);
+
+    assertThat(getErrorMillis("a-store-1")).isEqualTo(Duration.ofHours(1).toMillis());
+  }
+
+  private void setClockErrors(String prefix, Duration error) {
+    cluster.findNodes(prefix).forEach(n -> getProcess(n).setWallClockErrorMillis(error.toMillis()));
+  }
+
+  private void checkClocksFor(String prefix, long durationMillis) {
+    for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 10) {
+      for (String node : cluster.findNodes(prefix)) {
+        assertThat(getErrorMillis(node)).as(node).isBetween(-MAX_ERROR_MILLIS, MAX_ERROR_MILLIS);
+      }
+      cluster.runFor(10);
+    }
+  }
+
+  private long getErrorMillis(String node) {
+    return getProcess(node).getWallClockMillis() - cluster.world.getWallClockMillis();
+  }
+
+  private SimulatedProcess getProcess(String node) {
+    return cluster.world.findProcess(node).orElseThrow();
+  }
+}
