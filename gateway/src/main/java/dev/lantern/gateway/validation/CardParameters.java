@@ -1,10 +1,12 @@
 package dev.lantern.gateway.validation;
 
 import dev.lantern.gateway.card.Card;
+import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
 import java.time.LocalDate;
+import java.time.YearMonth;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +21,9 @@ public record CardParameters(Card card, PaymentMethodDetails details) {
   private static final int MAX_NUMBER_LENGTH = 19;
   private static final int CENTURY = 2000;
   private static final int MAX_VALIDITY_YEARS = 50;
+
+  /** Far above an attempt's send deadline (P1) plus the difference between two gateways' clocks. */
+  private static final long EXPIRY_GRACE_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
   /** Validates {@code parameters}, such as those under {@code payment_method_data}. */
   public static CardParameters parsePaymentMethod(Parameters parameters, long nowMillis) {
@@ -51,20 +56,35 @@ public record CardParameters(Card card, PaymentMethodDetails details) {
     long month = parameters.requireInteger("exp_month");
     long givenYear = parameters.requireInteger("exp_year");
     long year = givenYear >= 0 && givenYear < 100 ? CENTURY + givenYear : givenYear;
-    // The previous day in UTC: the card's month may not have ended in the cardholder's time zone.
-    LocalDate date = LocalDate.ofEpochDay(TimeUnit.MILLISECONDS.toDays(nowMillis) - 1);
-    if (year < date.getYear() || year > date.getYear() + MAX_VALIDITY_YEARS) {
+    validateExpiry(parameters, month, year, nowMillis);
+    return new Card(number, (int) month, (int) year, cvc == null ? "" : cvc);
+  }
+
+  private static void validateExpiry(Parameters parameters, long month, long year, long nowMillis) {
+    YearMonth oldest = getOldestValidMonth(nowMillis);
+    YearMonth previous = getOldestValidMonth(nowMillis - EXPIRY_GRACE_MILLIS);
+    if (previous.isBefore(oldest)
+        && year == previous.getYear()
+        && month == previous.getMonthValue()) {
+      // An earlier attempt with this key may have been valid, and may not have committed yet.
+      throw new ApiException(ApiError.UNAVAILABLE);
+    }
+    if (year < oldest.getYear() || year > oldest.getYear() + MAX_VALIDITY_YEARS) {
       throw ApiException.ofInvalidCard(
           "invalid_expiry_year",
           parameters.getName("exp_year"),
           "Your card's expiration year is invalid.");
     }
-    if (month < 1 || month > 12 || (year == date.getYear() && month < date.getMonthValue())) {
+    if (month < 1 || month > 12 || (year == oldest.getYear() && month < oldest.getMonthValue())) {
       throw ApiException.ofInvalidCard(
           "invalid_expiry_month",
           parameters.getName("exp_month"),
           "Your card's expiration month is invalid.");
     }
-    return new Card(number, (int) month, (int) year, cvc == null ? "" : cvc);
+  }
+
+  /** Uses the previous day in UTC: the month may not have ended in the cardholder's time zone. */
+  private static YearMonth getOldestValidMonth(long nowMillis) {
+    return YearMonth.from(LocalDate.ofEpochDay(TimeUnit.MILLISECONDS.toDays(nowMillis) - 1));
   }
 }

@@ -14,9 +14,12 @@ import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.replication.cluster.GatewayMode;
 import dev.lantern.testkit.SimulatedWorld;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class RequestDispatcherTest {
   private static final String PAYMENT_ID =
@@ -92,6 +95,28 @@ final class RequestDispatcherTest {
 
     assertThat(active.submissionCount).isZero();
     assertThat(active.getStatuses()).containsExactly(503);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "2031-01-01T23:59:58Z, 12, 200",
+    "2031-01-02T00:00:00Z, 12, 503",
+    "2031-01-02T00:00:59Z, 12, 503",
+    "2031-01-02T00:01:00Z, 12, 402",
+    "2031-01-02T00:00:00Z, 11, 402"
+  })
+  void refusesAnExpiredCardOnlyOnceNoEarlierAttemptCanCharge(
+      Instant time, int expiryMonth, int expectedStatus) {
+    active.process.setWallClockErrorMillis(time.toEpochMilli() - world.getWallClockMillis());
+
+    active.sendPost(
+        "/v1/payment_intents",
+        "amount=50&currency=usd&confirm=true&payment_method_data[card][number]=4242424242424242"
+            + "&payment_method_data[card][exp_year]=2030&payment_method_data[card][exp_month]="
+            + expiryMonth);
+    runFor(1_100);
+
+    assertThat(active.getStatuses()).containsExactly(expectedStatus);
   }
 
   @Test
