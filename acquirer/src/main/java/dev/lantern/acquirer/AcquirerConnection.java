@@ -64,7 +64,8 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     this.lateResultHandler = lateResultHandler;
     this.link =
         switch (profile.connection().protocol()) {
-          case ISO_8583 -> new IsoLink(channel, this, this::decryptCard);
+          case ISO_8583 ->
+              new IsoLink(channel, this, this::decryptCard, scheduler::getWallClockMillis);
           case HTTP_JSON -> new HttpLink(profile.connection().serverName(), this);
         };
   }

@@ -310,9 +310,9 @@ class BatchCloseTest {
             .findFirst()
             .orElseThrow()
             .getId();
-    sendUnrecordedCall(
-        fixture,
-        AcquirerCall.newBuilder().setReverse(ReverseCall.newBuilder().setTransactionId(lostId)));
+    ReverseCall.Builder reversal = ReverseCall.newBuilder().setTransactionId(lostId);
+    reversal.getOperationBuilder().setAmount(100);
+    sendUnrecordedCall(fixture, AcquirerCall.newBuilder().setReverse(reversal));
 
     fixture.closeBatch();
 

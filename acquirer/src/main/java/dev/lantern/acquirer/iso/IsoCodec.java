@@ -18,6 +18,7 @@ import java.time.ZoneOffset;
 import java.util.Currency;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Translates calls to ISO 8583 requests, and responses to results. */
 final class IsoCodec {
@@ -25,7 +26,8 @@ final class IsoCodec {
 
   private IsoCodec() {}
 
-  static IsoMessage encodeCall(AcquirerCall call, Function<ByteString, String> cardDecryptor) {
+  static IsoMessage encodeCall(
+      AcquirerCall call, Function<ByteString, String> cardDecryptor, LongSupplier wallClock) {
     return switch (call.getKindCase()) {
       case AUTHORIZE -> encodeAuthorization(call.getAuthorize());
       case CAPTURE ->
@@ -37,7 +39,7 @@ final class IsoCodec {
           encodeOperation(
                   IsoCodes.FINANCIAL, IsoCodes.PROCESSING_REFUND, call.getRefund().getOperation())
               .setNumber(IsoField.TRANSACTION_ID, call.getRefund().getChargeTransactionId());
-      case REVERSE -> encodeReversal(call.getReverse(), cardDecryptor);
+      case REVERSE -> encodeReversal(call.getReverse(), cardDecryptor, wallClock.getAsLong());
       case INQUIRE -> encodeAdministrative(IsoCodes.PROCESSING_INQUIRY, call);
       case LIST_TRANSACTIONS -> encodeAdministrative(IsoCodes.PROCESSING_LIST_TRANSACTIONS, call);
       case INQUIRE_BATCH -> encodeAdministrative(IsoCodes.PROCESSING_BATCH_INQUIRY, call);
@@ -102,10 +104,17 @@ final class IsoCodec {
   }
 
   private static IsoMessage encodeReversal(
-      ReverseCall call, Function<ByteString, String> cardDecryptor) {
+      ReverseCall call, Function<ByteString, String> cardDecryptor, long nowMillis) {
     int type = call.getIsRepeat() ? IsoCodes.REVERSAL_REPEAT : IsoCodes.REVERSAL;
     AcquirerOperation original = call.getOperation();
-    IsoMessage request = encodeReference(type, original.getReference());
+    String processingCode =
+        call.getOriginalKind() == TransactionKind.TRANSACTION_KIND_REFUND
+            ? IsoCodes.PROCESSING_REFUND
+            : IsoCodes.PROCESSING_PURCHASE;
+    // Field 7 is the reversal's own time. The original's time is in field 90.
+    IsoMessage request =
+        encodeOperation(
+            type, processingCode, original.toBuilder().setCreatedAtMs(nowMillis).build());
     if (call.getTransactionId() != 0) {
       return request.setNumber(IsoField.TRANSACTION_ID, call.getTransactionId());
     }
@@ -126,19 +135,20 @@ final class IsoCodec {
 
   private static IsoMessage encodeOperation(
       int type, String processingCode, AcquirerOperation operation) {
-    Currency currency = Currency.getInstance(operation.getCurrency().toUpperCase(Locale.ROOT));
-    return encodeReference(type, operation.getReference())
-        .setField(IsoField.PROCESSING_CODE, processingCode)
-        .setNumber(IsoField.AMOUNT, operation.getAmount())
-        .setField(IsoField.TRANSMISSION_TIME, formatTransmissionTime(operation.getCreatedAtMs()))
-        .setNumber(IsoField.CURRENCY, currency.getNumericCode());
-  }
-
-  private static IsoMessage encodeReference(int type, long reference) {
-    return new IsoMessage(type)
-        .setField(IsoField.RETRIEVAL_REFERENCE, AcquirerReferences.formatReference(reference))
-        .setField(IsoField.TERMINAL_ID, AcquirerReferences.formatTerminalId(reference))
-        .setNumber(IsoField.STAN, AcquirerReferences.getStan(reference));
+    long reference = operation.getReference();
+    IsoMessage request =
+        new IsoMessage(type)
+            .setField(IsoField.PROCESSING_CODE, processingCode)
+            .setNumber(IsoField.AMOUNT, operation.getAmount())
+            .setField(
+                IsoField.TRANSMISSION_TIME, formatTransmissionTime(operation.getCreatedAtMs()))
+            .setNumber(IsoField.STAN, AcquirerReferences.getStan(reference))
+            .setField(IsoField.RETRIEVAL_REFERENCE, AcquirerReferences.formatReference(reference))
+            .setField(IsoField.TERMINAL_ID, AcquirerReferences.formatTerminalId(reference));
+    String currency = operation.getCurrency().toUpperCase(Locale.ROOT);
+    return currency.isEmpty()
+        ? request
+        : request.setNumber(IsoField.CURRENCY, Currency.getInstance(currency).getNumericCode());
   }
 
   private static IsoMessage encodeAdministrative(String processingCode, AcquirerCall call) {

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * ISO 8583 on one connection. Responses are matched by the call id in the echo data, because a STAN
@@ -20,10 +21,16 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
   private final Channel channel;
   private final Listener listener;
   private final Function<ByteString, String> cardDecryptor;
+  private final LongSupplier wallClock;
   private long nextCallId = 1;
 
   /** Creates a link that obtains the card numbers of reversals from {@code cardDecryptor}. */
-  public IsoLink(Channel channel, Listener listener, Function<ByteString, String> cardDecryptor) {
+  public IsoLink(
+      Channel channel,
+      Listener listener,
+      Function<ByteString, String> cardDecryptor,
+      LongSupplier wallClock) {
+    this.wallClock = wallClock;
     this.channel = channel;
     this.listener = listener;
     this.cardDecryptor = cardDecryptor;
@@ -42,7 +49,8 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
   @Override
   public long writeCall(AcquirerCall call) {
     long callId = nextCallId++;
-    writeMessage(IsoCodec.encodeCall(call, cardDecryptor).setNumber(IsoField.ECHO_DATA, callId));
+    writeMessage(
+        IsoCodec.encodeCall(call, cardDecryptor, wallClock).setNumber(IsoField.ECHO_DATA, callId));
     return callId;
   }
 

@@ -16,9 +16,11 @@ import net.jqwik.api.constraints.LongRange;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pins the bytes on the wire, which the simulators cannot check: they share the message class. */
 final class IsoCodecTest {
+  private static final long NOW_MILLIS = Instant.parse("2031-02-03T04:07:08Z").toEpochMilli();
   private static final AcquirerOperation OPERATION =
       AcquirerOperation.newBuilder()
           .setReference(1_000_041)
@@ -63,10 +65,14 @@ final class IsoCodecTest {
         .isEqualTo(
             String.join(
                 "",
-                "0421 80200000088000000000004000000000 ",
+                "0421 b2200000088080000000004000000000 ",
+                "000000",
+                "000000001999",
+                "0203040708",
                 "000043",
                 "00000000LFMX",
                 "00000001",
+                "840",
                 "02000000430203040506" + "0".repeat(22)));
   }
 
@@ -101,13 +107,34 @@ final class IsoCodecTest {
     assertThat(IsoCodec.decodeResult(response).getStatus()).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"A1B2C3", "ZZZZZZ", "000000", "00A1B2", "A1B2  ", "0ZZZZ ", "0     ", "      "})
+  void keepsAnApprovalCodeWithItsPadding(String code) {
+    IsoMessage response =
+        new IsoMessage(110)
+            .setField(IsoField.RESPONSE_CODE, "00")
+            .setField(IsoField.APPROVAL_CODE, code)
+            .setNumber(IsoField.TRANSACTION_ID, 1);
+
+    int approvalCode = IsoCodec.decodeResult(response).getApprovalCode();
+
+    assertThat(AcquirerReferences.formatApprovalCode(approvalCode)).isEqualTo(code);
+  }
+
+  @Test
+  void readsAFullApprovalCodeAsStoredDataHoldsIt() {
+    assertThat(AcquirerReferences.parseApprovalCode("00001Z")).isEqualTo(71);
+  }
+
   @Property(seed = "1")
   void identifiesReferenceByRrnAndByTerminalAndStan(
       @ForAll @LongRange(min = 0, max = AcquirerReferences.MAX_REFERENCE) long reference) {
     AcquirerCall.Builder call = AcquirerCall.newBuilder();
     call.getReverseBuilder().getOperationBuilder().setReference(reference);
 
-    IsoMessage request = IsoCodec.encodeCall(call.build(), ByteString::toStringUtf8);
+    IsoMessage request =
+        IsoCodec.encodeCall(call.build(), ByteString::toStringUtf8, () -> NOW_MILLIS);
 
     long terminal = Long.parseLong(request.getField(IsoField.TERMINAL_ID), 36);
     assertThat(terminal * 999_999 + request.getNumber(IsoField.STAN) - 1).isEqualTo(reference);
@@ -117,7 +144,8 @@ final class IsoCodecTest {
 
   private static String formatFrame(AcquirerCall.Builder call, int bitmapBytes) {
     byte[] frame =
-        IsoMessageTest.encodeFrame(IsoCodec.encodeCall(call.build(), ByteString::toStringUtf8));
+        IsoMessageTest.encodeFrame(
+            IsoCodec.encodeCall(call.build(), ByteString::toStringUtf8, () -> NOW_MILLIS));
     int fieldOffset = 4 + bitmapBytes;
     return String.join(
         " ",

@@ -18,7 +18,8 @@ final class IsoLinkTest {
 
   @BeforeEach
   void connectLink() throws Exception {
-    new IsoLink(channel, listener, ByteString::toStringUtf8).installHandlers(channel.pipeline());
+    new IsoLink(channel, listener, ByteString::toStringUtf8, () -> 0)
+        .installHandlers(channel.pipeline());
     channel.register();
     assertThat(readMessage().getField(IsoField.NETWORK_CODE)).isEqualTo("001");
   }

@@ -17,6 +17,8 @@ public final class AcquirerReferences {
   private static final int STAN_COUNT = 999_999;
   private static final int TERMINAL_ID_LENGTH = 8;
   private static final long TERMINAL_COUNT = Math.powExact((long) RADIX, TERMINAL_ID_LENGTH);
+  private static final int APPROVAL_CODE_LENGTH = 6;
+  private static final long FULL_CODE_COUNT = Math.powExact((long) RADIX, APPROVAL_CODE_LENGTH);
 
   private AcquirerReferences() {}
 
@@ -44,14 +46,30 @@ public final class AcquirerReferences {
     return (int) (reference % STAN_COUNT) + 1;
   }
 
-  /** Returns the six characters that the issuer assigned. */
+  /** Returns the characters that the issuer assigned, padded with spaces to six. */
   public static String formatApprovalCode(int approvalCode) {
-    return formatBase36(Integer.toUnsignedLong(approvalCode), 6);
+    long value = Integer.toUnsignedLong(approvalCode);
+    if (value < FULL_CODE_COUNT) {
+      return formatBase36(value, APPROVAL_CODE_LENGTH);
+    }
+    String code = formatBase36(value - FULL_CODE_COUNT, 1).substring(1);
+    return code + " ".repeat(APPROVAL_CODE_LENGTH - code.length());
   }
 
-  /** Inverts {@link #formatApprovalCode}. */
+  /**
+   * Inverts {@link #formatApprovalCode}. A code of fewer than six characters is numbered after the
+   * full ones, behind a digit 1 that preserves its leading zeros.
+   */
   public static int parseApprovalCode(String text) {
-    return Integer.parseUnsignedInt(text, RADIX);
+    String code = text.strip();
+    if (code.length() > APPROVAL_CODE_LENGTH) {
+      throw new IllegalArgumentException("The approval code has length=" + code.length());
+    }
+    long markedValue = Long.parseLong("1" + code, RADIX);
+    return (int)
+        (code.length() == APPROVAL_CODE_LENGTH
+            ? markedValue - FULL_CODE_COUNT
+            : markedValue + FULL_CODE_COUNT);
   }
 
   private static String formatBase36(long value, int minLength) {

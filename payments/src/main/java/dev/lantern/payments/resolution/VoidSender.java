@@ -1,5 +1,6 @@
 package dev.lantern.payments.resolution;
 
+import dev.lantern.payments.proto.OperationKind;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -167,9 +168,11 @@ public final class VoidSender {
               .setOriginalKind(entry.getKind())
               .setTransactionId(entry.getTransactionId())
               .setIsRepeat(callCount > 0 || entry.getIsWatched());
-      if (operation == null) {
+      if (operation == null || operation.getKind() == OperationKind.TOMBSTONE) {
         return reversal.setOperation(
-            AcquirerOperation.newBuilder().setReference(entry.getReference()));
+            AcquirerOperation.newBuilder()
+                .setReference(entry.getReference())
+                .setAmount(entry.getStrayAmount()));
       }
       if (isByReference() && profile.recovery().reversalKey() == ReversalKey.REFERENCE_AND_CARD) {
         reversal.setEncryptedCard(operation.getEncryptedCard());

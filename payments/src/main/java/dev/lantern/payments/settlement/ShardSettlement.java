@@ -247,7 +247,11 @@ public final class ShardSettlement implements SettlementState {
 
   private void voidStray(VoidEntry.Builder entry, AcquirerTransaction stray) {
     VoidEntry strayEntry =
-        entry.setTransactionId(stray.getTransactionId()).setKind(stray.getKind()).build();
+        entry
+            .setTransactionId(stray.getTransactionId())
+            .setKind(stray.getKind())
+            .setStrayAmount(stray.getAmount())
+            .build();
     voids.addEntry(strayEntry);
     exceptions.recordException(
         SettlementException.newBuilder()

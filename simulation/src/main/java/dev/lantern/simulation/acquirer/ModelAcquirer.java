@@ -170,7 +170,7 @@ public final class ModelAcquirer {
   }
 
   private Status reverse(ReverseCall call, long nowMs) {
-    if (irreversibleIds.contains(call.getTransactionId())) {
+    if (irreversibleIds.contains(call.getTransactionId()) || call.getOperation().getAmount() == 0) {
       return Status.REJECTED;
     }
     if (call.getTransactionId() != 0) {
