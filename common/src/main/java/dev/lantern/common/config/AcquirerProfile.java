@@ -40,6 +40,13 @@ public record AcquirerProfile(
     requireAtLeast("weight", weight, 0);
     requireAtLeast("max_latency_ms", maxLatencyMs, 1);
     requireAtLeast("max_request_age_ms", maxRequestAgeMs, 0);
+    // Only a report reveals a late original, which these contracts would otherwise settle or hold.
+    if (settlement.captureKind() == CaptureKind.HOST) {
+      requireReport(settlement, "capture_kind host");
+    }
+    if (recovery.reversalKey() == ReversalKey.TRANSACTION_ID) {
+      requireReport(settlement, "reversal_key transaction-id");
+    }
   }
 
   /** Returns the time after which a call about one operation ends with an unknown result. */
@@ -142,6 +149,12 @@ public record AcquirerProfile(
       requirePresent("cutoff_time", cutoffTime);
       requirePresent("cutoff_zone", cutoffZone);
       requireAtLeast("drain_margin_ms", drainMarginMs, 0);
+    }
+  }
+
+  private static void requireReport(Settlement settlement, String setting) {
+    if (settlement.reportKind() == ReportKind.NONE) {
+      throw new IllegalArgumentException(setting + " requires report_kind transaction-list");
     }
   }
 

@@ -134,6 +134,24 @@ class ConfigurationFileTest {
         .hasMessageEndingWith("lantern.yaml: expected a YAML mapping with keys such as nodes");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "host, reference, capture_kind host",
+    "terminal, transaction-id, reversal_key transaction-id"
+  })
+  void refusesContractThatNeedsAReportWithoutOne(
+      String captureKind, String reversalKey, String setting) {
+    String text =
+        VALID_TEXT
+            .replace("transaction-list", "none")
+            .replace("capture_kind: host", "capture_kind: " + captureKind)
+            .replace("reversal_key: reference", "reversal_key: " + reversalKey);
+
+    assertThatThrownBy(() -> readText(text))
+        .hasMessageContaining(
+            "acquirers[0]: " + setting + " requires report_kind transaction-list");
+  }
+
   private ClusterConfiguration readText(String text) throws IOException {
     return ConfigurationFile.read(Files.writeString(directory.resolve("lantern.yaml"), text));
   }
