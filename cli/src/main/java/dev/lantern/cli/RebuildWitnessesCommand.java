@@ -4,6 +4,9 @@ import dev.lantern.common.OperationException;
 import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.runtime.Location;
+import dev.lantern.replication.proto.AuditRecord;
+import dev.lantern.replication.proto.OperatorAction;
+import dev.lantern.replication.proto.OperatorCommand;
 import dev.lantern.replication.witness.InitialState;
 import dev.lantern.witness.WitnessStateFile;
 import java.io.IOException;
@@ -41,6 +44,9 @@ final class RebuildWitnessesCommand implements Callable<Integer> {
       description = "The site that was active last, or the one that survives.")
   private Location activeSite = Location.A;
 
+  @Option(names = "--reason", paramLabel = "TEXT", description = "Recorded in the audit log.")
+  private String reason = "the witnesses lost their state";
+
   @Override
   public Integer call() throws IOException {
     if (epoch < 2) {
@@ -50,9 +56,22 @@ final class RebuildWitnessesCommand implements Callable<Integer> {
     WitnessStateFile.createFile(
         InitCommand.getWitness(configuration, witnessName),
         InitialState.createRecoveryContent(
-            configuration.toTopology(), configuration.replicasPerSite(), epoch, activeSite));
+            configuration.toTopology(), configuration.replicasPerSite(), createAuditRecord()));
     System.out.println(
         "Start the stores, then the witnesses. Review the reconciliation, then run 'release-hold'.");
     return 0;
+  }
+
+  private AuditRecord createAuditRecord() {
+    return AuditRecord.newBuilder()
+        .setCommand(
+            OperatorCommand.newBuilder()
+                .setAction(OperatorAction.OPERATOR_ACTION_REBUILD_WITNESSES)
+                .setTarget(activeSite.getLabel())
+                .setOperator(System.getProperty("user.name") + "@" + witnessName)
+                .setReason(reason))
+        .setEpoch(epoch)
+        .setTimeMillis(System.currentTimeMillis())
+        .build();
   }
 }

@@ -55,14 +55,15 @@ final class ConsoleRoutes {
   ConsoleRoutes(NodeRuntime runtime, Supplier<List<String>> liveGatewaysSupplier) {
     this.runtime = runtime;
     this.liveGatewaysSupplier = liveGatewaysSupplier;
-    this.client = new AdminClient(runtime.getConfiguration()).withRequestTimeout(RELAY_TIMEOUT);
+    this.client =
+        AdminClient.createRelay(runtime.getConfiguration()).withRequestTimeout(RELAY_TIMEOUT);
   }
 
   void registerRoutes(AdminServer server) {
     registerFile(server, PATH, "index.html", "text/html");
     registerFile(server, PATH + "/console.css", "console.css", "text/css");
     SCRIPTS.forEach(name -> registerFile(server, PATH + "/" + name, name, "text/javascript"));
-    server.addRoute("GET", PATH + "/metrics", _ -> scrapeNodes());
+    server.addRoute("GET", PATH + "/metrics", request -> scrapeNodes(client.onBehalfOf(request)));
     for (String path : RELAYED_PATHS) {
       server.addRoute("GET", PATH + path, request -> relayRequest(path, request));
     }
@@ -95,17 +96,17 @@ final class ConsoleRoutes {
         runtime.getConfiguration().getNodes(Role.GATEWAY).stream()
             .filter(node -> liveGateways.isEmpty() || liveGateways.contains(node.name()))
             .toList();
-    return client.withNodes(gateways).get(path + query, JsonNode.class);
+    return client.onBehalfOf(request).withNodes(gateways).get(path + query, JsonNode.class);
   }
 
-  private Scrape scrapeNodes() throws IOException {
+  private Scrape scrapeNodes(AdminClient relay) throws IOException {
     long timeMs = System.currentTimeMillis();
     List<NodeConfiguration> nodes =
         Stream.of(Role.GATEWAY, Role.STORE)
             .flatMap(role -> runtime.getConfiguration().getNodes(role).stream())
             .toList();
     List<Callable<List<String>>> tasks =
-        nodes.stream().<Callable<List<String>>>map(node -> () -> scrapeNode(node)).toList();
+        nodes.stream().<Callable<List<String>>>map(node -> () -> scrapeNode(relay, node)).toList();
     Map<String, List<String>> samplesByNode = new TreeMap<>();
     try {
       List<Future<List<String>>> results =
@@ -122,8 +123,9 @@ final class ConsoleRoutes {
     return new Scrape(timeMs, samplesByNode);
   }
 
-  private List<String> scrapeNode(NodeConfiguration node) throws IOException {
-    try (InputStream body = client.withNodes(List.of(node)).openStream("GET", "/metrics", null)) {
+  private static List<String> scrapeNode(AdminClient relay, NodeConfiguration node)
+      throws IOException {
+    try (InputStream body = relay.withNodes(List.of(node)).openStream("GET", "/metrics", null)) {
       return new String(body.readAllBytes(), UTF_8)
           .lines()
           .filter(line ->

@@ -56,7 +56,10 @@ public final class WitnessRoutes {
     server.addRoute("GET", STATUS_PATH, _ -> getFullStatus());
     for (OperatorAction action :
         EnumSet.complementOf(
-            EnumSet.of(OperatorAction.OPERATOR_ACTION_UNSPECIFIED, OperatorAction.UNRECOGNIZED))) {
+            EnumSet.of(
+                OperatorAction.OPERATOR_ACTION_UNSPECIFIED,
+                OperatorAction.OPERATOR_ACTION_REBUILD_WITNESSES,
+                OperatorAction.UNRECOGNIZED))) {
       server.addRoute("POST", getCommandPath(action), request -> executeCommand(action, request));
     }
   }

@@ -98,9 +98,10 @@ class DeploymentIT {
     "gateway, a-gateway-1, hmac.key",
     "store, a-store-1, nodes/a-store-1.crt",
     "store, a-store-1, ca.crt",
-    "witness, witness-1, admin.token"
+    "witness, witness-1, admin.sha256"
   })
   void refusesToStartWithoutSecret(String role, String node, String file) throws IOException {
+    Files.delete(installation.getSecretsDirectory().resolve("admin.token"));
     Files.delete(installation.getSecretsDirectory().resolve(file));
 
     Launcher.Result result = installation.runOperatorCommand(role, "--node", node);

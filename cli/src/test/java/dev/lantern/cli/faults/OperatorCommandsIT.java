@@ -82,6 +82,9 @@ final class OperatorCommandsIT extends FaultTestBase {
 
     releaseHoldAndVerify("a");
     assertThat(getStatus().epoch()).isEqualTo(10);
+    assertThat(getStatus().auditLog())
+        .map(record -> record.action() + " " + record.target())
+        .containsExactly("rebuild-witnesses a", "release-hold ");
   }
 
   private void releaseHoldAndVerify(String site) throws IOException, InterruptedException {

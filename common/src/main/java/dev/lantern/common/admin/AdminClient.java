@@ -47,35 +47,43 @@ public final class AdminClient implements AutoCloseable {
   private final List<NodeConfiguration> nodes;
   private final Duration requestTimeout;
 
-  /** Creates a client for the nodes that have one of {@code roles}. */
+  /** Creates a client for the nodes that have one of {@code roles}, with the local admin token. */
   public AdminClient(ClusterConfiguration configuration, Role... roles) {
-    Secrets secrets = new Secrets(configuration.secretsDirectory());
-    this.token = secrets.readAdminToken();
-    this.httpClient =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .sslContext(TlsContexts.createJdkClientContext(secrets.getCaCertificateFile()))
-            .build();
-    this.nodes = Stream.of(roles).flatMap(role -> configuration.getNodes(role).stream()).toList();
-    this.requestTimeout = DEFAULT_REQUEST_TIMEOUT;
+    this(
+        new Secrets(configuration.secretsDirectory()).readAdminToken(),
+        createHttpClient(configuration),
+        Stream.of(roles).flatMap(role -> configuration.getNodes(role).stream()).toList(),
+        DEFAULT_REQUEST_TIMEOUT);
   }
 
-  private AdminClient(AdminClient parent, List<NodeConfiguration> nodes, Duration requestTimeout) {
-    this.httpClient = parent.httpClient;
-    this.token = parent.token;
+  private AdminClient(
+      String token, HttpClient httpClient, List<NodeConfiguration> nodes, Duration requestTimeout) {
+    this.token = token;
+    this.httpClient = httpClient;
     this.nodes = List.copyOf(nodes);
     this.requestTimeout = requestTimeout;
   }
 
+  /**
+   * Returns a client without a token, for a node that calls others {@link #onBehalfOf} a client.
+   */
+  public static AdminClient createRelay(ClusterConfiguration configuration) {
+    return new AdminClient("", createHttpClient(configuration), List.of(), DEFAULT_REQUEST_TIMEOUT);
+  }
+
+  /** Returns a client that presents the token of {@code request}. */
+  public AdminClient onBehalfOf(AdminRequest request) {
+    return new AdminClient(request.getToken(), httpClient, nodes, requestTimeout);
+  }
+
   /** Returns a client for {@code otherNodes} that shares this client's connections. */
   public AdminClient withNodes(List<NodeConfiguration> otherNodes) {
-    return new AdminClient(this, otherNodes, requestTimeout);
+    return new AdminClient(token, httpClient, otherNodes, requestTimeout);
   }
 
   /** Returns a client that waits up to {@code timeout} for each part of a response. */
   public AdminClient withRequestTimeout(Duration timeout) {
-    return new AdminClient(this, nodes, timeout);
+    return new AdminClient(token, httpClient, nodes, timeout);
   }
 
   public <T> T get(String path, Class<T> responseType) {
@@ -107,6 +115,15 @@ public final class AdminClient implements AutoCloseable {
   @Override
   public void close() {
     httpClient.shutdownNow();
+  }
+
+  private static HttpClient createHttpClient(ClusterConfiguration configuration) {
+    Secrets secrets = new Secrets(configuration.secretsDirectory());
+    return HttpClient.newBuilder()
+        .version(HttpClient.Version.HTTP_1_1)
+        .proxy(HttpClient.Builder.NO_PROXY)
+        .sslContext(TlsContexts.createJdkClientContext(secrets.getCaCertificateFile()))
+        .build();
   }
 
   /** Tries nodes in the order in which they answer a ping, so a frozen site costs no time. */

@@ -20,8 +20,10 @@ public final class AdminRequest {
   private final HttpExchange exchange;
   private final Map<String, String> pathParameters;
   private final Map<String, List<String>> queryParameters;
+  private final String token;
 
-  AdminRequest(HttpExchange exchange, Map<String, String> pathParameters) {
+  AdminRequest(HttpExchange exchange, Map<String, String> pathParameters, String token) {
+    this.token = token;
     this.exchange = exchange;
     this.pathParameters = pathParameters;
     this.queryParameters = new QueryStringDecoder(exchange.getRequestURI()).parameters();
@@ -41,6 +43,10 @@ public final class AdminRequest {
     return findQueryParameter(name)
         .orElseThrow(
             () -> new AdminException(HTTP_BAD_REQUEST, "Query parameter " + name + " is required"));
+  }
+
+  String getToken() {
+    return token;
   }
 
   /** Returns the client's IP address, for audit records. */

@@ -13,6 +13,7 @@ import com.sun.net.httpserver.HttpsServer;
 import dev.lantern.common.Json;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.config.Endpoint;
+import dev.lantern.common.security.Secrets;
 import dev.lantern.common.security.TlsContexts;
 import dev.lantern.common.security.TlsIdentity;
 import java.io.BufferedOutputStream;
@@ -78,14 +79,10 @@ public final class AdminServer implements AutoCloseable {
 
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private final HttpsServer server;
-  private final byte[] bearerCredentials;
-  private final byte[] basicCredentials;
+  private final byte[] tokenHash;
 
-  public AdminServer(TlsIdentity identity, String token) throws IOException {
-    bearerCredentials = ("Bearer " + token).getBytes(UTF_8);
-    basicCredentials =
-        ("Basic " + Base64.getEncoder().encodeToString(("admin:" + token).getBytes(UTF_8)))
-            .getBytes(UTF_8);
+  public AdminServer(TlsIdentity identity, byte[] tokenHash) throws IOException {
+    this.tokenHash = tokenHash.clone();
     server = HttpsServer.create();
     server.setHttpsConfigurator(
         new HttpsConfigurator(TlsContexts.createJdkServerContext(identity)));
@@ -127,8 +124,7 @@ public final class AdminServer implements AutoCloseable {
     exchange.getResponseHeaders().set("Cache-Control", "no-store");
     exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
     try {
-      authenticateClient(exchange);
-      dispatchRequest(exchange);
+      dispatchRequest(exchange, authenticateClient(exchange));
     } catch (AdminException e) {
       sendError(exchange, e.getStatus(), e);
     } catch (OperationException | IllegalArgumentException e) {
@@ -140,20 +136,33 @@ public final class AdminServer implements AutoCloseable {
     exchange.close();
   }
 
-  /** Browsers resend Basic credentials on cross-site requests, so those permit only reading. */
-  private void authenticateClient(HttpExchange exchange) {
-    byte[] credentials =
-        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "")
-            .getBytes(UTF_8);
-    boolean isRead = exchange.getRequestMethod().equals("GET");
-    if (!MessageDigest.isEqual(credentials, bearerCredentials)
-        && !(isRead && MessageDigest.isEqual(credentials, basicCredentials))) {
+  /** Returns the admin token that the client presented. */
+  private String authenticateClient(HttpExchange exchange) {
+    String token = parseToken(exchange);
+    if (!MessageDigest.isEqual(Secrets.hashAdminToken(token), tokenHash)) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Lantern\"");
       throw new AdminException(HTTP_UNAUTHORIZED, "The admin token is missing or wrong");
     }
+    return token;
   }
 
-  private void dispatchRequest(HttpExchange exchange) throws IOException {
+  /** Browsers resend Basic credentials on cross-site requests, so those permit only reading. */
+  private static String parseToken(HttpExchange exchange) {
+    String header =
+        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "");
+    if (!exchange.getRequestMethod().equals("GET") || !header.startsWith("Basic ")) {
+      return removePrefix(header, "Bearer ");
+    }
+    byte[] credentials = Base64.getDecoder().decode(removePrefix(header, "Basic "));
+    return removePrefix(new String(credentials, UTF_8), "admin:");
+  }
+
+  /** Returns the empty string if {@code text} lacks {@code prefix}. */
+  private static String removePrefix(String text, String prefix) {
+    return text.startsWith(prefix) ? text.substring(prefix.length()) : "";
+  }
+
+  private void dispatchRequest(HttpExchange exchange, String token) throws IOException {
     String path = exchange.getRequestURI().getPath();
     List<String> segments = splitPath(path);
     for (Route route : routes) {
@@ -161,7 +170,7 @@ public final class AdminServer implements AutoCloseable {
       if (parameters.isPresent()) {
         exchange.getResponseHeaders().set("Content-Type", route.contentType());
         OutputStream body = new BufferedOutputStream(new ResponseBody(exchange), BUFFER_BYTES);
-        route.handler().handleRequest(new AdminRequest(exchange, parameters.get()), body);
+        route.handler().handleRequest(new AdminRequest(exchange, parameters.get(), token), body);
         body.flush();
         return;
       }

@@ -69,7 +69,7 @@ public final class NodeRuntime implements AutoCloseable {
     peers = new PeerDirectory(configuration.toTopology());
     peers.updateNodes(configuration.nodes());
     watcher = new ConfigurationWatcher(configurationFile, configuration, peers);
-    adminServer = new AdminServer(secrets.getNodeIdentity(nodeName), secrets.readAdminToken());
+    adminServer = new AdminServer(secrets.getNodeIdentity(nodeName), secrets.readAdminTokenHash());
     directoryLock = new DataDirectoryLock(node.dataDirectory(), configuration.paymentShardCount());
 
     List<EventLoop> eventLoops =

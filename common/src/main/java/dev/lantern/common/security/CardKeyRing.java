@@ -1,7 +1,5 @@
 package dev.lantern.common.security;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
@@ -45,11 +43,7 @@ public record CardKeyRing(int activeKeyId, Map<Integer, SecretKey> keysById) {
   }
 
   private static String computeCheckValue(SecretKey key) {
-    try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(key.getEncoded());
-      return HexFormat.of().formatHex(digest, 0, CHECK_VALUE_BYTES);
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("SHA-256 is unavailable", e);
-    }
+    byte[] digest = Sha256.createDigest().digest(key.getEncoded());
+    return HexFormat.of().formatHex(digest, 0, CHECK_VALUE_BYTES);
   }
 }

@@ -59,6 +59,17 @@ public final class Secrets {
     return token;
   }
 
+  /** Returns what a node needs to verify the admin token, which it need not hold itself. */
+  public byte[] readAdminTokenHash() {
+    return Files.exists(getAdminTokenFile())
+        ? hashAdminToken(readAdminToken())
+        : readKey(getAdminTokenHashFile());
+  }
+
+  public static byte[] hashAdminToken(String token) {
+    return Sha256.createDigest().digest(token.getBytes(UTF_8));
+  }
+
   /** Returns an HMAC-SHA-256 key that is the same on every node and differs for each purpose. */
   public SecretKey deriveKey(String purpose) {
     HKDFParameterSpec parameters =
@@ -90,6 +101,10 @@ public final class Secrets {
 
   public Path getAdminTokenFile() {
     return directory.resolve("admin.token");
+  }
+
+  Path getAdminTokenHashFile() {
+    return directory.resolve("admin.sha256");
   }
 
   Path getHmacKeyFile() {

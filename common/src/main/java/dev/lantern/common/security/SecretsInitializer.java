@@ -25,6 +25,7 @@ public final class SecretsInitializer {
 
   /**
    * Creates the keys of a new cluster, and the certificates that {@code configuration} lacks.
+   * Derives the nodes' hash of the admin token again, in case an operator has replaced the token.
    *
    * @return the certificates that were issued
    */
@@ -35,6 +36,10 @@ public final class SecretsInitializer {
     if (!Files.exists(secrets.getCaCertificateFile())) {
       createClusterKeys(secrets);
       issuedFiles.add(secrets.getCaCertificateFile());
+    }
+    if (Files.exists(secrets.getAdminTokenFile())) {
+      writeSecret(
+          secrets.getAdminTokenHashFile(), HexFormat.of().formatHex(secrets.readAdminTokenHash()));
     }
     for (NodeConfiguration node : configuration.nodes()) {
       TlsIdentity identity = secrets.getNodeIdentity(node.name());

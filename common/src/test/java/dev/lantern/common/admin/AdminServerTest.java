@@ -9,6 +9,7 @@ import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.ConfigurationFile;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.runtime.Role;
+import dev.lantern.common.security.Secrets;
 import dev.lantern.common.security.SecretsInitializer;
 import dev.lantern.common.security.TlsContexts;
 import java.io.IOException;
@@ -18,9 +19,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
@@ -35,15 +39,19 @@ class AdminServerTest {
   private ClusterConfiguration configuration;
   private NodeRuntime runtime;
   private AdminClient client;
+  private String token;
 
   @BeforeEach
   void startThirdWitness() throws IOException {
     configuration = TestConfigurations.createConfiguration(directory);
     SecretsInitializer.createMissingSecrets(configuration);
     ConfigurationFile.write(directory.resolve("lantern.yaml"), configuration);
+    client = new AdminClient(configuration, Role.WITNESS);
+    token = new Secrets(configuration.secretsDirectory()).readAdminToken();
+    // A node holds only the token's hash.
+    Files.delete(configuration.secretsDirectory().resolve("admin.token"));
     runtime = new NodeRuntime(directory.resolve("lantern.yaml"), "witness-3");
     runtime.start();
-    client = new AdminClient(configuration, Role.WITNESS);
   }
 
   @AfterEach
@@ -149,6 +157,21 @@ class AdminServerTest {
   }
 
   @Test
+  void relaysWithTheTokenOfItsClient() {
+    try (AdminClient relay =
+        AdminClient.createRelay(configuration).withNodes(List.of(runtime.getNode()))) {
+      runtime
+          .getAdminServer()
+          .addRoute(
+              "GET", "/v1/relay", request -> relay.onBehalfOf(request).get("/v1/ping", Map.class));
+
+      assertThat(client.get("/v1/relay", Object.class)).isEqualTo(Map.of());
+      assertThatThrownBy(() -> relay.get("/v1/ping", Map.class))
+          .hasMessageContaining("missing or wrong");
+    }
+  }
+
+  @Test
   void servesMetrics() throws IOException {
     try (InputStream body = client.openStream("GET", "/metrics", null)) {
       assertThat(new String(body.readAllBytes(), UTF_8))
@@ -162,12 +185,14 @@ class AdminServerTest {
   @Test
   void requiresTokenAndLimitsBasicAuthenticationToReads() throws Exception {
     runtime.getAdminServer().addRoute("POST", "/v1/ping", _ -> Map.of());
-    String token = runtime.getSecrets().readAdminToken();
+    String tokenHash = HexFormat.of().formatHex(runtime.getSecrets().readAdminTokenHash());
     String basic =
         "Basic " + Base64.getEncoder().encodeToString(("admin:" + token).getBytes(UTF_8));
 
     assertThat(getPingStatus("GET", "")).isEqualTo(401);
     assertThat(getPingStatus("GET", "Bearer " + token + "0")).isEqualTo(401);
+    assertThat(getPingStatus("GET", "Bearer " + tokenHash)).isEqualTo(401);
+    assertThat(getPingStatus("GET", "Basic !")).isEqualTo(400);
     assertThat(getPingStatus("GET", basic)).isEqualTo(200);
     assertThat(getPingStatus("POST", basic)).isEqualTo(401);
     assertThat(getPingStatus("POST", "Bearer " + token)).isEqualTo(200);

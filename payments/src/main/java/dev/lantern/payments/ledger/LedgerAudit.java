@@ -1,6 +1,6 @@
 package dev.lantern.payments.ledger;
 
-import dev.lantern.payments.operation.KeyHash;
+import dev.lantern.common.security.Sha256;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.proto.AcquirerBalances;
@@ -21,7 +21,7 @@ public final class LedgerAudit {
 
   private final Ledger ledger;
   private final LedgerImage image;
-  private final MessageDigest digest = KeyHash.createSha256();
+  private final MessageDigest digest = Sha256.createDigest();
   private final Map<String, Long> lastSettledBatchIds = new HashMap<>();
 
   /** Postings minus balances, by account. Every value must end as 0. */

@@ -2,7 +2,7 @@ package dev.lantern.payments.merchants;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import dev.lantern.payments.operation.KeyHash;
+import dev.lantern.common.security.Sha256;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -16,7 +16,7 @@ public final class ApiKeys {
   private static final int SECRET_BYTE_COUNT = 24;
   private static final int ID_BYTE_COUNT = 8;
   private static final ThreadLocal<MessageDigest> DIGEST =
-      ThreadLocal.withInitial(KeyHash::createSha256);
+      ThreadLocal.withInitial(Sha256::createDigest);
 
   private ApiKeys() {}
 

@@ -1,9 +1,9 @@
 package dev.lantern.payments.operation;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.common.security.Sha256;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /**
  * Places an idempotency key in a shard and in that shard's key index. The function is part of the
@@ -11,16 +11,8 @@ import java.security.NoSuchAlgorithmException;
  * instance belongs to one thread.
  */
 public final class KeyHash {
-  private final MessageDigest digest = createSha256();
+  private final MessageDigest digest = Sha256.createDigest();
   private final ByteBuffer merchantBytes = ByteBuffer.allocate(Integer.BYTES);
-
-  public static MessageDigest createSha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("The JDK provides no SHA-256", e);
-    }
-  }
 
   /** Returns the first eight bytes of the SHA-256 of the merchant number and the key. */
   public long hashKey(int merchant, ByteString idempotencyKey) {

@@ -5,6 +5,7 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.consensus.RecordFormat;
+import dev.lantern.replication.proto.AuditRecord;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.Proposal;
@@ -32,10 +33,12 @@ public final class InitialState {
    * Returns the content of a witness file for stores whose witnesses are lost. No in-sync set is
    * known, so every shard adopts the best log that it can seal, under the recovery hold (R6).
    *
-   * @param epoch above every epoch that the stores have seen
+   * @param rebuild the command's audit record. Its epoch is above every epoch that the stores have
+   *     seen, and its target is the site that becomes active.
    */
   public static ByteString createRecoveryContent(
-      Topology topology, int replicasPerSite, long epoch, Location activeSite) {
+      Topology topology, int replicasPerSite, AuditRecord rebuild) {
+    long epoch = rebuild.getEpoch();
     // Revisions, terms and versions restart above any that an earlier epoch can have reached.
     long firstNumber = Math.multiplyExact(epoch, NUMBERS_PER_EPOCH);
     List<Member> unknownMembers =
@@ -45,10 +48,11 @@ public final class InitialState {
             .toList();
     WitnessState.Builder state = createState(topology, replicasPerSite).toBuilder();
     state
+        .addAuditLog(rebuild)
         .getViewBuilder()
         .setRevision(firstNumber)
         .setEpoch(epoch)
-        .setActiveSite(activeSite.getLabel())
+        .setActiveSite(rebuild.getCommand().getTarget())
         .setRecoveryHold(true);
     for (ShardConfiguration.Builder shard : state.getViewBuilder().getShardsBuilderList()) {
       shard

@@ -44,7 +44,8 @@ final class OperatorCommands {
           case OPERATOR_ACTION_RELEASE_HOLD -> setHold(next, false);
           case OPERATOR_ACTION_ADD_STORE -> addStore(next, target);
           case OPERATOR_ACTION_RETIRE_STORE -> retireStore(next, target);
-          case OPERATOR_ACTION_UNSPECIFIED, UNRECOGNIZED -> refuseCommand("the action is unknown");
+          case OPERATOR_ACTION_UNSPECIFIED, OPERATOR_ACTION_REBUILD_WITNESSES, UNRECOGNIZED ->
+              refuseCommand("the action is unknown");
         };
     if (result.equals(COMMITTED)) {
       next.addAuditLog(

@@ -69,7 +69,7 @@ public final class AcquirerSimulators implements AutoCloseable {
             "acquirers",
             List.of(SimulatedAcquirers.SERVER_NAME, settings.controlEndpoint().host()),
             identity);
-    AdminServer controlServer = new AdminServer(identity, secrets.readAdminToken());
+    AdminServer controlServer = new AdminServer(identity, secrets.readAdminTokenHash());
     AcquirerSimulators process = new AcquirerSimulators(settings.threadCount(), controlServer);
     try {
       SslContext tlsContext =
