@@ -1,6 +1,5 @@
 package dev.lantern.payments.resolution;
 
-import dev.lantern.payments.proto.OperationKind;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 

@@ -1,5 +1,7 @@
 package dev.lantern.store.backup;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.protobuf.ByteString;
 import dev.lantern.common.OperationException;
 import dev.lantern.replication.proto.Entry;
@@ -103,6 +105,8 @@ public final class ShardArchive {
 
   /** Visits the newest snapshot and every later entry, or throws if any of that is missing. */
   Contents visitContents(Visitor visitor) throws IOException {
+    // Read first, because a running archiver advances it.
+    long syncedIndex = readSyncedIndex();
     List<File> snapshots = listFiles(true);
     if (snapshots.isEmpty()) {
       throw new OperationException(directory + " has no complete snapshot");
@@ -114,6 +118,11 @@ public final class ShardArchive {
       if (index + 1 == journals.size() || journals.get(index + 1).index() > snapshot.getIndex()) {
         replay.visitJournal(journals.get(index));
       }
+    }
+    if (replay.last.getIndex() < syncedIndex) {
+      throw new OperationException(
+          "Entries %d to %d were archived, but are missing or damaged. To give them up, delete %s"
+              .formatted(replay.last.getIndex() + 1, syncedIndex, getSyncMarker()));
     }
     return new Contents(snapshot, replay.last, replay.highestEpoch);
   }
@@ -130,6 +139,15 @@ public final class ShardArchive {
             .setIndex(range.getPrevious().getIndex() + range.getEntriesCount())
             .setTerm(range.getEntriesList().getLast().getTerm())
             .build();
+  }
+
+  /**
+   * Returns an index that was durable in the archive, or 0. The marker is not written atomically.
+   */
+  private long readSyncedIndex() throws IOException {
+    String text =
+        Files.exists(getSyncMarker()) ? Files.readString(getSyncMarker(), ISO_8859_1) : "";
+    return text.matches("\\d{1,18}\n") ? Long.parseLong(text.strip()) : 0;
   }
 
   private File parseName(MatchResult name) {
@@ -182,12 +200,24 @@ public final class ShardArchive {
     private void visitRange(File journal, EntryRange range) {
       long index = range.getPrevious().getIndex();
       requireNoGap(journal, index);
+      requireSameHistory(journal, index, range.getPrevious().getTerm());
       for (Entry entry : range.getEntriesList()) {
         highestEpoch = Math.max(highestEpoch, entry.getEpoch());
-        if (++index > last.getIndex()) {
+        requireSameHistory(journal, ++index, entry.getTerm());
+        if (index > last.getIndex()) {
           last = LogPosition.newBuilder().setIndex(index).setTerm(entry.getTerm()).build();
           visitor.visitEntry(entry);
         }
+      }
+    }
+
+    /** A snapshot from after an adoption of survivors can precede entries that the cluster lost. */
+    private void requireSameHistory(File journal, long index, long term) {
+      if (index == last.getIndex() && term != last.getTerm()) {
+        throw new OperationException(
+            ("Index %d has term %d in %s, but term %d in the snapshot. Move the newest snapshot out"
+                    + " of the archive to use the previous one")
+                .formatted(index, term, journal.path(), last.getTerm()));
       }
     }
 

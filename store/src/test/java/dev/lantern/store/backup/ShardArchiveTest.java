@@ -91,8 +91,36 @@ class ShardArchiveTest {
   }
 
   @Test
+  void namesEntriesThatAreMissingAtTheEnd() throws IOException {
+    addSnapshot(0);
+    appendEntries(0, 2);
+    restartWriter();
+    appendEntries(2, 4);
+    Path lastFile = archive.listFiles(false).getLast().path();
+
+    invertLastByte(lastFile);
+    assertThatThrownBy(archive::verifyContents)
+        .hasMessageContaining("Entries 3 to 4 were archived");
+    Files.delete(lastFile);
+    assertThatThrownBy(archive::verifyContents)
+        .hasMessageContaining("Entries 3 to 4 were archived");
+
+    Files.delete(archive.getSyncMarker());
+    assertThat(listReplayedIndexes()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void replaysNoEntriesOntoASnapshotOfAnotherHistory() throws IOException {
+    appendEntries(0, 5);
+    addSnapshot(createPosition(3).toBuilder().setTerm(2).build());
+
+    assertThatThrownBy(archive::verifyContents).hasMessageContaining("Index 3 has term 1");
+  }
+
+  @Test
   void rejectsDamagedOrIncompleteSnapshot() throws IOException {
-    assertThatThrownBy(() -> writer.addSnapshot(encodeRecords(createSnapshotStart(2)), 1 << 30))
+    assertThatThrownBy(() ->
+            writer.addSnapshot(encodeRecords(createSnapshotStart(createPosition(2))), 1 << 30))
         .hasMessageContaining("ended early");
     assertThatThrownBy(archive::verifyContents).hasMessageContaining("no complete snapshot");
 
@@ -159,9 +187,13 @@ class ShardArchiveTest {
   }
 
   private void addSnapshot(long index) throws IOException {
+    addSnapshot(createPosition(index));
+  }
+
+  private void addSnapshot(LogPosition position) throws IOException {
     writer.addSnapshot(
         encodeRecords(
-            createSnapshotStart(index),
+            createSnapshotStart(position),
             BackupRecord.newBuilder().setSnapshotChunk(ByteString.copyFromUtf8("rows")),
             BackupRecord.newBuilder().setSnapshotChunk(ByteString.EMPTY)),
         1 << 30);
@@ -190,8 +222,8 @@ class ShardArchiveTest {
     return range;
   }
 
-  private static BackupRecord.Builder createSnapshotStart(long index) {
-    return BackupRecord.newBuilder().setSnapshotPosition(createPosition(index));
+  private static BackupRecord.Builder createSnapshotStart(LogPosition position) {
+    return BackupRecord.newBuilder().setSnapshotPosition(position);
   }
 
   private static LogPosition createPosition(long index) {
