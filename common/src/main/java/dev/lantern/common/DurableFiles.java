@@ -23,10 +23,14 @@ public final class DurableFiles {
     Path directory = Objects.requireNonNull(file.toAbsolutePath().getParent());
     Files.createDirectories(directory);
     Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
-    Files.write(temporaryFile, content);
-    Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
-    syncPath(temporaryFile);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    try {
+      Files.write(temporaryFile, content);
+      Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString(permissions));
+      syncPath(temporaryFile);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
     syncPath(directory);
   }
 

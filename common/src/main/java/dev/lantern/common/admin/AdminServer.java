@@ -43,6 +43,14 @@ public final class AdminServer implements AutoCloseable {
   private static final String JSON_TYPE = "application/json";
   private static final int BUFFER_BYTES = 64 * 1024;
 
+  /** Keeps unauthenticated clients from using up the file descriptors that the journal needs. */
+  static final int MAX_CONNECTION_COUNT = 512;
+
+  static {
+    // The JDK's server has no other way to set this, and reads it once.
+    System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTION_COUNT));
+  }
+
   /** Returns an object that is sent as JSON. */
   @FunctionalInterface
   public interface JsonHandler {
@@ -108,7 +116,7 @@ public final class AdminServer implements AutoCloseable {
 
   public void start(Endpoint listenAddress) {
     try {
-      server.bind(listenAddress.toSocketAddress(), 0);
+      server.bind(listenAddress.toSocketAddress(), MAX_CONNECTION_COUNT);
     } catch (IOException e) {
       throw new OperationException("Cannot listen on admin address " + listenAddress, e);
     }

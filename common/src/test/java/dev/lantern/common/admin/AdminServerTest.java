@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lantern.common.TestConfigurations;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.ConfigurationFile;
+import dev.lantern.common.config.Endpoint;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.security.Secrets;
@@ -15,6 +16,7 @@ import dev.lantern.common.security.TlsContexts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -22,6 +24,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -168,6 +171,24 @@ class AdminServerTest {
       assertThat(client.get("/v1/relay", Object.class)).isEqualTo(Map.of());
       assertThatThrownBy(() -> relay.get("/v1/ping", Map.class))
           .hasMessageContaining("missing or wrong");
+    }
+  }
+
+  @Test
+  void closesAConnectionAboveTheLimit() throws IOException {
+    Endpoint address = runtime.getNode().admin().advertised();
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() <= AdminServer.MAX_CONNECTION_COUNT) {
+        sockets.add(new Socket(address.host(), address.port()));
+      }
+      sockets.getLast().setSoTimeout(20_000);
+
+      assertThat(sockets.getLast().getInputStream().read()).isEqualTo(-1);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
     }
   }
 

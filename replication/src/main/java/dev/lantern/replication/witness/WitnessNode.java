@@ -220,12 +220,7 @@ public final class WitnessNode {
   }
 
   private void handleCommit(WitnessState committed) {
-    if (committed.getView().getShardsCount() != topology.getPaymentShardCount() + 1) {
-      throw new IllegalStateException(
-          "The cluster was initialized with %d payment shards, but the configuration has %d"
-              .formatted(
-                  committed.getView().getShardsCount() - 1, topology.getPaymentShardCount()));
-    }
+    ConfigurationCheck.requireMatch(committed, topology);
     trackLeadership();
     state = committed;
     publisher.publishView(committed.getView(), group.isLeader());

@@ -8,6 +8,7 @@ import static dev.lantern.replication.proto.OperatorAction.OPERATOR_ACTION_RETIR
 import static dev.lantern.replication.proto.OperatorAction.OPERATOR_ACTION_RETIRE_STORE;
 import static dev.lantern.replication.proto.OperatorAction.OPERATOR_ACTION_SWITCHOVER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
@@ -165,5 +166,16 @@ class OperatorCommandsTest {
         .isInstanceOfSatisfying(
             CommandResult.Refused.class,
             refusal -> assertThat(refusal.cause()).contains(expectedCause));
+  }
+
+  @Test
+  void stopsAFollowerWhoseConfigurationLacksAStoreInService() {
+    WitnessCluster cluster = WitnessCluster.startCluster(1);
+    String follower = cluster.getLeader().equals("witness-1") ? "witness-2" : "witness-1";
+    cluster.killNodes(follower);
+    cluster.startNode(follower, WitnessCluster.createTopology(2, 12));
+
+    assertThatThrownBy(() -> cluster.runFor(2_000))
+        .hasMessageContaining("still uses node a-store-3");
   }
 }

@@ -240,6 +240,11 @@ final class WitnessCluster {
   }
 
   private void startNode(String node) {
+    startNode(node, topology);
+  }
+
+  /** Starts {@code node} with {@code witnessTopology} as its configuration, if it is a witness. */
+  void startNode(String node, Topology witnessTopology) {
     stoppedNodes.remove(node);
     SimulatedProcess process = world.startProcess(node);
     switch (topology.getNode(node).role()) {
@@ -249,7 +254,7 @@ final class WitnessCluster {
               new WitnessNode(
                   process,
                   process.getNetwork(0),
-                  topology,
+                  witnessTopology,
                   getWitnessDisk(node).openFor(process),
                   WitnessTimings.DEFAULT,
                   event ->
