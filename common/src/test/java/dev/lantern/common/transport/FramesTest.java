@@ -42,14 +42,24 @@ class FramesTest {
       @ForAll @Size(max = 200) List<@IntRange(min = -1, max = 9) Integer> values) {
     ByteBuf stream = Unpooled.buffer();
     values.forEach(stream::writeInt);
-    byte[] input = ByteBufUtil.getBytes(stream);
+
+    checkStream(ByteBufUtil.getBytes(stream), Integer.MAX_VALUE);
+  }
+
+  /** Fails unless the frames that {@code input} yields are exactly a prefix of it. */
+  static void checkStream(byte[] input, int readBytes) {
+    ByteBuf stream = Unpooled.wrappedBuffer(input);
     RecordingDecoder decoder = new RecordingDecoder();
+    EmbeddedChannel channel = new EmbeddedChannel(decoder);
 
     try {
-      new EmbeddedChannel(decoder).writeInbound(stream);
+      while (stream.isReadable()) {
+        channel.writeInbound(stream.readBytes(Math.min(readBytes, stream.readableBytes())));
+      }
     } catch (CorruptedFrameException e) {
       assertThat(e).hasMessageContaining("exceeds");
     }
+    channel.finishAndReleaseAll();
 
     byte[] decoded = ByteBufUtil.getBytes(decoder.encodedFrames);
     assertThat(decoded).isEqualTo(Arrays.copyOf(input, decoded.length));

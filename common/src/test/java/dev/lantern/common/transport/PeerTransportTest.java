@@ -143,6 +143,28 @@ class PeerTransportTest {
   }
 
   @Test
+  void abandonsAllButTheOldestProbeOfAPeerThatFroze() throws Exception {
+    NodeRuntime peer = startNode("a-gateway");
+    NodeRuntime dialer = startNode("b-store");
+    await().until(() -> isReachable(dialer, "a-gateway"));
+    runtimes.remove(peer);
+    peer.close();
+
+    try (ServerSocket frozenPeer = new ServerSocket()) {
+      frozenPeer.bind(configuration.getNode("a-gateway").peer().listen().toSocketAddress());
+      try (Socket spared = frozenPeer.accept();
+          Socket abandoned = frozenPeer.accept()) {
+        assertThat(abandoned.getInputStream().readAllBytes()).hasSize(Preamble.BYTES);
+        InputStream input = spared.getInputStream();
+        input.skipNBytes(Preamble.BYTES);
+        assertThat(input.available()).isZero();
+        spared.getOutputStream().write(0);
+        assertThat(input.read()).isEqualTo(TLS_HANDSHAKE_RECORD_TYPE);
+      }
+    }
+  }
+
+  @Test
   void reconnectsToRestartedPeer() throws Exception {
     NodeRuntime receiver = startNode(RECEIVER.node());
     NodeRuntime sender = startNode("b-store");

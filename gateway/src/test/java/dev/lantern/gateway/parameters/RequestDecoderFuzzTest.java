@@ -18,7 +18,7 @@ final class RequestDecoderFuzzTest {
   private static final long NOW_MILLIS = 1_800_000_000_000L;
 
   @MethodSource("createSeedInputs")
-  @FuzzTest(maxDuration = "60s")
+  @FuzzTest(maxDuration = "3m")
   void decodesOrRefusesAnyBody(byte[] body) {
     if (body != null) {
       checkBody(body);

@@ -9,6 +9,7 @@ import dev.lantern.replication.proto.Entry;
 import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -50,6 +51,38 @@ class JournalRecoveryTest {
     } else {
       assertThat(fixture.journal.getStoredShards()).isEmpty();
       assertThat(fixture.disk.listFiles()).anyMatch(name -> name.contains(".corrupt-"));
+    }
+  }
+
+  @Property(tries = 200, seed = "4")
+  void recoversAnEarlierStateOrNothingAfterOverwrites(@ForAll long seed, @ForAll byte[] damage)
+      throws IOException {
+    checkOverwrites(seed, ByteBuffer.wrap(damage));
+  }
+
+  /**
+   * Each write in {@code damage} is a file index (1 byte), an offset (2), a length (1) and bytes.
+   */
+  static void checkOverwrites(long seed, ByteBuffer damage) throws IOException {
+    Fixture fixture = new Fixture(seed);
+    fixture.applyRandomChanges();
+    fixture.syncAllChanges();
+    long diskId = fixture.journal.getDiskId();
+    List<String> files = fixture.disk.listFiles();
+    while (damage.remaining() > Integer.BYTES) {
+      String file = files.get(Math.floorMod(damage.get(), files.size()));
+      int offset = Math.floorMod(damage.getShort(), (int) SETTINGS.segmentBytes());
+      byte[] bytes = new byte[Math.min(Byte.toUnsignedInt(damage.get()), damage.remaining())];
+      damage.get(bytes);
+      fixture.disk.writeBytes(file, offset, ByteBuffer.wrap(bytes));
+    }
+
+    fixture.openJournal();
+
+    if (fixture.journal.getDiskId() == diskId) {
+      fixture.shards.forEach(ShardModel::adoptAnyEarlierState);
+    } else {
+      assertThat(fixture.journal.getStoredShards()).isEmpty();
     }
   }
 
@@ -139,6 +172,7 @@ class JournalRecoveryTest {
     /** Every state since the last completed sync; recovery may return any of them. */
     private final List<State> states = new ArrayList<>(List.of(new State(List.of(), 0)));
 
+    private final List<State> supersededStates = new ArrayList<>();
     private ShardLog log;
     private int commitIndex;
     private long term = 1;
@@ -179,9 +213,15 @@ class JournalRecoveryTest {
       State syncedState = states.getLast();
       log.sync(() -> {
         while (states.stream().skip(1).anyMatch(state -> state == syncedState)) {
-          states.removeFirst();
+          supersededStates.add(states.removeFirst());
         }
       });
+    }
+
+    /** Damage to the last frames looks like an old disk, which R6 tolerates. */
+    private void adoptAnyEarlierState() {
+      states.addAll(0, supersededStates);
+      adoptRecoveredState();
     }
 
     private void adoptRecoveredState() {

@@ -112,7 +112,7 @@ final class ShardDirectory {
   }
 
   /** Tells damaged or missing files from faults such as a full disk, which damage nothing. */
-  private static boolean isCorruption(RocksDBException error) {
+  static boolean isCorruption(RocksDBException error) {
     String message = String.valueOf(error.getMessage());
     return (error.getStatus() != null && error.getStatus().getCode() == Status.Code.Corruption)
         || message.contains("No such file")
