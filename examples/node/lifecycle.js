@@ -2,29 +2,10 @@
 import { randomUUID } from 'node:crypto';
 import { setTimeout as sleep } from 'node:timers/promises';
 import Stripe from 'stripe';
+import { stripe } from './client.js';
 
 const RETRY_DELAY_MS = 1_000;
 const RESOLUTION_TIMEOUT_MS = 11 * 60_000;
-
-const url = new URL(getVariable('LANTERN_URL'));
-const stripe = new Stripe(getVariable('LANTERN_API_KEY'), {
-  host: url.hostname,
-  port: url.port || 443,
-  // The default of 2 gives up after a second; 16 outlasts the longest takeover.
-  maxNetworkRetries: 16,
-});
-
-/**
- * @param {string} name
- * @returns {string}
- */
-function getVariable(name) {
-  const value = process.env[name];
-  if (!value) {
-    throw new Error(`The environment variable ${name} is not set`);
-  }
-  return value;
-}
 
 /**
  * Repeats a request under one idempotency key until its outcome is final. HTTP 202 is a success

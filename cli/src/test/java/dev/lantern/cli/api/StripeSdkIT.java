@@ -106,22 +106,30 @@ final class StripeSdkIT {
 
     cluster.runCommand("settlement", "close");
     assertThat(sumSettledAmounts()).isEqualTo(2500L * programs.size());
+
+    programs.add(startProgram(List.of("node", "node/webhooks.js"), 0));
+    assertThat(programs.getLast().awaitOutput())
+        .isEqualTo("verified event: same id true, description Café ☕\n");
   }
 
   private List<Program> startExamples() throws IOException {
     for (List<String> command : List.of(NODE_COMMAND, JAVA_COMMAND)) {
-      ProcessBuilder builder = new ProcessBuilder(command).directory(EXAMPLES.toFile());
-      builder
-          .environment()
-          .putAll(
-              Map.of(
-                  "LANTERN_URL", cluster.getManifest().url(),
-                  "LANTERN_API_KEY", cluster.getApiKey(programs.size()),
-                  "LANTERN_CA_FILE", cluster.getManifest().caCertificate(),
-                  "NODE_EXTRA_CA_CERTS", cluster.getManifest().caCertificate()));
-      programs.add(Program.start(builder, cluster.getSandbox().getDirectory().getLogDirectory()));
+      programs.add(startProgram(command, programs.size()));
     }
     return List.copyOf(programs.subList(programs.size() - 2, programs.size()));
+  }
+
+  private Program startProgram(List<String> command, int merchantIndex) throws IOException {
+    ProcessBuilder builder = new ProcessBuilder(command).directory(EXAMPLES.toFile());
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "LANTERN_URL", cluster.getManifest().url(),
+                "LANTERN_API_KEY", cluster.getApiKey(merchantIndex),
+                "LANTERN_CA_FILE", cluster.getManifest().caCertificate(),
+                "NODE_EXTRA_CA_CERTS", cluster.getManifest().caCertificate()));
+    return Program.start(builder, cluster.getSandbox().getDirectory().getLogDirectory());
   }
 
   private void requireExpectedOutputs() throws IOException, InterruptedException {
