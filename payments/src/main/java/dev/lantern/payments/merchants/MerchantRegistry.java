@@ -62,6 +62,10 @@ public final class MerchantRegistry {
 
   /** Applies {@code command}, committed in {@code term}, or returns its earlier result. */
   ChunkResult applyCommand(MerchantCommand command, long term) {
+    if (command.hasSkippedNumberCount()) {
+      lastNumber += command.getSkippedNumberCount();
+      return ChunkResult.getDefaultInstance();
+    }
     String operationId = command.getOperationId();
     int chunkIndex = command.getCreate().getChunkIndex();
     ByteString commandHash =

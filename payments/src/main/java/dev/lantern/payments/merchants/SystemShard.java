@@ -26,6 +26,9 @@ public final class SystemShard implements CheckpointedStateMachine.State {
   /** Requests above this are dropped, and their clients retransmit. */
   private static final int MAX_UNCOMMITTED_COMMAND_COUNT = 64;
 
+  /** The size of the largest import. */
+  private static final int SKIPPED_NUMBER_COUNT = 500_000;
+
   private final Scheduler scheduler;
   private final MerchantRegistry registry;
   private final WebhookRegistry webhooks;
@@ -66,6 +69,14 @@ public final class SystemShard implements CheckpointedStateMachine.State {
 
   @Override
   public void startLeading(Leadership leadership) {
+    if (leadership.getClusterView().getRecoveryHold()) {
+      // Payment shards may hold the payments of merchants whose creation was lost. A new merchant
+      // with such a number could read and refund them.
+      proposeCommand(
+          leadership,
+          MerchantCommand.newBuilder().setSkippedNumberCount(SKIPPED_NUMBER_COUNT).build(),
+          _ -> {});
+    }
     leadership.registerHandler(
         MerchantCommand.getDefaultInstance(),
         (command, responder) -> proposeCommand(leadership, command, responder));

@@ -15,9 +15,9 @@ public final class WebhookService {
   private final String node;
   private final Scheduler scheduler;
   private final ShardClient shardClient;
-  private final EndpointDirectory directory;
   private final EndpointLanes lanes;
   private final Map<Integer, ShardDispatcher> dispatchersByShard = new HashMap<>();
+  private EndpointDirectory directory;
 
   public WebhookService(
       String node,
@@ -34,6 +34,10 @@ public final class WebhookService {
 
   /** Starts and stops work as {@code view} requires. */
   public void updateView(ClusterView view) {
+    if (view.getRecoveryHold()) {
+      // The copy may have changes that the system shard lost, and whose numbers it will use again.
+      directory = new EndpointDirectory(shardClient);
+    }
     int gatewayCount = view.getLiveGatewaysCount();
     for (int shard = 1; shard < view.getShardsCount(); shard++) {
       boolean isAssigned =

@@ -253,6 +253,13 @@ final class SimulatedShards {
     publishView();
   }
 
+  /** Sets the recovery hold, under which the system shard continues from an empty log. */
+  void loseSystemShard() {
+    isRecoveryHold = true;
+    systemShard.loseJournal();
+    publishView();
+  }
+
   /** Starts the next epoch on {@code store}. The gateway has no lease until it is granted one. */
   void takeOver(String store, boolean keepsProposals) {
     lease.release();
@@ -277,10 +284,11 @@ final class SimulatedShards {
   }
 
   ClusterView getView() {
-    ClusterView.Builder view =
-        ClusterView.newBuilder()
-            .setRecoveryHold(isRecoveryHold)
-            .addShards(systemShard.getConfiguration());
+    ClusterView.Builder view = ClusterView.newBuilder().setRecoveryHold(isRecoveryHold);
+    // The system shard's first leader reads the view while its group is being constructed.
+    if (systemShard != null) {
+      view.addShards(systemShard.getConfiguration());
+    }
     shards.forEach(shard -> view.addShards(shard.getConfiguration()));
     return view.build();
   }

@@ -91,6 +91,15 @@ final class TestShardGroup {
     term = new Term(term.number + 1, getReplica(store));
   }
 
+  /** Starts a term on replicas that have lost every entry. */
+  void loseJournal() {
+    term.handlers.forEach(Cancellable::cancel);
+    journal.clear();
+    replicas.values().forEach(replica -> replica.machine.close(true));
+    replicas.replaceAll((store, _) -> new Replica(store));
+    term = new Term(term.number + 1, getReplica(SimulatedShards.STORES.getFirst()));
+  }
+
   /** Reopens a follower from its last checkpoint, and replays the journal. */
   void restartFollower() {
     replicas.values().stream()

@@ -107,6 +107,23 @@ final class WebhookDeliveryTest {
   }
 
   @Test
+  void forgetsTheEndpointsThatTheSystemShardLost() {
+    WebhookService service = startService();
+    registerEndpoints(DEAD_ID);
+    cluster.runForSeconds(2);
+
+    cluster.loseSystemShard();
+    updateView(service);
+    version = 0;
+    registerEndpoints(HEALTHY_ID);
+    cluster.isRecoveryHold = false;
+    updateView(service);
+    submitSales(1, 5);
+
+    assertThat(requests).map(Request::endpointId).containsExactly(HEALTHY_ID);
+  }
+
+  @Test
   void deletedEndpointGetsNoRetry() {
     startService();
     registerEndpoints(DEAD_ID);
@@ -189,8 +206,12 @@ final class WebhookDeliveryTest {
     WebhookService service =
         new WebhookService(
             "a-gateway", getGateway(), cluster.shardClient, cluster.lease, this::sendEvent);
-    service.updateView(cluster.getView().toBuilder().addLiveGateways("a-gateway").build());
+    updateView(service);
     return service;
+  }
+
+  private void updateView(WebhookService service) {
+    service.updateView(cluster.getView().toBuilder().addLiveGateways("a-gateway").build());
   }
 
   private void sendEvent(WebhookEndpoint endpoint, OperationView event, Consumer<Result> onResult) {
