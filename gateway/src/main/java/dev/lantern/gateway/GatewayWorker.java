@@ -113,7 +113,11 @@ public final class GatewayWorker {
             loop, site, lease, api, forwarder, maxRequestCount, new DispatchHost(process));
     connections =
         new ConnectionGroup(
-            loop.getEventLoop(), process.getTlsContext(), HttpLimits.createDefaults(), dispatcher);
+            loop.getEventLoop(),
+            process.getTlsContext(),
+            HttpLimits.createDefaults(),
+            dispatcher,
+            admission);
     loop.schedulePeriodically(PUBLISH_PERIOD_NANOS, this::publishStatistics);
   }
 

@@ -1,6 +1,7 @@
 package dev.lantern.gateway.admission;
 
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.gateway.http.OverloadControl;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -13,7 +14,7 @@ import java.util.concurrent.TimeUnit;
  * <p>The target delay rises as the limit falls. Loops and gateways that share a bottleneck observe
  * the same delay, so they converge on the same limit without exchanging a message.
  */
-public final class AdmissionController {
+public final class AdmissionController implements OverloadControl {
   /** The outcome of {@link #admitRequest}. */
   public enum Decision {
     ADMITTED,
@@ -25,6 +26,7 @@ public final class AdmissionController {
 
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final double ENTRY_DELAY_MILLIS = 200;
+  private static final double ENTRY_READ_BACKLOG_MILLIS = 1_000;
   private static final long ENTRY_DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long EXIT_DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -48,6 +50,13 @@ public final class AdmissionController {
   private static final double MIN_CORRECTION_FACTOR = 0.5;
   private static final double COMPLETION_SMOOTHING = 0.5;
 
+  /**
+   * The share of requests that is admitted while input waits in the sockets. A refusal costs a
+   * saturated loop a fifth of a payment and retries have no bound, so draining the sockets with
+   * refusals would leave no time for payments. These few identify the connections to leave unread.
+   */
+  private static final double READ_BACKLOG_ADMITTED_SHARE = 0.8;
+
   /** Below this limit a refusal no longer singles out a merchant. */
   private static final double MIN_MERCHANT_RATE_LIMIT = 2;
 
@@ -56,8 +65,12 @@ public final class AdmissionController {
   private final QueueDelayEstimator delayEstimator = new QueueDelayEstimator();
   private final FixedDelayDetector fixedDelayDetector = new FixedDelayDetector();
   private final RequestBudget budget;
+  private long requestCount;
+  private long refusalCount;
+  private long tickStartRequestCount;
   private int tickCompletionCount;
   private boolean areAcquirersFull;
+  private double readBacklogMillis;
   private double completionsPerNano;
   private long tickStartNanos;
   private long lastUncongestedNanos;
@@ -75,9 +88,11 @@ public final class AdmissionController {
 
   /** Decides on one request. Each admission needs one call of {@link #releaseRequest}. */
   public Decision admitRequest(int merchantNumber, int requestBytes) {
+    requestCount++;
     double rate = rates.recordRequest(merchantNumber);
     double limit = rateLimit;
     if (rate > limit && scheduler.getRandom().nextDouble() * rate > limit) {
+      refusalCount++;
       return rate > MIN_MERCHANT_RATE_LIMIT ? Decision.MERCHANT_EXCESS : Decision.OVERLOADED;
     }
     return budget.tryAcquire(requestBytes) ? Decision.ADMITTED : Decision.OVERLOADED;
@@ -105,6 +120,21 @@ public final class AdmissionController {
   /** Reports that a payment was refused because every acquirer is at its in-flight cap. */
   public void recordFullAcquirers() {
     areAcquirersFull = true;
+  }
+
+  @Override
+  public long getRequestCount() {
+    return requestCount;
+  }
+
+  @Override
+  public long getRefusalCount() {
+    return refusalCount;
+  }
+
+  @Override
+  public void recordReadBacklog(long durationNanos) {
+    readBacklogMillis = durationNanos / 1e6;
   }
 
   /** Reports that an admitted request has been answered. */
@@ -148,12 +178,15 @@ public final class AdmissionController {
     }
     rates.startTick();
     tickStartNanos = nowNanos;
+    tickStartRequestCount = requestCount;
     tickCompletionCount = 0;
     areAcquirersFull = false;
   }
 
   private void updateOverloadState(double delayMillis, long nowNanos, long loopLagNanos) {
-    if (delayMillis < ENTRY_DELAY_MILLIS && !areAcquirersFull) {
+    if (delayMillis < ENTRY_DELAY_MILLIS
+        && readBacklogMillis < ENTRY_READ_BACKLOG_MILLIS
+        && !areAcquirersFull) {
       lastUncongestedNanos = nowNanos;
     } else {
       // One long pause of the process is not a standing queue.
@@ -186,6 +219,11 @@ public final class AdmissionController {
       return Math.max(
           FULL_ACQUIRERS_MIN_RATE_LIMIT,
           rates.findRateLimit(FULL_ACQUIRERS_FACTOR * completionCount));
+    }
+    if (readBacklogMillis > targetMillis) {
+      double backlogCount = READ_BACKLOG_ADMITTED_SHARE * (requestCount - tickStartRequestCount);
+      return rates.findRateLimit(
+          factor >= 1 ? backlogCount : Math.min(backlogCount, factor * completionCount));
     }
     if (delayMillis < EMPTY_QUEUE_DELAY_MILLIS) {
       factor = EMPTY_QUEUE_FACTOR;

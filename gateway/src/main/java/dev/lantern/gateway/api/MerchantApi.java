@@ -14,12 +14,18 @@ import dev.lantern.payments.client.PaymentQueries;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * The merchant API on one event loop: authentication, admission, decoding and routing, in that
  * order, so that a refused request costs as little as possible.
  */
 public final class MerchantApi {
+  private static final Supplier<MerchantResponse> RATE_LIMITED =
+      ApiError.RATE_LIMITED.prerenderResponse();
+  private static final Supplier<MerchantResponse> OVERLOADED =
+      ApiError.OVERLOADED.prerenderResponse();
+
   private final MerchantDirectory merchants;
   private final AdmissionController admission;
   private final Router router = new Router();
@@ -69,8 +75,8 @@ public final class MerchantApi {
       return;
     }
     switch (admission.admitRequest(merchant.number(), request.getSizeBytes())) {
-      case MERCHANT_EXCESS -> responder.accept(ApiError.RATE_LIMITED.createResponse());
-      case OVERLOADED -> responder.accept(ApiError.OVERLOADED.createResponse());
+      case MERCHANT_EXCESS -> responder.accept(RATE_LIMITED.get());
+      case OVERLOADED -> responder.accept(OVERLOADED.get());
       case ADMITTED -> startCall(merchant, route, request, responder);
     }
   }

@@ -4,6 +4,7 @@ import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.json.JsonDocuments;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -64,13 +65,25 @@ public record ApiError(
 
   /** Returns a response whose error object also has what {@code extraProperties} writes. */
   public MerchantResponse createResponse(Consumer<JsonGenerator> extraProperties) {
-    byte[] body =
-        JsonDocuments.renderDocument(json -> {
-          json.writeStartObject().writeObjectPropertyStart("error");
-          writeProperties(json);
-          extraProperties.accept(json);
-          json.writeEndObject().writeEndObject();
-        });
+    return wrapBody(renderBody(extraProperties));
+  }
+
+  /** Returns a source of responses that share one body, for an error that overload repeats. */
+  public Supplier<MerchantResponse> prerenderResponse() {
+    byte[] body = renderBody(json -> {});
+    return () -> wrapBody(body);
+  }
+
+  private byte[] renderBody(Consumer<JsonGenerator> extraProperties) {
+    return JsonDocuments.renderDocument(json -> {
+      json.writeStartObject().writeObjectPropertyStart("error");
+      writeProperties(json);
+      extraProperties.accept(json);
+      json.writeEndObject().writeEndObject();
+    });
+  }
+
+  private MerchantResponse wrapBody(byte[] body) {
     MerchantResponse response = new MerchantResponse(status, body);
     if (status == 401) {
       response.addHeader(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer realm=\"Lantern\"");

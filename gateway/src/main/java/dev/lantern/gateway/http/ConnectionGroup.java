@@ -9,10 +9,8 @@ import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,17 +24,10 @@ public final class ConnectionGroup {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionGroup.class);
   private static final long CLOSE_GRACE_MILLIS = 1_000;
 
-  // A handshake costs as much CPU as many payments. Starting them at a bounded rate keeps a burst
-  // of reconnections from delaying the requests of established connections.
-  private static final long HANDSHAKE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final int MAX_HANDSHAKE_BURST = 32;
-
-  // One loop iteration reads about 512 KiB from all merchants together. Netty's default is twice
-  // that for each connection, with which an overloaded loop misses the load balancer's probes.
+  /** One TLS record, and the unit in which {@link ReadScheduler} shares the loop. */
   private static final int MAX_READ_BYTES = 16 * 1024;
-  private static final int READS_PER_ITERATION = 32;
 
-  private record WaitingChannel(Channel channel, long acceptNanos) {}
+  private static final int MAX_READS_PER_ITERATION = 16;
 
   private final EventLoop loop;
   private final SslContext sslContext;
@@ -45,20 +36,26 @@ public final class ConnectionGroup {
   private final BufferBudget budget =
       new BufferBudget(HttpLimits.MAX_BUFFERED_BYTES_PER_LOOP, null);
   private final Set<MerchantConnection> connections = new HashSet<>();
-  private final Queue<WaitingChannel> waitingChannels = new ArrayDeque<>();
   private final AtomicInteger channelCount = new AtomicInteger();
   private final AdaptiveRecvByteBufAllocator readAllocator =
       new AdaptiveRecvByteBufAllocator(MAX_READ_BYTES / 16, MAX_READ_BYTES / 4, MAX_READ_BYTES);
-  private long nextHandshakeNanos = System.nanoTime();
-  private int http2ConnectionCount;
+  private final ReadScheduler readScheduler;
+  private final HandshakeQueue handshakes;
 
   /** Creates a group that is served by {@code handler}. Callable from any thread. */
   public ConnectionGroup(
-      EventLoop loop, SslContext sslContext, HttpLimits limits, MerchantHandler handler) {
+      EventLoop loop,
+      SslContext sslContext,
+      HttpLimits limits,
+      MerchantHandler handler,
+      OverloadControl overloadControl) {
     this.loop = loop;
     this.sslContext = sslContext;
     this.limits = limits;
     this.handler = handler;
+    this.readScheduler = new ReadScheduler(loop, overloadControl);
+    this.handshakes = new HandshakeQueue(loop, limits.receiveTimeout(), this::startHandshake);
+    readAllocator.maxMessagesPerRead(MAX_READS_PER_ITERATION);
     loop.scheduleWithFixedDelay(
         this::enforceTimeouts, SWEEP_PERIOD_NANOS, SWEEP_PERIOD_NANOS, TimeUnit.NANOSECONDS);
   }
@@ -89,11 +86,7 @@ public final class ConnectionGroup {
     loop.register(channel)
         .addListener(registration -> {
           if (registration.isSuccess()) {
-            waitingChannels.add(new WaitingChannel(channel, System.nanoTime()));
-            // With others waiting, a timer is already set.
-            if (waitingChannels.size() == 1) {
-              startHandshakes();
-            }
+            handshakes.addChannel(channel);
           }
         });
   }
@@ -110,34 +103,11 @@ public final class ConnectionGroup {
     return new BufferBudget(HttpLimits.MAX_BUFFERED_BYTES_PER_CONNECTION, budget);
   }
 
-  private void startHandshakes() {
-    long nowNanos = System.nanoTime();
-    long earliestNanos = nowNanos - MAX_HANDSHAKE_BURST * HANDSHAKE_INTERVAL_NANOS;
-    if (nextHandshakeNanos - earliestNanos < 0) {
-      nextHandshakeNanos = earliestNanos;
-    }
-    while (nextHandshakeNanos - nowNanos <= 0 && !waitingChannels.isEmpty()) {
-      WaitingChannel waiting = waitingChannels.remove();
-      if (nowNanos - waiting.acceptNanos() > limits.receiveTimeout().toNanos()) {
-        waiting.channel().close();
-        continue;
-      }
-      nextHandshakeNanos += HANDSHAKE_INTERVAL_NANOS;
-      SslHandler sslHandler = sslContext.newHandler(waiting.channel().alloc());
-      sslHandler.setHandshakeTimeoutMillis(limits.receiveTimeout().toMillis());
-      waiting.channel().pipeline().addLast(sslHandler, new ProtocolSelector());
-      waiting.channel().config().setAutoRead(true);
-    }
-    if (!waitingChannels.isEmpty()) {
-      loop.schedule(this::startHandshakes, HANDSHAKE_INTERVAL_NANOS, TimeUnit.NANOSECONDS);
-    }
-  }
-
-  /** Only HTTP/2 connections count, since the others have one request at a time. */
-  private void addHttp2Connections(int count) {
-    http2ConnectionCount += count;
-    readAllocator.maxMessagesPerRead(
-        Math.max(1, READS_PER_ITERATION / Math.max(1, http2ConnectionCount)));
+  private void startHandshake(Channel channel) {
+    SslHandler sslHandler = sslContext.newHandler(channel.alloc());
+    sslHandler.setHandshakeTimeoutMillis(limits.receiveTimeout().toMillis());
+    channel.pipeline().addLast(sslHandler, new ProtocolSelector());
+    channel.config().setAutoRead(true);
   }
 
   private void enforceTimeouts() {
@@ -163,12 +133,11 @@ public final class ConnectionGroup {
       Channel channel = context.channel();
       MerchantConnection connection;
       if (protocol.equals(ApplicationProtocolNames.HTTP_2)) {
+        ReadScheduler.ConnectionReader reader = readScheduler.createReader();
         Http2MerchantConnection http2Connection =
-            Http2MerchantConnection.create(ConnectionGroup.this);
-        channel.pipeline().addLast(http2Connection);
+            Http2MerchantConnection.create(ConnectionGroup.this, reader::isThrottled);
+        channel.pipeline().addFirst(reader).addLast(http2Connection);
         connection = http2Connection;
-        addHttp2Connections(1);
-        channel.closeFuture().addListener(unused -> addHttp2Connections(-1));
       } else {
         connection = Http1MerchantConnection.install(ConnectionGroup.this, channel);
       }

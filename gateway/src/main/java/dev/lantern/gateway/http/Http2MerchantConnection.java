@@ -26,6 +26,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +39,13 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
   private static final int MAX_RESETS_PER_WINDOW = 2 * HttpLimits.MAX_STREAMS_PER_CONNECTION;
   private static final int RESET_WINDOW_SECONDS = 30;
 
+  /**
+   * While {@link ReadScheduler} throttles a connection, its responses share fewer socket writes.
+   */
+  private static final long THROTTLED_FLUSH_DELAY_MILLIS = 50;
+
   private final ConnectionGroup group;
+  private final BooleanSupplier isThrottled;
   private final BufferBudget budget;
   private final Http2Connection.PropertyKey exchangeKey;
   private final Runnable flushTask = this::flushResponses;
@@ -45,17 +53,19 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
   private boolean isFlushScheduled;
   private long lastActivityNanos;
 
-  static Http2MerchantConnection create(ConnectionGroup group) {
-    return new Builder(group).createHandler();
+  static Http2MerchantConnection create(ConnectionGroup group, BooleanSupplier isThrottled) {
+    return new Builder(group, isThrottled).createHandler();
   }
 
   private Http2MerchantConnection(
       Http2ConnectionDecoder decoder,
       Http2ConnectionEncoder encoder,
       Http2Settings settings,
-      ConnectionGroup group) {
+      ConnectionGroup group,
+      BooleanSupplier isThrottled) {
     super(decoder, encoder, settings);
     this.group = group;
+    this.isThrottled = isThrottled;
     this.budget = group.createConnectionBudget();
     this.exchangeKey = connection().newKey();
     this.lastActivityNanos = System.nanoTime();
@@ -238,7 +248,13 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
   private void scheduleFlush() {
     if (!isFlushScheduled) {
       isFlushScheduled = true;
-      getContext().executor().execute(flushTask);
+      if (isThrottled.getAsBoolean()) {
+        getContext()
+            .executor()
+            .schedule(flushTask, THROTTLED_FLUSH_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+      } else {
+        getContext().executor().execute(flushTask);
+      }
     }
   }
 
@@ -282,9 +298,11 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
   private static final class Builder
       extends AbstractHttp2ConnectionHandlerBuilder<Http2MerchantConnection, Builder> {
     private final ConnectionGroup group;
+    private final BooleanSupplier isThrottled;
 
-    private Builder(ConnectionGroup group) {
+    private Builder(ConnectionGroup group, BooleanSupplier isThrottled) {
       this.group = group;
+      this.isThrottled = isThrottled;
     }
 
     private Http2MerchantConnection createHandler() {
@@ -315,7 +333,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
     @Override
     protected Http2MerchantConnection build(
         Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
-      return new Http2MerchantConnection(decoder, encoder, settings, group);
+      return new Http2MerchantConnection(decoder, encoder, settings, group, isThrottled);
     }
   }
 }

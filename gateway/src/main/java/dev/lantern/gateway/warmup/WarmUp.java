@@ -119,8 +119,12 @@ public final class WarmUp {
         new NodeLoop(
             eventLoop, new LoopbackNetwork(address, eventLoop), NodeLoop.createWallClock());
     RequestDispatcher dispatcher = loop.callAndWait(() -> createDispatcher(loop, address));
+    // Not the API's controller: the warm-up saturates its loop, and must not be refused for that.
+    AdmissionController overloadControl =
+        loop.callAndWait(() -> new AdmissionController(loop, MAX_REQUEST_COUNT));
     ConnectionGroup connections =
-        new ConnectionGroup(eventLoop, serverContext, HttpLimits.createDefaults(), dispatcher);
+        new ConnectionGroup(
+            eventLoop, serverContext, HttpLimits.createDefaults(), dispatcher, overloadControl);
     SslContext http1Context = TlsContexts.createClientContext(certificateFile);
     SslContext http2Context =
         TlsContexts.createClientContext(certificateFile, ApplicationProtocolNames.HTTP_2);

@@ -152,6 +152,29 @@ final class AdmissionControllerTest {
   }
 
   @Test
+  void refusesAFifthOfTheRequestsFromTheHeaviestMerchantWhileInputWaitsInTheSockets() {
+    AdmissionController loop = loops.getFirst();
+    loop.recordReadBacklog(MILLISECONDS.toNanos(900));
+    offerTraffic(0.1 * CAPACITY, 0.5 * CAPACITY, 5);
+    assertThat(refusedCount).isZero();
+
+    loop.recordReadBacklog(SECONDS.toNanos(1));
+    offerTraffic(0.1 * CAPACITY, 0.5 * CAPACITY, 2);
+    long initialRequestCount = loop.getRequestCount();
+    long initialRefusalCount = loop.getRefusalCount();
+    offerTraffic(0.1 * CAPACITY, 0.5 * CAPACITY, 10);
+    assertThat((double) refusedCount / (loop.getRequestCount() - initialRequestCount))
+        .isBetween(0.18, 0.22);
+    assertThat(loop.getRefusalCount() - initialRefusalCount).isEqualTo(refusedCount);
+    assertThat(otherThanFlashSaleRefusedCount).isZero();
+
+    loop.recordReadBacklog(0);
+    offerTraffic(0.1 * CAPACITY, 0.5 * CAPACITY, 1);
+    offerTraffic(0.1 * CAPACITY, 0.5 * CAPACITY, 5);
+    assertThat(refusedCount).isZero();
+  }
+
+  @Test
   void boundsOpenRequestsAndTheirBytes() {
     AdmissionController byCount = loops.get(0);
     for (int count = 0; count < MAX_REQUEST_COUNT; count++) {

@@ -67,7 +67,11 @@ final class MerchantListenerTest {
     for (EventLoop loop : eventLoops) {
       groups.add(
           new ConnectionGroup(
-              loop, certificates.createServerContext(), LIMITS, new EchoHandler(loop)));
+              loop,
+              certificates.createServerContext(),
+              LIMITS,
+              new EchoHandler(loop),
+              new RecordingOverloadControl()));
     }
     listener =
         new MerchantListener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), groups);

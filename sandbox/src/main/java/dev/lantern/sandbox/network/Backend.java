@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 final class Backend {
   /** The result of the last health check, from worst to best. */
   enum Health {
-    /** The check timed out: the gateway is frozen or cut off, and cannot close its connections. */
+    /** The check timed out. A frozen or cut-off gateway cannot close its connections. */
     SILENT,
     /** The port is closed. A gateway that is shutting down may still be finishing requests. */
     REFUSING,
@@ -44,6 +44,11 @@ final class Backend {
 
   int getConnectionCount() {
     return originsByRelay.size();
+  }
+
+  /** Returns whether any merchant connection has carried a response after {@code nanos}. */
+  boolean hasRespondedSince(long nanos) {
+    return originsByRelay.keySet().stream().anyMatch(relay -> relay.hasRespondedSince(nanos));
   }
 
   void addConnection(Relay relay, Origin origin) {

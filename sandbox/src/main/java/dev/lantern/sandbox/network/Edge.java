@@ -31,6 +31,9 @@ final class Edge implements AutoCloseable {
   /** How long a gateway that answers "not ready" may finish requests while another is ready. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
+  /** Below the timeout of a check, so a gateway that freezes still fails its very next check. */
+  private static final Duration RESPONSE_WINDOW = Duration.ofMillis(600);
+
   private final NetworkConfiguration configuration;
   private final LinkProxy proxy;
   private final Function<NetworkConfiguration.Route, Health> healthCheck;
@@ -102,11 +105,23 @@ final class Edge implements AutoCloseable {
     return backends.stream().anyMatch(backend -> backend.getHealth() == Health.READY);
   }
 
+  /**
+   * A check that times out while merchants get responses shows overload, and changes nothing.
+   * Closing the connections would make every request in flight arrive again.
+   */
+  private Health checkHealth(Backend backend) {
+    Health health = healthCheck.apply(backend.getRoute());
+    boolean isOverloaded =
+        health == Health.SILENT
+            && backend.hasRespondedSince(System.nanoTime() - RESPONSE_WINDOW.toNanos());
+    return isOverloaded ? backend.getHealth() : health;
+  }
+
   private void monitorBackend(Backend backend) {
     long drainStartNanos = System.nanoTime();
     try {
       while (true) {
-        Health health = healthCheck.apply(backend.getRoute());
+        Health health = checkHealth(backend);
         if (health != backend.getHealth()) {
           LOG.info("gateway={} is {}", backend.getRoute().host().name(), health);
           backend.setHealth(health);

@@ -26,6 +26,7 @@ final class Relay {
   private final CompletableFuture<Void> closure = new CompletableFuture<>();
   private @Nullable Channel server;
   private int finishedPipeCount;
+  private volatile long lastResponseNanos = Long.MIN_VALUE;
 
   Relay(LinkConditions conditions, Channel client, Host clientHost, Route route) {
     this.conditions = conditions;
@@ -41,6 +42,11 @@ final class Relay {
   /** Returns a future that completes when both sockets are closed. */
   CompletableFuture<Void> getClosure() {
     return closure;
+  }
+
+  /** Returns whether bytes from the server have passed after {@code nanos}, on any thread. */
+  boolean hasRespondedSince(long nanos) {
+    return lastResponseNanos > nanos;
   }
 
   /** Starts forwarding. Called on the client's event loop. */
@@ -135,6 +141,9 @@ final class Relay {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+      if (context.channel().equals(server) && !readPipe.isBlocked()) {
+        lastResponseNanos = System.nanoTime();
+      }
       readPipe.enqueueContent((ByteBuf) message);
     }
 

@@ -81,17 +81,52 @@ final class EdgeTest {
   }
 
   @Test
+  void keepsConnectionsToAGatewayThatMissesChecksForAsLongAsItResponds() throws IOException {
+    setHealth(GATEWAY_A1, Health.READY);
+    Socket client = network.connectAsMerchant(edgeEndpoint);
+    Socket server = network.accept(GATEWAY_A1);
+    relayResponse(server, client);
+    healthByHost.put(GATEWAY_A1, Health.SILENT);
+    checkCountsByHost.put(GATEWAY_A1, 0);
+    while (checkCountsByHost.getOrDefault(GATEWAY_A1, 0) < 4) {
+      relayResponse(server, client);
+    }
+    assertThat(client.getInputStream().read()).isEqualTo(-1);
+  }
+
+  @Test
+  void ignoresResponsesThatACutBlocks() throws IOException {
+    setHealth(GATEWAY_A1, Health.READY);
+    Socket client = network.connectAsMerchant(edgeEndpoint);
+    Socket server = network.accept(GATEWAY_A1);
+    cutIngress("a");
+    server.getOutputStream().write(1);
+    setHealth(GATEWAY_A1, Health.SILENT);
+    client.setSoTimeout(100);
+    assertThat(client.getInputStream().read()).isEqualTo(-1);
+  }
+
+  @Test
   void reachesAStandbySiteByItsOwnUrlUntilItsIngressIsCut() throws IOException {
     setHealth(GATEWAY_A1, Health.READY);
     setHealth(GATEWAY_B, Health.NOT_READY);
     Socket client = network.connectAsMerchant(siteEndpoint);
     Socket server = network.accept(GATEWAY_B);
-    proxy.setCuts(
-        List.of(new Cut(Cut.Type.INGRESS, "b", Cut.Direction.BOTH, Cut.Retention.RETRANSMIT)));
+    cutIngress("b");
     setHealth(GATEWAY_B, Health.SILENT);
     client.getOutputStream().write(1);
     assertThat(isSilent(server)).isTrue();
     assertThat(isSilent(client)).isTrue();
+  }
+
+  private static void relayResponse(Socket server, Socket client) throws IOException {
+    server.getOutputStream().write(1);
+    assertThat(client.getInputStream().read()).isEqualTo(1);
+  }
+
+  private void cutIngress(String site) {
+    proxy.setCuts(
+        List.of(new Cut(Cut.Type.INGRESS, site, Cut.Direction.BOTH, Cut.Retention.RETRANSMIT)));
   }
 
   private Health checkHealth(Host gateway) {

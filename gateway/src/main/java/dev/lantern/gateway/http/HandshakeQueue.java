@@ -1,0 +1,64 @@
+package dev.lantern.gateway.http;
+
+import io.netty.channel.Channel;
+import io.netty.util.concurrent.EventExecutor;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Starts the TLS handshakes of one event loop at a bounded rate. A handshake costs as much CPU as
+ * many payments, so a burst of reconnections would otherwise delay established connections.
+ *
+ * <p>The newest connection goes first. A load balancer's health check that waited behind the burst
+ * would time out, and the load balancer would cause the next burst by closing every connection.
+ */
+final class HandshakeQueue {
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final int MAX_BURST = 32;
+
+  private record WaitingChannel(Channel channel, long acceptNanos) {}
+
+  private final EventExecutor loop;
+  private final long timeoutNanos;
+  private final Consumer<Channel> handshakeStarter;
+  private final Deque<WaitingChannel> waitingChannels = new ArrayDeque<>();
+  private long nextStartNanos;
+
+  /** Creates a queue that closes a channel which has waited for longer than {@code timeout}. */
+  HandshakeQueue(EventExecutor loop, Duration timeout, Consumer<Channel> handshakeStarter) {
+    this.loop = loop;
+    this.timeoutNanos = timeout.toNanos();
+    this.handshakeStarter = handshakeStarter;
+    this.nextStartNanos = loop.ticker().nanoTime();
+  }
+
+  void addChannel(Channel channel) {
+    waitingChannels.add(new WaitingChannel(channel, loop.ticker().nanoTime()));
+    // With others waiting, a timer is already set.
+    if (waitingChannels.size() == 1) {
+      startHandshakes();
+    }
+  }
+
+  private void startHandshakes() {
+    long nowNanos = loop.ticker().nanoTime();
+    while (!waitingChannels.isEmpty()
+        && nowNanos - waitingChannels.getFirst().acceptNanos() > timeoutNanos) {
+      waitingChannels.removeFirst().channel().close();
+    }
+    long earliestNanos = nowNanos - MAX_BURST * INTERVAL_NANOS;
+    if (nextStartNanos - earliestNanos < 0) {
+      nextStartNanos = earliestNanos;
+    }
+    while (nextStartNanos - nowNanos <= 0 && !waitingChannels.isEmpty()) {
+      nextStartNanos += INTERVAL_NANOS;
+      handshakeStarter.accept(waitingChannels.removeLast().channel());
+    }
+    if (!waitingChannels.isEmpty()) {
+      loop.schedule(this::startHandshakes, INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+    }
+  }
+}

@@ -1,0 +1,13 @@
+package dev.lantern.gateway.http;
+
+/** Admission control, as the connections of one event loop see it. Called only on that loop. */
+public interface OverloadControl {
+  /** Returns the number of admission decisions so far. */
+  long getRequestCount();
+
+  /** Returns how many of those decisions refused a merchant for exceeding its rate limit. */
+  long getRefusalCount();
+
+  /** Reports for how long merchants' input has been waiting for the loop, or 0 if it is not. */
+  void recordReadBacklog(long durationNanos);
+}

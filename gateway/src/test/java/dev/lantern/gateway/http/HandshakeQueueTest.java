@@ -1,0 +1,55 @@
+package dev.lantern.gateway.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class HandshakeQueueTest {
+  private final EmbeddedChannel loopOwner = new EmbeddedChannel();
+  private final List<Channel> startedChannels = new ArrayList<>();
+  private final HandshakeQueue queue;
+
+  HandshakeQueueTest() {
+    loopOwner.freezeTime();
+    queue = new HandshakeQueue(loopOwner.eventLoop(), Duration.ofMillis(200), startedChannels::add);
+  }
+
+  @Test
+  void startsAHealthCheckAheadOfAnEarlierBurst() {
+    addChannels(100);
+    runFor(10);
+    Channel healthCheck = addChannels(1).getFirst();
+    runFor(1);
+
+    assertThat(startedChannels).hasSize(12).endsWith(healthCheck);
+  }
+
+  @Test
+  void closesTheChannelsThatItCannotStartInTime() {
+    List<EmbeddedChannel> channels = addChannels(300);
+    runFor(400);
+
+    assertThat(startedChannels).hasSize(201).allMatch(Channel::isOpen);
+    assertThat(channels).filteredOn(Channel::isOpen).hasSize(201);
+  }
+
+  private List<EmbeddedChannel> addChannels(int count) {
+    List<EmbeddedChannel> channels = Stream.generate(EmbeddedChannel::new).limit(count).toList();
+    channels.forEach(queue::addChannel);
+    return channels;
+  }
+
+  private void runFor(int millis) {
+    for (int step = 0; step < millis; step++) {
+      loopOwner.advanceTimeBy(1, MILLISECONDS);
+      loopOwner.runPendingTasks();
+    }
+  }
+}
