@@ -6,14 +6,12 @@ import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpScheme;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
 import java.util.EnumMap;
@@ -21,9 +19,6 @@ import java.util.Map;
 
 /** JSON over one HTTP/2 connection. A call's id is its stream id. */
 public final class HttpLink extends Http2Endpoint implements AcquirerLink {
-  /** Stream ids end at 2^31. The remainder lasts for hours, while a replacement takes seconds. */
-  private static final int EXPIRING_STREAM_ID = 2_000_000_000;
-
   private final AsciiString authority;
   private final Listener listener;
   private final Map<KindCase, Http2Headers> headersByKind = new EnumMap<>(KindCase.class);
@@ -36,40 +31,28 @@ public final class HttpLink extends Http2Endpoint implements AcquirerLink {
 
   @Override
   public boolean hasCapacity() {
-    return connection.local().canOpenStream() && !connection.goAwayReceived();
+    return canWriteRequest();
   }
 
   @Override
   public long writeCall(AcquirerCall call) {
     byte[] body = JsonCodec.encodeCall(call);
     Http2Headers headers = headersByKind.computeIfAbsent(call.getKindCase(), this::createHeaders);
-    int streamId = connection.local().incrementAndGetNextStreamId();
-    writeMessage(streamId, headers, body);
-    return streamId;
+    return writeRequest(headers, body);
   }
 
   @Override
   public void writeEcho() {
-    handler.encoder().writePing(getContext(), false, 0, getContext().newPromise());
+    writePing();
   }
 
   @Override
   public void abandonCall(long callId) {
-    int streamId = Math.toIntExact(callId);
-    if (connection.stream(streamId) != null) {
-      handler.resetStream(
-          getContext(), streamId, Http2Error.CANCEL.code(), getContext().newPromise());
-    }
+    cancelStream(Math.toIntExact(callId));
   }
 
   @Override
-  public boolean isExpiring() {
-    return connection.goAwayReceived()
-        || connection.local().lastStreamCreated() > EXPIRING_STREAM_ID;
-  }
-
-  @Override
-  public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
+  protected void handleStreamFailure(int streamId) {
     reportStatus(streamId, Status.UNKNOWN);
   }
 

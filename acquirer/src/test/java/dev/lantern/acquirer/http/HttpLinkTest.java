@@ -2,16 +2,26 @@ package dev.lantern.acquirer.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lantern.acquirer.json.JsonCodec;
 import dev.lantern.acquirer.link.RecordingListener;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -19,7 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** What a server can do but the simulators do not. */
+/** What a server can do but the simulators do not, with Netty's complete codec as the server. */
 final class HttpLinkTest {
   private static final AcquirerCall SALE =
       AcquirerCall.newBuilder().setAuthorize(AuthorizeCall.getDefaultInstance()).build();
@@ -34,7 +44,7 @@ final class HttpLinkTest {
   @BeforeEach
   void sendSale() {
     link.installHandlers(clientChannel.pipeline());
-    server.installHandlers(serverChannel.pipeline());
+    serverChannel.pipeline().addLast(server.handler);
     exchangeBytes();
     streamId = (int) link.writeCall(SALE);
     exchangeBytes();
@@ -55,7 +65,8 @@ final class HttpLinkTest {
           429 | {}                    | RATE_LIMITED
           """)
   void reportsResponseWithoutResending(String status, String body, String expected) {
-    server.writeMessage(streamId, new DefaultHttp2Headers().status(status), body.getBytes(UTF_8));
+    server.writeHeaders(new DefaultHttp2Headers().status(status), false);
+    server.writeData(body, true);
     exchangeBytes();
 
     assertThat(listener.getEvents()).containsExactly("ready", streamId + ":" + expected);
@@ -78,12 +89,7 @@ final class HttpLinkTest {
 
   @Test
   void hasNoCapacityAtStreamLimitUntilCallIsAbandoned() {
-    Http2Settings settings = new Http2Settings().maxConcurrentStreams(1);
-    server
-        .handler
-        .encoder()
-        .writeSettings(server.getContext(), settings, serverChannel.newPromise());
-    exchangeBytes();
+    sendSettings(new Http2Settings().maxConcurrentStreams(1));
     assertThat(link.hasCapacity()).isFalse();
 
     link.abandonCall(streamId);
@@ -106,8 +112,106 @@ final class HttpLinkTest {
     assertThat(link.hasCapacity()).isFalse();
   }
 
+  @Test
+  void reportsOnlyTheCallsAboveTheLastStreamOfGoAway() {
+    long laterCallId = link.writeCall(SALE);
+    server.handler.goAway(
+        server.getContext(),
+        streamId,
+        Http2Error.NO_ERROR.code(),
+        Unpooled.EMPTY_BUFFER,
+        serverChannel.newPromise());
+    exchangeBytes();
+
+    assertThat(listener.getEvents()).containsExactly("ready", laterCallId + ":UNKNOWN");
+  }
+
+  @Test
+  void readsResponseWithInterimHeadersSeveralDataFramesAndTrailers() {
+    server.writeHeaders(new DefaultHttp2Headers().status("103"), false);
+    server.writeHeaders(new DefaultHttp2Headers().status("200"), false);
+    for (String part : List.of("{\"status\"", ":", "\"declined\"}")) {
+      server.writeData(part, false);
+      exchangeBytes();
+    }
+    server.writeHeaders(new DefaultHttp2Headers().add("checksum", "1"), true);
+    exchangeBytes();
+
+    assertThat(listener.getEvents()).containsExactly("ready", streamId + ":DECLINED");
+  }
+
+  @Test
+  void resetsStreamWhoseResponseExceedsTheBodyLimit() {
+    server.writeHeaders(new DefaultHttp2Headers().status("200"), false);
+    server.writeData("{\"status\":\"declined\"}" + " ".repeat(3 << 20), true);
+    exchangeBytes();
+
+    assertThat(listener.getEvents()).containsExactly("ready", streamId + ":UNKNOWN");
+    assertThat(clientChannel.isOpen()).isTrue();
+  }
+
+  @Test
+  void replenishesTheConnectionWindow() {
+    String body = "{\"status\":\"declined\"}" + " ".repeat(1 << 20);
+    for (int count = 0; count < 70; count++) {
+      server.writeHeaders(new DefaultHttp2Headers().status("200"), false);
+      server.writeData(body, true);
+      exchangeBytes();
+      assertThat(listener.getEvents()).endsWith(streamId + ":DECLINED");
+      streamId = (int) link.writeCall(SALE);
+      exchangeBytes();
+    }
+  }
+
+  @Test
+  void holdsBodiesBackUntilTheStreamWindowOpens() {
+    server.bodies.reset();
+    sendSettings(new Http2Settings().initialWindowSize(0));
+    link.writeCall(SALE);
+    long abandonedCallId = link.writeCall(SALE);
+    exchangeBytes();
+    assertThat(server.bodies.size()).isZero();
+
+    link.abandonCall(abandonedCallId);
+    sendSettings(new Http2Settings().initialWindowSize(7));
+
+    assertThat(server.bodies.toByteArray()).isEqualTo(JsonCodec.encodeCall(SALE));
+  }
+
+  @Test
+  void sendsMoreThanTheConnectionWindowWithoutAnHpackTable() {
+    sendSettings(new Http2Settings().headerTableSize(0));
+    int callCount = 5_000;
+    for (int count = 1; count < callCount; count++) {
+      link.writeCall(SALE);
+    }
+    exchangeBytes();
+
+    assertThat(server.streamIds).hasSize(callCount);
+    assertThat(server.bodies.size())
+        .isEqualTo(callCount * JsonCodec.encodeCall(SALE).length)
+        .isGreaterThan(2 << 16);
+  }
+
+  @Test
+  void closesConnectionAfterProtocolError() {
+    ByteBuf dataFrameOnStreamZero = Unpooled.wrappedBuffer(new byte[9]);
+
+    assertThatThrownBy(() -> clientChannel.writeInbound(dataFrameOnStreamZero))
+        .isInstanceOf(Http2Exception.class);
+    assertThat(clientChannel.isOpen()).isFalse();
+  }
+
+  private void sendSettings(Http2Settings settings) {
+    server
+        .handler
+        .encoder()
+        .writeSettings(server.getContext(), settings, serverChannel.newPromise());
+    exchangeBytes();
+  }
+
   private void exchangeBytes() {
-    for (int round = 0; round < 3; round++) {
+    for (int round = 0; round < 100; round++) {
       transferBytes(clientChannel, serverChannel);
       transferBytes(serverChannel, clientChannel);
     }
@@ -120,16 +224,41 @@ final class HttpLinkTest {
     }
   }
 
-  private static final class Server extends Http2Endpoint {
+  private final class Server extends Http2FrameAdapter {
     final List<Integer> streamIds = new ArrayList<>();
+    final ByteArrayOutputStream bodies = new ByteArrayOutputStream();
+    final Http2ConnectionHandler handler =
+        new Http2ConnectionHandlerBuilder()
+            .server(true)
+            .initialSettings(new Http2Settings().maxConcurrentStreams(10_000))
+            .frameListener(this)
+            .build();
 
-    Server() {
-      super(true);
+    ChannelHandlerContext getContext() {
+      return serverChannel.pipeline().context(handler);
+    }
+
+    void writeHeaders(Http2Headers headers, boolean isLast) {
+      handler
+          .encoder()
+          .writeHeaders(getContext(), streamId, headers, 0, isLast, serverChannel.newPromise());
+    }
+
+    void writeData(String text, boolean isLast) {
+      ByteBuf data = Unpooled.copiedBuffer(text, UTF_8);
+      handler
+          .encoder()
+          .writeData(getContext(), streamId, data, 0, isLast, serverChannel.newPromise());
     }
 
     @Override
-    protected void handleMessage(int streamId, Http2Headers headers, byte[] body) {
-      streamIds.add(streamId);
+    public int onDataRead(
+        ChannelHandlerContext context, int id, ByteBuf data, int padding, boolean isLast) {
+      bodies.writeBytes(ByteBufUtil.getBytes(data));
+      if (isLast) {
+        streamIds.add(id);
+      }
+      return data.readableBytes() + padding;
     }
   }
 }

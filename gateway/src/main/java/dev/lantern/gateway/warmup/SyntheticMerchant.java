@@ -142,10 +142,7 @@ final class SyntheticMerchant {
 
     private void sendRequest() {
       FullHttpRequest request = createRequest();
-      writeMessage(
-          connection.local().incrementAndGetNextStreamId(),
-          HttpConversionUtil.toHttp2Headers(request, false),
-          request.content().array());
+      writeRequest(HttpConversionUtil.toHttp2Headers(request, false), request.content().array());
     }
   }
 }

@@ -8,8 +8,8 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 
 /** The acquirer's side of one JSON connection. */
 final class HttpServerConnection extends Http2Endpoint {
@@ -30,7 +30,7 @@ final class HttpServerConnection extends Http2Endpoint {
     try {
       request = JsonProtocol.decodeRequest(HttpPaths.findKind(headers.path()), body);
     } catch (IllegalArgumentException e) {
-      writeResponse(streamId, HttpResponseStatus.BAD_REQUEST, INVALID_REQUEST_BODY);
+      writeDocument(streamId, HttpResponseStatus.BAD_REQUEST, INVALID_REQUEST_BODY);
       return;
     }
     simulator.handleRequest(
@@ -39,19 +39,18 @@ final class HttpServerConnection extends Http2Endpoint {
         result -> {
           HttpResponseStatus status = getStatus(request, result);
           byte[] responseBody = JsonProtocol.encodeResult(request, result);
-          return () -> writeResponse(streamId, status, responseBody);
+          return () -> writeDocument(streamId, status, responseBody);
         });
   }
 
-  private void writeResponse(int streamId, HttpResponseStatus status, byte[] body) {
-    // The client may have reset the stream.
-    if (connection.stream(streamId) != null) {
-      Http2Headers headers =
-          new DefaultHttp2Headers(false, 2)
-              .status(status.codeAsText())
-              .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
-      writeMessage(streamId, headers, body);
-    }
+  private void writeDocument(int streamId, HttpResponseStatus status, byte[] body) {
+    Http2Headers headers =
+        ReadOnlyHttp2Headers.serverHeaders(
+            false,
+            status.codeAsText(),
+            HttpHeaderNames.CONTENT_TYPE,
+            HttpHeaderValues.APPLICATION_JSON);
+    writeResponse(streamId, headers, body);
   }
 
   private static HttpResponseStatus getStatus(Request request, AcquirerResult result) {

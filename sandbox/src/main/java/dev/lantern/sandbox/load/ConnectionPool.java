@@ -88,7 +88,7 @@ final class ConnectionPool {
     int usableCount = 0;
     boolean hasCapacity = false;
     for (Connection connection : connections) {
-      usableCount += connection.isExhausted() ? 0 : 1;
+      usableCount += connection.isExpiring() ? 0 : 1;
       hasCapacity = hasCapacity || connection.isConnecting() || connection.hasFreeStream();
     }
     return usableCount < minConnectionCount

@@ -7,7 +7,7 @@ import picocli.CommandLine.Option;
 /** The traffic that a {@link LoadRun} generates. Also the load options of the commands. */
 public final class LoadProfile {
   /** A worker thread is started for each this many requests a second. */
-  private static final int REQUEST_RATE_PER_WORKER = 20_000;
+  private static final int REQUEST_RATE_PER_WORKER = 40_000;
 
   /** The cost of a TLS handshake, in requests. */
   private static final int HANDSHAKE_COST = 100;

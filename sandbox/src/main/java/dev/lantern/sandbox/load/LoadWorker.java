@@ -193,9 +193,9 @@ final class LoadWorker implements Request.Listener {
   }
 
   @Override
-  public void handleResponse(Request request, Http2Headers headers) {
+  public void handleResponse(Request request, Http2Headers headers, byte[] body) {
     Exchange.Builder exchange = endRequest(request);
-    ResponseChecker.checkResponse(request, headers, exchange);
+    ResponseChecker.checkResponse(request, headers, body, exchange);
     Result result = exchange.getResult();
     if (!request.operation.isCompleted() && result != Result.PENDING && result != Result.REFUSED) {
       completeOperation(request.operation, exchange);

@@ -3,19 +3,15 @@ package dev.lantern.sandbox.load;
 import dev.lantern.sandbox.history.proto.Cause;
 import dev.lantern.sandbox.history.proto.Exchange;
 import io.netty.handler.codec.http2.Http2Headers;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
-/** One HTTP request for an operation, and its response as far as it has arrived. */
+/** One HTTP request for an operation. */
 final class Request {
-  private static final byte[] EMPTY_BODY = {};
-
   /** Keeps a changed amount valid in every currency. */
   private static final long AMOUNT_CHANGE = 10;
 
   /** Receives exactly one call for each request, on the worker's event loop. */
   interface Listener {
-    void handleResponse(Request request, Http2Headers headers);
+    void handleResponse(Request request, Http2Headers headers, byte[] body);
 
     void handleFailure(Request request, String reason);
   }
@@ -29,8 +25,6 @@ final class Request {
   final boolean followsFinalResponse;
 
   boolean isProbe;
-  @Nullable Http2Headers responseHeaders;
-  byte[] responseBody = EMPTY_BODY;
 
   Request(MerchantOperation operation, Cause cause, long dueAtUs, long sentAtUs) {
     this.operation = operation;
@@ -63,12 +57,5 @@ final class Request {
 
   private long getAmount() {
     return operation.specification.amount() + (cause == Cause.CHANGED_REQUEST ? AMOUNT_CHANGE : 0);
-  }
-
-  /** Makes room for {@code length} more bytes of the response body and returns their offset. */
-  int extendResponseBody(int length) {
-    int offset = responseBody.length;
-    responseBody = Arrays.copyOf(responseBody, offset + length);
-    return offset;
   }
 }

@@ -4,10 +4,13 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /** The checked fields of a response body. An absent field is empty, or -1 for an amount. */
 final class ResponseBody {
-  private static final JsonFactory FACTORY = new JsonFactory();
+  /** The default buffer pool is one deque, for which all workers would contend. */
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
 
   String id = "";
   String status = "";

@@ -44,8 +44,8 @@ final class ResponseChecker {
   private ResponseChecker() {}
 
   /** Fills in the response fields of {@code exchange}. */
-  static void checkResponse(Request request, Http2Headers headers, Exchange.Builder exchange) {
-    byte[] body = request.responseBody;
+  static void checkResponse(
+      Request request, Http2Headers headers, byte[] body, Exchange.Builder exchange) {
     CRC32C checksum = new CRC32C();
     checksum.update(body);
     exchange.setBodyChecksum((int) checksum.getValue());

@@ -95,9 +95,8 @@ class ResponseCheckerTest {
 
   private Exchange.Builder checkResponse(Cause cause, String body) {
     Request request = new Request(payment, cause, 0, 0);
-    request.responseBody = body.getBytes(UTF_8);
     Exchange.Builder exchange = request.describe();
-    ResponseChecker.checkResponse(request, headers, exchange);
+    ResponseChecker.checkResponse(request, headers, body.getBytes(UTF_8), exchange);
     return exchange;
   }
 }
