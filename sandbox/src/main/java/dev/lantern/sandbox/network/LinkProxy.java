@@ -1,10 +1,12 @@
 package dev.lantern.sandbox.network;
 
+import dev.lantern.common.OperationException;
 import dev.lantern.common.config.Endpoint;
 import dev.lantern.common.transport.PacedIoHandler;
 import dev.lantern.sandbox.network.NetworkConfiguration.Route;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -30,7 +32,7 @@ import java.util.function.Consumer;
  */
 final class LinkProxy implements AutoCloseable {
   /** Adds to the configured delay, and only under load. */
-  private static final Duration MAX_POLL_PERIOD = Duration.ofNanos(400_000);
+  private static final Duration MAX_POLL_PERIOD = Duration.ofNanos(200_000);
 
   private static final int ACCEPT_BACKLOG = 4096;
 
@@ -101,21 +103,25 @@ final class LinkProxy implements AutoCloseable {
 
   private static void listen(
       Endpoint endpoint, EventLoopGroup loops, Consumer<Channel> onAccepted) {
-    new ServerBootstrap()
-        .group(loops)
-        .channel(EpollServerSocketChannel.class)
-        .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
-        .option(ChannelOption.SO_REUSEADDR, true)
-        .childOption(ChannelOption.AUTO_READ, false)
-        .childHandler(
-            new ChannelInitializer<>() {
-              @Override
-              protected void initChannel(Channel channel) {
-                channel.pipeline().addLast(new AcceptHandler(onAccepted));
-              }
-            })
-        .bind(endpoint.toSocketAddress())
-        .syncUninterruptibly();
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.AUTO_READ, false)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    channel.pipeline().addLast(new AcceptHandler(onAccepted));
+                  }
+                })
+            .bind(endpoint.toSocketAddress())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new OperationException("Cannot listen on " + endpoint, binding.cause());
+    }
   }
 
   private static final class AcceptHandler extends ChannelInboundHandlerAdapter {

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Used only on the connection's event loop.
  */
 final class Pipe {
-  /** Deliveries are aligned to this grid, so that one wake-up serves all pipes of a loop. */
-  private static final long TIMER_RESOLUTION_NANOS = 200_000;
-
   /** Allows 500 MB/s at a 30 ms delay. Above it the sender meets TCP backpressure. */
   private static final long MAX_QUEUED_BYTES = 16 << 20;
 
@@ -163,11 +160,7 @@ final class Pipe {
   }
 
   private long computeDueNanos() {
-    if (delayNanos == 0) {
-      return 0;
-    }
-    return Math.ceilDiv(System.nanoTime() + delayNanos, TIMER_RESOLUTION_NANOS)
-        * TIMER_RESOLUTION_NANOS;
+    return delayNanos == 0 ? 0 : System.nanoTime() + delayNanos;
   }
 
   private void discardSegments() {

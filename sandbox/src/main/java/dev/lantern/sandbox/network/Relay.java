@@ -150,6 +150,11 @@ final class Relay {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
       readPipe.deliverDueSegments();
+      // Halves the acknowledgements of a one-way stream, each of which costs almost as much as a
+      // segment. Linux clears the setting whenever the stream pauses.
+      if (context.channel() instanceof EpollSocketChannel socket && socket.isActive()) {
+        socket.config().setTcpQuickAck(false);
+      }
     }
 
     @Override
