@@ -59,7 +59,9 @@ final class AcquirerStandIn {
             settings.standInThreadCount(),
             options));
     return SimulatedAcquirers.createProfiles(
-        options, mapEndpoints(ServiceAddress::advertised), layout.getCaCertificateFile());
+        options,
+        mapEndpoints(settings.directLinks() ? ServiceAddress::listen : ServiceAddress::advertised),
+        layout.getCaCertificateFile());
   }
 
   void setMode(String acquirer, String mode, int minMs, int maxMs) {

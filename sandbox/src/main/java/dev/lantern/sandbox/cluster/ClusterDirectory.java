@@ -3,6 +3,7 @@ package dev.lantern.sandbox.cluster;
 import dev.lantern.common.DurableFiles;
 import dev.lantern.common.Json;
 import dev.lantern.common.config.ConfigurationFile;
+import dev.lantern.common.runtime.Location;
 import dev.lantern.sandbox.acquirer.AcquirerLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,6 +47,11 @@ public record ClusterDirectory(Path root) {
   /** Returns the directory of the launcher's own state and the stand-ins' inputs. */
   Path getRunDirectory() {
     return root.resolve("run");
+  }
+
+  /** Returns the configuration that the nodes of {@code site} use with direct links. */
+  Path getDirectConfigurationFile(Location site) {
+    return getRunDirectory().resolve("direct-" + site.getLabel() + ".yaml");
   }
 
   Path getSettingsFile() {

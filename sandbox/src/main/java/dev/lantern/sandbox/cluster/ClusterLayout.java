@@ -124,6 +124,24 @@ final class ClusterLayout {
         acquirers);
   }
 
+  /** Returns the nodes as those of {@code site} see them with direct links. */
+  List<NodeConfiguration> getNodesWithDirectLinks(Location site) {
+    return nodes.stream()
+        .map(node ->
+            node.location() != site
+                ? node
+                : new NodeConfiguration(
+                    node.name(),
+                    node.role(),
+                    site,
+                    node.workerCount(),
+                    node.dataDirectory(),
+                    ServiceAddress.of(node.peer().listen()),
+                    node.admin(),
+                    node.merchant()))
+        .toList();
+  }
+
   NetworkConfiguration createNetworkConfiguration() {
     Map<String, Host> hostsByAddress = new LinkedHashMap<>();
     List<Route> routes = new ArrayList<>();

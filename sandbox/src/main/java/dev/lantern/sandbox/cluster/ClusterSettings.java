@@ -27,7 +27,8 @@ public record ClusterSettings(
     double acquirerLagScale,
     boolean acquirerAgeLimit,
     int acquirerCutoffSeconds,
-    boolean machineFaults) {
+    boolean machineFaults,
+    boolean directLinks) {
   private static final int MAX_NODES_PER_GROUP = 100;
 
   /** With fewer cores, the optimizing compilers of 17 JVMs starve the event loops for minutes. */
@@ -79,6 +80,9 @@ public record ClusterSettings(
         /* acquirerLagScale= */ 1,
         /* acquirerAgeLimit= */ true,
         /* acquirerCutoffSeconds= */ 0,
-        /* machineFaults= */ false);
+        /* machineFaults= */ false,
+        // Off because three of the cuts need the proxy on every link. Turn it on to measure the
+        // product without that hop; journal/stand-in-cost.md has the gain.
+        /* directLinks= */ false);
   }
 }

@@ -131,6 +131,14 @@ public final class ClusterSettingsOptions {
       description = "Enables the faults 'disk' and 'clock'. Needs a C compiler. Default: false.")
   private @Nullable Boolean machineFaults;
 
+  @Option(
+      names = "--direct-links",
+      paramLabel = "BOOLEAN",
+      arity = "1",
+      description =
+          "Links inside a site and to the acquirers bypass the link proxy, and cannot be cut. Default: false.")
+  private @Nullable Boolean directLinks;
+
   /** Parses {@code arguments} as {@code lantern dev up} does. */
   public static ClusterSettingsOptions parseArguments(String... arguments) {
     ClusterSettingsOptions options = new ClusterSettingsOptions();
@@ -182,7 +190,8 @@ public final class ClusterSettingsOptions {
           requireNonNullElse(acquirerLagScale, base.acquirerLagScale()),
           requireNonNullElse(acquirerAgeLimit, base.acquirerAgeLimit()),
           requireNonNullElse(acquirerCutoffSeconds, base.acquirerCutoffSeconds()),
-          requireNonNullElse(machineFaults, base.machineFaults()));
+          requireNonNullElse(machineFaults, base.machineFaults()),
+          requireNonNullElse(directLinks, base.directLinks()));
     } catch (IllegalArgumentException e) {
       throw new OperationException(String.valueOf(e.getMessage()));
     }

@@ -29,8 +29,14 @@ public final class FaultCommands {
   private final ProcessTable processes;
   private final NetworkControl network;
   private final AcquirerStandIn acquirers;
+  private final boolean hasDirectLinks;
 
-  FaultCommands(ProcessTable processes, NetworkControl network, AcquirerStandIn acquirers) {
+  FaultCommands(
+      ProcessTable processes,
+      NetworkControl network,
+      AcquirerStandIn acquirers,
+      boolean hasDirectLinks) {
+    this.hasDirectLinks = hasDirectLinks;
     this.processes = processes;
     this.network = network;
     this.acquirers = acquirers;
@@ -182,7 +188,7 @@ public final class FaultCommands {
       @Parameters(paramLabel = "SITE") String site,
       @Option(names = "--deliver-on-heal") boolean isHeld) {
     Retention retention = isHeld ? Retention.DELIVER_ON_HEAL : Retention.DISCARD;
-    network.addCut(new Cut(Cut.Type.ACQUIRERS, parseSite(site), Direction.BOTH, retention));
+    addCut(new Cut(Cut.Type.ACQUIRERS, parseSite(site), Direction.BOTH, retention));
   }
 
   @Command(name = "cut-ingress", description = "Merchants cannot reach the site.")
@@ -242,8 +248,16 @@ public final class FaultCommands {
     }
   }
 
+  private void addCut(Cut cut) {
+    if (hasDirectLinks && cut.type().affectsUndelayedLinks()) {
+      throw new OperationException(
+          cut.type().getLabel() + " needs a cluster with --direct-links false");
+    }
+    network.addCut(cut);
+  }
+
   private void addCut(Cut.Type type, String target, Direction direction) {
-    network.addCut(new Cut(type, target, direction, Retention.RETRANSMIT));
+    addCut(new Cut(type, target, direction, Retention.RETRANSMIT));
   }
 
   /** Checks that all nodes are stopped before any disk is touched. */

@@ -9,7 +9,9 @@ import dev.lantern.sandbox.cluster.ClusterManifest.Site;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -21,15 +23,17 @@ final class ProcessTable {
   static final String NETWORK = "network";
   static final String ACQUIRERS = "acquirers";
 
-  /** A young generation that is collected in about a millisecond keeps the link jitter low. */
   private static final List<String> NETWORK_JAVA_OPTIONS =
       List.of(
-          "-XX:+UseSerialGC",
           "-Xms256m",
           "-Xmx256m",
           "-XX:MaxDirectMemorySize=4g",
           // Timers always use timerfd; see journal/sandbox.md.
           "-Dio.netty.channel.epoll.epollWaitThreshold=0");
+
+  /** For the launcher's concurrent collector: a pause or a page fault would delay every link. */
+  private static final List<String> RESIDENT_HEAP_OPTIONS =
+      List.of("-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch");
 
   private static final List<String> LIGHT_JAVA_OPTIONS =
       List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=4");
@@ -48,12 +52,19 @@ final class ProcessTable {
   }
 
   List<ManagedProcess> getStandIns() {
+    List<String> networkOptions = new ArrayList<>(NETWORK_JAVA_OPTIONS);
+    List<String> acquirerOptions = new ArrayList<>();
+    if (settings.lightJvm()) {
+      networkOptions.add("-XX:+UseSerialGC");
+      acquirerOptions.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"));
+    } else {
+      networkOptions.addAll(RESIDENT_HEAP_OPTIONS);
+      acquirerOptions.addAll(RESIDENT_HEAP_OPTIONS);
+      acquirerOptions.addAll(List.of("-Xms1g", "-XX:SoftMaxHeapSize=1g"));
+    }
     return List.of(
-        createStandIn(NETWORK, NETWORK_JAVA_OPTIONS, layout.getNetworkControlEndpoint()),
-        createStandIn(
-            ACQUIRERS,
-            List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20"),
-            layout.getAcquirerControlEndpoint()));
+        createStandIn(NETWORK, networkOptions, layout.getNetworkControlEndpoint()),
+        createStandIn(ACQUIRERS, acquirerOptions, layout.getAcquirerControlEndpoint()));
   }
 
   List<ManagedProcess> getNodes() {
@@ -158,11 +169,19 @@ final class ProcessTable {
           case LOG_REPLICA -> List.of("-Xmx" + Math.max(128, settings.storeHeapMb() / 2) + "m");
           case WITNESS -> List.of();
         };
-    String configurationFile = directory.getConfigurationFile().toString();
+    Path configurationFile =
+        settings.directLinks() && node.location() != Location.THIRD
+            ? directory.getDirectConfigurationFile(node.location())
+            : directory.getConfigurationFile();
     return new ManagedProcess(
         directory,
         node.name(),
-        List.of(node.role().getLabel(), "--config", configurationFile, "--node", node.name()),
+        List.of(
+            node.role().getLabel(),
+            "--config",
+            configurationFile.toString(),
+            "--node",
+            node.name()),
         addCommonOptions(javaOptions),
         machineFaults.getEnvironment(node.name()),
         node.admin().listen());

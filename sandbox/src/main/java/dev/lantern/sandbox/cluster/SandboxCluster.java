@@ -3,8 +3,10 @@ package dev.lantern.sandbox.cluster;
 import dev.lantern.common.Json;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.admin.AdminClient;
+import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.ConfigurationFile;
 import dev.lantern.common.config.Endpoint;
+import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.security.SecretsInitializer;
 import dev.lantern.sandbox.history.FaultLog;
@@ -215,7 +217,8 @@ public final class SandboxCluster {
 
   private Runnable parseFault(List<String> words) {
     NetworkControl network = new NetworkControl(layout.getNetworkControlEndpoint());
-    return new FaultCommands(processes, network, acquirers).parseFault(words);
+    return new FaultCommands(processes, network, acquirers, settings.directLinks())
+        .parseFault(words);
   }
 
   private boolean isAnyProcessRunning() {
@@ -232,9 +235,16 @@ public final class SandboxCluster {
   private void writeConfiguration() throws IOException {
     Files.createDirectories(directory.getRunDirectory());
     Files.createDirectories(directory.getLogDirectory());
-    ConfigurationFile.write(
-        directory.getConfigurationFile(),
-        layout.createClusterConfiguration(acquirers.writeSettings()));
+    ClusterConfiguration configuration =
+        layout.createClusterConfiguration(acquirers.writeSettings());
+    ConfigurationFile.write(directory.getConfigurationFile(), configuration);
+    if (settings.directLinks()) {
+      for (Location site : ClusterLayout.SITES) {
+        ConfigurationFile.write(
+            directory.getDirectConfigurationFile(site),
+            configuration.withNodes(layout.getNodesWithDirectLinks(site)));
+      }
+    }
     if (Files.exists(directory.getSettingsFile())) {
       SecretsInitializer.createMissingSecrets(
           ConfigurationFile.read(directory.getConfigurationFile()));

@@ -55,7 +55,9 @@ final class Connection extends Http2Endpoint {
     // Indexing values that rarely repeat would only churn the HPACK table.
     super(
         false,
-        (name, _) -> IDEMPOTENCY_KEY.contentEquals(name) || HttpHeaderNames.AUTHORIZATION.contentEquals(name));
+        (name, _) ->
+            IDEMPOTENCY_KEY.contentEquals(name)
+                || HttpHeaderNames.AUTHORIZATION.contentEquals(name));
     this.authority = new AsciiString(url.getAuthority());
     this.clock = clock;
     this.listener = listener;

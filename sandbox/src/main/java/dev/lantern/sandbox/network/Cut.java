@@ -20,6 +20,11 @@ public record Cut(Type type, String target, Direction direction, Retention reten
     INGRESS,
     NODE;
 
+    /** Returns whether the cut includes links inside a site or to the acquirers. */
+    public boolean affectsUndelayedLinks() {
+      return this == DATABASE || this == ACQUIRERS || this == NODE;
+    }
+
     /** Returns the name of the fault, such as {@code cut-database}. */
     public String getLabel() {
       return "cut-" + name().toLowerCase(Locale.ROOT);
