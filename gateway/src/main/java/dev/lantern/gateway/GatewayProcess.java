@@ -129,6 +129,10 @@ public final class GatewayProcess {
             .start());
     new MerchantRoutes(firstLoop, firstWorker.getShardClient(), apiSettings.merchants())
         .addRoutes(runtime.getAdminServer());
+    // A gateway without a lease may be cut off from the current leaders, and would time out.
+    runtime
+        .getAdminServer()
+        .setPreferenceCondition(() -> getLease().getValidEpoch() != Lease.NO_EPOCH);
     new LedgerRoutes(firstLoop, firstWorker.getShardClient(), runtime.getTopology())
         .addRoutes(runtime.getAdminServer());
     SettlementRoutes.addRoutesAndMetrics(runtime, firstWorker.getPorts());

@@ -5,11 +5,13 @@ import static dev.lantern.cli.faults.FaultAssertions.assertExercised;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.Json;
+import dev.lantern.sandbox.cluster.ManagedProcess;
 import dev.lantern.sandbox.history.FaultRecord;
 import dev.lantern.sandbox.history.proto.Result;
 import dev.lantern.sandbox.scenario.Scenario.Outcome;
 import dev.lantern.sandbox.verify.Check;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +65,11 @@ final class TakeoverIT extends FaultTestBase {
     assertThat(getScenario().waitUntilServingFrom("a").epoch()).isEqualTo(3);
     Thread.sleep(FAULT_DURATION);
     assertExercised(verifyPromises(), Check.APPROVAL_SURVIVES_SITE_LOSS);
+    StringBuilder logs = new StringBuilder();
+    for (ManagedProcess node : cluster.getSandbox().findNodes("a")) {
+      logs.append(Files.readString(cluster.getSandbox().getDirectory().getLogFile(node.name())));
+    }
+    assertThat(logs).containsPattern("\"payment_id\":\"pi_\\w{12}\".*\"epoch\":3");
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.lantern.common.admin;
 
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lantern.common.Json;
 import dev.lantern.common.OperationException;
@@ -24,6 +25,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class AdminClient implements AutoCloseable {
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(30);
+
+  /** How long a node that is not preferred waits for a preferred one to answer its ping. */
+  private static final Executor FALLBACK_DELAY = CompletableFuture.delayedExecutor(1, SECONDS);
 
   private record Ping(NodeConfiguration node, Optional<Throwable> failure) {}
 
@@ -160,7 +166,14 @@ public final class AdminClient implements AutoCloseable {
       HttpRequest request = newRequest(node, AdminServer.PING_PATH).timeout(PING_TIMEOUT).build();
       httpClient
           .sendAsync(request, BodyHandlers.discarding())
-          .whenComplete((_, failure) -> pings.add(new Ping(node, Optional.ofNullable(failure))));
+          .whenComplete((response, failure) -> {
+            Ping ping = new Ping(node, Optional.ofNullable(failure));
+            if (failure == null && response.statusCode() == HTTP_UNAVAILABLE && nodes.size() > 1) {
+              FALLBACK_DELAY.execute(() -> pings.add(ping));
+            } else {
+              pings.add(ping);
+            }
+          });
     }
     return pings;
   }

@@ -5,6 +5,7 @@ import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +38,7 @@ import org.slf4j.LoggerFactory;
  * own virtual thread, so routes may block.
  */
 public final class AdminServer implements AutoCloseable {
-  /** Answers on every node; tells a client that the process is responsive. */
+  /** Answers on every node: with 503 if clients should prefer another, and otherwise with 200. */
   static final String PING_PATH = "/v1/ping";
 
   private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
@@ -88,6 +90,7 @@ public final class AdminServer implements AutoCloseable {
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private final HttpsServer server;
   private final byte[] tokenHash;
+  private volatile BooleanSupplier isPreferred = () -> true;
 
   public AdminServer(TlsIdentity identity, byte[] tokenHash) throws IOException {
     this.tokenHash = tokenHash.clone();
@@ -96,7 +99,12 @@ public final class AdminServer implements AutoCloseable {
         new HttpsConfigurator(TlsContexts.createJdkServerContext(identity)));
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/", this::handleExchange);
-    addRoute("GET", PING_PATH, _ -> Map.of());
+    addRoute("GET", PING_PATH, _ -> answerPing());
+  }
+
+  /** Makes clients try other nodes first while the thread-safe {@code condition} is false. */
+  public void setPreferenceCondition(BooleanSupplier condition) {
+    isPreferred = condition;
   }
 
   /** Adds a route. A segment such as <code>{id}</code> in {@code path} matches any segment. */
@@ -126,6 +134,13 @@ public final class AdminServer implements AutoCloseable {
   @Override
   public void close() {
     server.stop(0);
+  }
+
+  private Map<String, Object> answerPing() {
+    if (!isPreferred.getAsBoolean()) {
+      throw new AdminException(HTTP_UNAVAILABLE, "Prefer another node");
+    }
+    return Map.of();
   }
 
   private void handleExchange(HttpExchange exchange) throws IOException {

@@ -30,6 +30,8 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -80,6 +82,32 @@ class AdminServerTest {
 
       assertThat(client.post("/v1/echo/x%20y?q=a%26b", Map.of("body_count", 3), Echo.class))
           .isEqualTo(new Echo("x y", "a&b", 3));
+    }
+  }
+
+  @Test
+  void usesNodeThatIsNotPreferredOnlyAsFallback() throws IOException {
+    try (NodeRuntime fallback = new NodeRuntime(directory.resolve("lantern.yaml"), "witness-1")) {
+      fallback.getAdminServer().setPreferenceCondition(() -> false);
+      fallback.start();
+      AtomicBoolean isPreferredNodeServing = new AtomicBoolean();
+      fallback.getAdminServer().addRoute("GET", "/v1/name", _ -> "fallback");
+      runtime
+          .getAdminServer()
+          .addRoute(
+              "GET",
+              "/v1/name",
+              _ -> {
+                if (!isPreferredNodeServing.get()) {
+                  throw new AdminException(503, "Not serving");
+                }
+                return "preferred";
+              });
+
+      assertThat(client.get("/v1/name", String.class)).isEqualTo("fallback");
+      isPreferredNodeServing.set(true);
+      assertThat(Stream.generate(() -> client.get("/v1/name", String.class)).limit(20))
+          .containsOnly("preferred");
     }
   }
 

@@ -12,6 +12,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.acquirer.proto.InquireCall;
 import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.resolution.proto.LaneId;
@@ -234,14 +235,32 @@ public final class Resolver {
 
     private void proposeResult(AcquirerResult result) {
       isProposed = true;
+      logProposal(result.getStatus() == Status.APPROVED ? "approved" : "declined");
       context.leader().proposeResult(intent.getReference(), result, () -> {});
     }
 
     private void proposeVoid() {
       isProposed = true;
+      logProposal("voided");
       context
           .proposer()
           .accept(ResolutionCommand.newBuilder().setVoidReference(intent.getReference()).build());
+    }
+
+    /** Another decision may commit first (P2), so only the ledger is authoritative. */
+    private void logProposal(String decision) {
+      long paymentReference =
+          Operations.isFollowUp(intent.getKind())
+              ? intent.getPaymentReference()
+              : intent.getReference();
+      LOG.atInfo()
+          .addKeyValue("payment_id", References.formatId("pi_", paymentReference))
+          .addKeyValue("kind", intent.getKind())
+          .addKeyValue("acquirer", intent.getAcquirer())
+          .addKeyValue("intent_epoch", intent.getIntentEpoch())
+          .addKeyValue("epoch", context.leader().getLeadership().getEpoch())
+          .addKeyValue("decision", decision)
+          .log("Proposed a decision for an operation in doubt");
     }
   }
 }
