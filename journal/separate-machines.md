@@ -26,3 +26,82 @@ merchants could reach the site. A monitoring script would do the same in product
 The rule exists so that an overloaded site that answers probes late keeps the epoch. It now yields
 when ten times as many requests arrive at the standby, with counts that decay over 500 ms: the global
 load balancer has then given up on the active site. `TakeoverTest` covers both sides of the ratio.
+
+## Baseline
+
+The guide worked as written, apart from systemd. Importing 40,000 merchants took 10 s. The first
+minute after a 30 s ramp had no refusal, with added latency p50 160 ms, p99 247 ms and maximum 420 ms,
+while the JIT compilers were still at work. Gateways used about 30% of their cores and stores 60%.
+
+## Run 1: power loss
+
+500 s, 6.0 million payments, 2% of them with a later capture, cancellation or refund. *Recovered* is
+the time from the fault until p50 is below 400 ms again and refusals have ended. Meanwhile merchants
+keep submitting, so 70,000 to 150,000 payments wait for a cluster that starts with cold JVMs. The
+processes were started 2 s after a loss of everything.
+
+| Power loss on | First approval after | Recovered after |
+| --- | --- | --- |
+| Everything | 11 s | 27 s |
+| Everything | 12 s | 28 s |
+| Everything, 2 s after a cut between the sites that lasted 38 s longer | 11 s | 27 s |
+| The active site, silently | 2 s | 18 s |
+| One store of the active site | No interruption; p99 931 ms for one second | |
+| One gateway of the active site | No interruption | 8 s, but 550 refusals/s remained |
+| One witness; one log replica | Not visible | |
+| The active site's load balancer | 2 s | 12 s |
+| Everything | 11 s | 26 s |
+
+`lantern verify` passed all 15 checks that the run exercised: 6,743,356 approvals, each settled once,
+and 21,924 stray authorizations, all voided. 6,104 payments failed. Settlement of 7.1 million payments
+took 166 s, the checker 101 s, and `lantern ledger check` about 3 minutes. Safety held; three things
+were wrong with recovery.
+
+### HAProxy closed every connection to a busy site
+
+In most recoveries the generator reported 35,000 to 135,000 unanswered requests in one second, up to
+four times in a row. The global HAProxy had marked the serving site down with `Layer6 timeout, check
+duration: 501ms`, and closed all its connections. Every request in flight then came back as a retry,
+which slowed the next health check.
+
+The file said `timeout check 1s`, but that starts after the TLS handshake. For the connection and the
+handshake HAProxy allows the lesser of `timeout connect` and `inter`, which was 500 ms. The sandbox's
+edge has other timeouts, and the test with the real HAProxy has no load, so neither showed it.
+
+| Option | Verdict |
+| --- | --- |
+| Check only TCP | Never closes the connections to frozen gateways behind a live load balancer |
+| Close connections only if the other site is ready | The right rule, but HAProxy cannot express it |
+| Three failed checks of 1 s, and `tcp-ut 1500ms` | Chosen. A dead site is still left after 1.5 s, by the missing TCP acknowledgements. Frozen gateways take up to 4.5 s instead of 1.7 s. |
+
+`GlobalLoadBalancerIT` fails with the old file.
+
+### The guide's rolling restart could stop payments
+
+It said to wait for `fully_replicated` between nodes. That stays true while a gateway, a witness or a
+log replica is down, and `systemctl restart` returns when the process has been executed. A script that
+followed the guide would have stopped both gateways, or two witnesses, together. This was found by
+reading, while writing that script. `lantern status --wait-healthy` now waits for every node.
+
+### Connections never return to a restarted gateway
+
+After a gateway's power loss, all 60 HTTP/2 connections moved to the other gateway and stayed there.
+That gateway's four loops were saturated, and it answered 429 to 550 requests/s (4,000/s in run 2)
+until the next fault, while the restarted one was idle. A TCP load balancer places only new connections.
+
+## Run 2: a stale site takes over
+
+215 s, 2.6 million payments, with the new HAProxy file. Site b was cut off from site a and from both
+log replicas for 15 s, so that it could not copy the tail. Then site a was isolated, lost power and had
+its data directories erased, while b regained the log replicas.
+
+| Event | Result |
+| --- | --- |
+| The cut | No refusal; p99 978 ms for one second |
+| Site a destroyed | Epoch 2 after 1 s. Site b copied about 180,000 payments' entries. First approval after 4 s, recovered after 12 s. HAProxy closed no connection to b. |
+| Site a restarted with empty disks | Standby in sync after 20 s, fully replicated after 30 s, at about 1.5 million payments |
+| Power loss on one gateway | HAProxy closed no other connection; p50 was normal after 12 s |
+| Power loss on everything, 3 s before the load ended | First approval after 9 s |
+
+`lantern verify` passed the 14 checks that the run exercised: 2,660,690 approvals, each settled once.
+8,720 payments failed, about 5,000 of them in the 6 s after the takeover.

@@ -4,7 +4,9 @@ import dev.lantern.common.Json;
 import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.replication.witness.ClusterStatus;
 import dev.lantern.witness.InDoubtSummary;
+import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,9 +22,23 @@ final class StatusCommand implements Callable<Integer> {
   @Option(names = "--shards", description = "List every shard, not only those with a problem.")
   private boolean listsAllShards;
 
+  @Option(
+      names = "--wait-healthy",
+      paramLabel = "SECONDS",
+      description =
+          "First wait, at most this long, until every node and replica has been healthy for 5 s.")
+  private @Nullable Integer healthTimeoutSeconds;
+
   @Override
   public Integer call() throws InterruptedException {
     try (WitnessAdmin witnesses = new WitnessAdmin(cluster)) {
+      if (healthTimeoutSeconds != null) {
+        witnesses.waitUntil(
+            witnesses.getClusterStatus(),
+            new SteadyHealthCondition(System::nanoTime),
+            SteadyHealthCondition::formatProgress,
+            Duration.ofSeconds(healthTimeoutSeconds));
+      }
       JsonNode status = witnesses.getFullStatus();
       System.out.print(
           isJson

@@ -32,6 +32,10 @@ final class WitnessAdmin implements AutoCloseable {
     return retryDuringElection(() -> client.get(WitnessRoutes.STATUS_PATH, JsonNode.class));
   }
 
+  ClusterStatus getClusterStatus() throws InterruptedException {
+    return retryDuringElection(() -> client.get(WitnessRoutes.CLUSTER_PATH, ClusterStatus.class));
+  }
+
   /** Returns the status once the command and its audit record have committed. */
   ClusterStatus executeCommand(OperatorAction action, @Nullable String target, String reason)
       throws InterruptedException {
@@ -64,8 +68,7 @@ final class WitnessAdmin implements AutoCloseable {
         lastProgress = progress;
       }
       Thread.sleep(POLL_PERIOD);
-      ClusterStatus polledStatus =
-          retryDuringElection(() -> client.get(WitnessRoutes.CLUSTER_PATH, ClusterStatus.class));
+      ClusterStatus polledStatus = getClusterStatus();
       status = polledStatus.revision() >= status.revision() ? polledStatus : status;
     }
     return status;

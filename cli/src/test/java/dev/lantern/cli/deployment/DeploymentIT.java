@@ -12,7 +12,6 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.security.TlsContexts;
 import dev.lantern.sandbox.cluster.Launcher;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -140,9 +139,7 @@ class DeploymentIT {
   }
 
   private void startLoadBalancers() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0)) {
-      globalAddress = "127.0.0.1:" + socket.getLocalPort();
-    }
+    globalAddress = "127.0.0.1:" + Installation.findFreePort();
     Map<String, String> globalEnvironment = new HashMap<>(Map.of("GLOBAL_ADDRESS", globalAddress));
     for (Location site : List.of(Location.A, Location.B)) {
       String siteAddress = configuration.getSite(site).merchantAddress().toString();

@@ -5,6 +5,7 @@ import dev.lantern.common.config.ConfigurationFile;
 import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.sandbox.cluster.Launcher;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -100,6 +101,12 @@ final class Installation implements AutoCloseable {
   public void close() {
     processesByName.values().forEach(Process::destroyForcibly);
     processesByName.values().forEach(process -> process.onExit().join());
+  }
+
+  static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0)) {
+      return socket.getLocalPort();
+    }
   }
 
   static Optional<String> findHaproxy() {

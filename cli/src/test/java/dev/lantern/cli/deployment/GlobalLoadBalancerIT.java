@@ -1,0 +1,103 @@
+package dev.lantern.cli.deployment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import dev.lantern.common.security.TlsContexts;
+import dev.lantern.common.security.TlsIdentity;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the real HAProxy with haproxy-global.cfg in front of a site that responds with a delay. */
+class GlobalLoadBalancerIT {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  @TempDir private Path directory;
+  private volatile long siteDelayMillis;
+
+  @Test
+  void keepsConnectionsToSlowSiteAndClosesThoseToFrozenSite() throws Exception {
+    assumeTrue(Installation.findHaproxy().isPresent() || System.getenv("CI") != null, "No haproxy");
+    try (Installation installation = new Installation(directory)) {
+      installation.runOperatorCommand("init").requireSuccess();
+      Path secretsDirectory = installation.getSecretsDirectory();
+      HttpsServer site = startSite(TlsIdentity.inDirectory(secretsDirectory, "merchant"));
+      int port = Installation.findFreePort();
+      String siteAddress = "127.0.0.1:" + site.getAddress().getPort();
+      installation.startHaproxy(
+          "haproxy-global",
+          "haproxy-global.cfg",
+          Map.of(
+              "GLOBAL_ADDRESS", "127.0.0.1:" + port, "SITE_A", siteAddress, "SITE_B", siteAddress));
+      try (Socket socket =
+          await()
+              .atMost(TIMEOUT)
+              .ignoreExceptions()
+              .until(() -> connect(secretsDirectory, port), Socket::isConnected)) {
+        assertThat(requestStatusLine(socket)).contains("200");
+
+        siteDelayMillis = 600;
+        for (int index = 0; index < 6; index++) {
+          assertThat(requestStatusLine(socket)).contains("200");
+        }
+
+        siteDelayMillis = Long.MAX_VALUE;
+        assertThat(requestStatusLine(socket)).isEmpty();
+      } finally {
+        site.stop(0);
+      }
+    }
+  }
+
+  private HttpsServer startSite(TlsIdentity identity) throws IOException {
+    HttpsServer server =
+        HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.setHttpsConfigurator(
+        new HttpsConfigurator(TlsContexts.createJdkServerContext(identity)));
+    // The server's executor also performs the TLS handshake.
+    server.setExecutor(task ->
+        CompletableFuture.delayedExecutor(
+                siteDelayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+            .execute(task));
+    server.createContext("/", exchange -> exchange.sendResponseHeaders(200, -1));
+    server.start();
+    return server;
+  }
+
+  private static Socket connect(Path secretsDirectory, int port) throws IOException {
+    Socket socket =
+        TlsContexts.createJdkClientContext(secretsDirectory.resolve("ca.crt"))
+            .getSocketFactory()
+            .createSocket(InetAddress.getLoopbackAddress(), port);
+    socket.setSoTimeout((int) TIMEOUT.toMillis());
+    return socket;
+  }
+
+  /** Returns the status line of the response to one request, or "" if the connection is closed. */
+  private static String requestStatusLine(Socket socket) throws IOException {
+    socket
+        .getOutputStream()
+        .write("GET / HTTP/1.1\r\nHost: site\r\n\r\n".getBytes(StandardCharsets.US_ASCII));
+    var reader =
+        new BufferedReader(
+            new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+    return reader.lines().takeWhile(line -> !line.isEmpty()).toList().stream()
+        .findFirst()
+        .orElse("");
+  }
+}
