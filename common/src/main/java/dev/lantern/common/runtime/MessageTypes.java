@@ -3,9 +3,9 @@ package dev.lantern.common.runtime;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import dev.lantern.common.Checksums;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
-import java.util.zip.CRC32C;
 
 /** Wire identifiers and decoding of Protocol Buffers message types. */
 public final class MessageTypes {
@@ -23,10 +23,8 @@ public final class MessageTypes {
   public static int getTypeId(Message message) {
     int[] cachedId = TYPE_IDS.get(message.getClass());
     if (cachedId[0] == 0) {
-      CRC32C checksum = new CRC32C();
-      checksum.update(
-          message.getDescriptorForType().getFullName().getBytes(StandardCharsets.UTF_8));
-      cachedId[0] = (int) checksum.getValue();
+      String name = message.getDescriptorForType().getFullName();
+      cachedId[0] = Checksums.computeCrc32c(name.getBytes(StandardCharsets.UTF_8));
     }
     return cachedId[0];
   }

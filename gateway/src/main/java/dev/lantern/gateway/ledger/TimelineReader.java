@@ -10,6 +10,7 @@ import dev.lantern.common.admin.AdminRequest;
 import dev.lantern.common.admin.LoopCalls;
 import dev.lantern.gateway.ledger.LedgerAdminApi.Timeline;
 import dev.lantern.gateway.ledger.LedgerAdminApi.TimelineEntry;
+import dev.lantern.gateway.merchants.MerchantAdminApi;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.client.PaymentQueries;
 import dev.lantern.payments.merchants.MerchantIds;
@@ -77,18 +78,16 @@ final class TimelineReader {
       return FindOperation.newBuilder()
           .setReference(
               References.parseId("", digits.toUpperCase(Locale.ROOT))
-                  .orElseThrow(() -> createIdError(id.get(), "a payment id or a reference")));
+                  .orElseThrow(() -> createIdError(id.get())));
     }
     String merchant = request.getQueryParameter("merchant");
     return FindOperation.newBuilder()
-        .setMerchant(
-            MerchantIds.parseId(merchant)
-                .orElseThrow(() -> createIdError(merchant, "a merchant id")))
+        .setMerchant(MerchantAdminApi.parseMerchantId(merchant))
         .setIdempotencyKey(ByteString.copyFromUtf8(request.getQueryParameter("key")));
   }
 
-  private static AdminException createIdError(String id, String expected) {
-    return new AdminException(HTTP_BAD_REQUEST, "'" + id + "' is not " + expected);
+  private static AdminException createIdError(String id) {
+    return new AdminException(HTTP_BAD_REQUEST, "'" + id + "' is not a payment id or a reference");
   }
 
   private FindOperationResponse findOperation(FindOperation.Builder query) {

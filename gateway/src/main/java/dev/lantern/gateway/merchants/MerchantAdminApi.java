@@ -83,6 +83,14 @@ public final class MerchantAdminApi {
     return HexFormat.of().formatHex(ApiKeys.hashKey(apiKey).toByteArray());
   }
 
+  /** Returns the number of the merchant with {@code id}, or throws if that is no merchant id. */
+  public static int parseMerchantId(String id) {
+    return MerchantIds.parseId(id)
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                "'" + id + "' is not a merchant id, such as " + MerchantIds.formatId(1)));
+  }
+
   static ByteString parseKeyHash(@Nullable String text) {
     int digitCount = 2 * ApiKeys.HASH_BYTE_COUNT;
     if (text == null

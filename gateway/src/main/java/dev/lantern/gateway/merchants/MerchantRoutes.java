@@ -82,7 +82,8 @@ public final class MerchantRoutes {
 
   private MerchantList listMerchants(AdminRequest request) {
     requireLoaded();
-    int afterNumber = request.findQueryParameter("after").map(MerchantRoutes::parseId).orElse(0);
+    int afterNumber =
+        request.findQueryParameter("after").map(MerchantAdminApi::parseMerchantId).orElse(0);
     int limit =
         request.findQueryParameter("limit").map(Integer::parseInt).orElse(DEFAULT_PAGE_SIZE);
     requireCount("limit", limit, MerchantAdminApi.MAX_PAGE_SIZE);
@@ -94,7 +95,7 @@ public final class MerchantRoutes {
 
   private MerchantView getMerchant(AdminRequest request) {
     requireLoaded();
-    int number = parseId(request.getPathParameter("id"));
+    int number = MerchantAdminApi.parseMerchantId(request.getPathParameter("id"));
     Merchant merchant = directory.findByNumber(number);
     if (merchant == null) {
       throw createUnknownMerchantError(number);
@@ -140,7 +141,7 @@ public final class MerchantRoutes {
 
   private MerchantView submitUpdate(
       AdminRequest request, String operationId, UpdateMerchant.Builder update) {
-    update.setNumber(parseId(request.getPathParameter("id")));
+    update.setNumber(MerchantAdminApi.parseMerchantId(request.getPathParameter("id")));
     MerchantView view =
         MerchantView.fromRecord(
             submitCommand(createCommand(operationId).setUpdate(update).build()).getFirst());
@@ -228,14 +229,6 @@ public final class MerchantRoutes {
             ApiKeyRecord.newBuilder()
                 .setHash(MerchantAdminApi.parseKeyHash(merchant.apiKeySha256())))
         .build();
-  }
-
-  private static int parseId(String id) {
-    return MerchantIds.parseId(id)
-        .orElseThrow(() ->
-            new AdminException(
-                HTTP_BAD_REQUEST,
-                "'" + id + "' is not a merchant id, such as " + MerchantIds.formatId(1)));
   }
 
   private static void requireCount(String subject, int count, int maximum) {

@@ -13,13 +13,13 @@ import dev.lantern.common.admin.AdminRequest;
 import dev.lantern.common.admin.AdminServer;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.node.NodeRuntime;
+import dev.lantern.gateway.merchants.MerchantAdminApi;
 import dev.lantern.gateway.settlement.SettlementAdminApi.CloseRequest;
 import dev.lantern.gateway.settlement.SettlementAdminApi.CloseResponse;
 import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionList;
 import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionView;
 import dev.lantern.gateway.settlement.SettlementAdminApi.SettledBatchList;
 import dev.lantern.gateway.settlement.SettlementReader.ShardCall;
-import dev.lantern.payments.merchants.MerchantIds;
 import dev.lantern.payments.resolution.GatewayPorts;
 import dev.lantern.payments.settlement.BatchProgress;
 import dev.lantern.payments.settlement.Transactions;
@@ -179,7 +179,7 @@ public final class SettlementRoutes {
           batchId.map(id -> "Batch " + id + " has not settled").orElse("No batch has settled"));
     }
     Optional<Integer> merchant =
-        request.findQueryParameter("merchant").map(SettlementRoutes::parseMerchantId);
+        request.findQueryParameter("merchant").map(MerchantAdminApi::parseMerchantId);
     String grouping = request.findQueryParameter("by").orElse("acquirer");
     SettlementReport report = new SettlementReport(reader, batches, body);
     if (merchant.isPresent()) {
@@ -210,14 +210,6 @@ public final class SettlementRoutes {
                 HTTP_NOT_FOUND,
                 "Unknown acquirer '%s': expected one of %s"
                     .formatted(name, profiles.stream().map(AcquirerProfile::name).toList())));
-  }
-
-  private static int parseMerchantId(String id) {
-    return MerchantIds.parseId(id)
-        .orElseThrow(() ->
-            new AdminException(
-                HTTP_BAD_REQUEST,
-                "'" + id + "' is not a merchant id, such as " + MerchantIds.formatId(1)));
   }
 
   private static Optional<Long> findNumber(AdminRequest request, String name, long maximum) {

@@ -1,11 +1,11 @@
 package dev.lantern.replication.consensus;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.common.Checksums;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.replication.proto.WitnessRecord;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 
 /** The witness file: magic, format version, a {@link WitnessRecord}, and a CRC-32C of all three. */
 public final class RecordFormat {
@@ -20,7 +20,7 @@ public final class RecordFormat {
     byte[] payload = record.toByteArray();
     ByteBuffer buffer = ByteBuffer.allocate(HEADER_BYTES + payload.length + Integer.BYTES);
     buffer.putInt(MAGIC).putInt(VERSION).put(payload);
-    buffer.putInt(computeChecksum(buffer.slice(0, buffer.position())));
+    buffer.putInt(Checksums.computeCrc32c(buffer.slice(0, buffer.position())));
     return ByteString.copyFrom(buffer.array());
   }
 
@@ -34,7 +34,8 @@ public final class RecordFormat {
     int checksumOffset = content.size() - Integer.BYTES;
     if (checksumOffset < HEADER_BYTES
         || buffer.getInt(0) != MAGIC
-        || buffer.getInt(checksumOffset) != computeChecksum(buffer.slice(0, checksumOffset))) {
+        || buffer.getInt(checksumOffset)
+            != Checksums.computeCrc32c(buffer.slice(0, checksumOffset))) {
       return Optional.empty();
     }
     int version = buffer.getInt(Integer.BYTES);
@@ -45,11 +46,5 @@ public final class RecordFormat {
     return Optional.of(
         MessageTypes.parseMessage(
             WitnessRecord.getDefaultInstance(), content.substring(HEADER_BYTES, checksumOffset)));
-  }
-
-  private static int computeChecksum(ByteBuffer bytes) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes);
-    return (int) checksum.getValue();
   }
 }

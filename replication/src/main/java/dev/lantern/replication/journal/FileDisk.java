@@ -1,5 +1,6 @@
 package dev.lantern.replication.journal;
 
+import dev.lantern.common.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -24,7 +25,7 @@ public final class FileDisk implements Disk {
     this.directory = Files.createDirectories(directory).toAbsolutePath();
     for (Path ancestor = this.directory; ancestor != null; ancestor = ancestor.getParent()) {
       if (Files.isReadable(ancestor) && Files.isWritable(ancestor)) {
-        syncDirectory(ancestor);
+        DurableFiles.syncPath(ancestor);
       }
     }
   }
@@ -70,14 +71,14 @@ public final class FileDisk implements Disk {
   public void renameFile(String name, String newName) throws IOException {
     closeWriteChannel(name);
     Files.move(directory.resolve(name), directory.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
-    syncDirectory(directory);
+    DurableFiles.syncPath(directory);
   }
 
   @Override
   public void deleteFile(String name) throws IOException {
     closeWriteChannel(name);
     Files.delete(directory.resolve(name));
-    syncDirectory(directory);
+    DurableFiles.syncPath(directory);
   }
 
   private FileChannel getWriteChannel(String name) throws IOException {
@@ -109,12 +110,6 @@ public final class FileDisk implements Disk {
     FileChannel channel = writeChannels.remove(name);
     if (channel != null) {
       channel.close();
-    }
-  }
-
-  private static void syncDirectory(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
     }
   }
 }

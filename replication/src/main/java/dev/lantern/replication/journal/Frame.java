@@ -1,11 +1,11 @@
 package dev.lantern.replication.journal;
 
 import com.google.protobuf.CodedOutputStream;
+import dev.lantern.common.Checksums;
 import dev.lantern.replication.proto.Entry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
  * The records of one group commit: salt, length, CRC-32C, records. A frame is written only after
@@ -54,9 +54,7 @@ final class Frame {
 
   /** Covers the frame's {@code offset} too, to detect a write that reached the wrong sector. */
   static int computeChecksum(ByteBuffer records, long offset) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(records.duplicate());
-    return (int) checksum.getValue() ^ Long.hashCode(offset);
+    return Checksums.computeCrc32c(records) ^ Long.hashCode(offset);
   }
 
   private void reserveBytes(int byteCount) {

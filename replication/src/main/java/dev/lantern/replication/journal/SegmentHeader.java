@@ -1,8 +1,8 @@
 package dev.lantern.replication.journal;
 
+import dev.lantern.common.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
  * The start of a segment file, which is followed by {@link Frame}s.
@@ -48,8 +48,6 @@ record SegmentHeader(long diskId, long sequence, long salt, long previousLength)
   }
 
   private static int computeChecksum(ByteBuffer header) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(header.slice(0, BYTES - Integer.BYTES));
-    return (int) checksum.getValue();
+    return Checksums.computeCrc32c(header.slice(0, BYTES - Integer.BYTES));
   }
 }

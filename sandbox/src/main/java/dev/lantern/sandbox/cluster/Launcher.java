@@ -52,7 +52,7 @@ public final class Launcher {
   }
 
   /** Like {@link #runProgram(List, Duration)}, with the standard output in {@code outputFile}. */
-  public static Result runProgram(List<String> command, Duration timeout, Path outputFile)
+  private static Result runProgram(List<String> command, Duration timeout, Path outputFile)
       throws IOException {
     Path errorFile = Files.createTempFile("lantern-", ".err");
     Process process =

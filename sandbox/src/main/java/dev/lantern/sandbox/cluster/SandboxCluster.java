@@ -154,11 +154,6 @@ public final class SandboxCluster {
     return Launcher.runProgram(createCommand(arguments), COMMAND_TIMEOUT);
   }
 
-  /** Like {@link #runCommand}, with the standard output in {@code outputFile}. */
-  public Launcher.Result runCommandToFile(Path outputFile, String... arguments) throws IOException {
-    return Launcher.runProgram(createCommand(arguments), COMMAND_TIMEOUT, outputFile);
-  }
-
   /**
    * Polls the witnesses until their status satisfies {@code condition}, and returns that status.
    */

@@ -218,8 +218,12 @@ class JournalRecoveryTest {
       });
     }
 
-    /** Damage to the last frames looks like an old disk, which R6 tolerates. */
+    /**
+     * Damage to the last frames looks like an old disk, which R6 tolerates. If it erases a rewind
+     * that freed a segment, the log can also start too late; see journal/code-review.md.
+     */
     private void adoptAnyEarlierState() {
+      commitIndex = Integer.MAX_VALUE;
       states.addAll(0, supersededStates);
       adoptRecoveredState();
     }

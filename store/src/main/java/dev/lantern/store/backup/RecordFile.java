@@ -1,5 +1,6 @@
 package dev.lantern.store.backup;
 
+import dev.lantern.common.Checksums;
 import dev.lantern.common.OperationException;
 import dev.lantern.store.proto.BackupRecord;
 import java.io.BufferedInputStream;
@@ -11,7 +12,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.zip.CRC32C;
 
 /** The format of backup files: magic, version, then records with a length and a CRC-32C. */
 final class RecordFile {
@@ -46,7 +46,7 @@ final class RecordFile {
           return false;
         }
         byte[] payload = input.readNBytes(length);
-        if (computeChecksum(payload) != checksum) {
+        if (Checksums.computeCrc32c(payload) != checksum) {
           return false;
         }
         visitor.visitRecord(BackupRecord.parseFrom(payload));
@@ -56,12 +56,6 @@ final class RecordFile {
     } catch (EOFException e) {
       return false;
     }
-  }
-
-  private static int computeChecksum(byte[] payload) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(payload);
-    return (int) checksum.getValue();
   }
 
   /** Creates a file, or empties an existing one. */
@@ -80,7 +74,7 @@ final class RecordFile {
 
     void appendRecord(BackupRecord record) throws IOException {
       byte[] payload = record.toByteArray();
-      writeFrame(payload.length, computeChecksum(payload), payload);
+      writeFrame(payload.length, Checksums.computeCrc32c(payload), payload);
     }
 
     long getByteCount() throws IOException {
