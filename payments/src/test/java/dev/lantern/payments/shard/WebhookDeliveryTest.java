@@ -110,17 +110,19 @@ final class WebhookDeliveryTest {
   void forgetsTheEndpointsThatTheSystemShardLost() {
     WebhookService service = startService();
     registerEndpoints(DEAD_ID);
-    cluster.runForSeconds(2);
+    submitSales(1, 2);
+    assertThat(requests).map(Request::endpointId).containsExactly(DEAD_ID);
 
     cluster.loseSystemShard();
     updateView(service);
+    requests.clear();
     version = 0;
     registerEndpoints(HEALTHY_ID);
     cluster.isRecoveryHold = false;
     updateView(service);
-    submitSales(1, 5);
+    submitSales(2, 5);
 
-    assertThat(requests).map(Request::endpointId).containsExactly(HEALTHY_ID);
+    assertThat(requests).map(Request::endpointId).containsOnly(HEALTHY_ID);
   }
 
   @Test
