@@ -61,6 +61,13 @@ class DeploymentIT {
   }
 
   @Test
+  void gatewayStartsWithItsWholeHeapResident() {
+    assertThat(installation.readJvmFlags("gateway", "-Xmx" + (1536 << 20)))
+        .containsPattern("InitialHeapSize += " + (1536 << 20))
+        .containsPattern("AlwaysPreTouch += true");
+  }
+
+  @Test
   void haproxyFollowsTakeoverAndRotatedCardKeyIsUsed() throws Exception {
     assumeTrue(Installation.findHaproxy().isPresent() || System.getenv("CI") != null, "No haproxy");
     startCluster();

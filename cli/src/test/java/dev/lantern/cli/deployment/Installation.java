@@ -61,10 +61,18 @@ final class Installation implements AutoCloseable {
     return Launcher.runProgram(createOperatorCommand(arguments), COMMAND_TIMEOUT);
   }
 
+  /** Returns the final flags of the JVM that the launcher starts for {@code role}. */
+  String readJvmFlags(String role, String javaOptions) {
+    List<String> command = createCommand(role, "--help");
+    command.addAll(0, List.of("env", "LANTERN_JAVA_OPTS=-XX:+PrintFlagsFinal " + javaOptions));
+    return Launcher.runProgram(command, COMMAND_TIMEOUT).requireSuccess();
+  }
+
   void startNode(NodeConfiguration node) throws IOException {
     startProcess(
         node.name(),
-        Map.of(),
+        // All nodes share this machine, so none can keep a quarter of its memory resident.
+        Map.of("LANTERN_JAVA_OPTS", "-Xms64m"),
         createOperatorCommand(node.role().getLabel(), "--node", node.name()));
   }
 

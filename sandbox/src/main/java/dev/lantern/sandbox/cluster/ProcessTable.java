@@ -193,11 +193,12 @@ final class ProcessTable {
   private List<String> createHeapOptions(int heapMb) {
     return settings.lightJvm()
         ? List.of(
+            "-Xms64m",
             "-Xmx" + heapMb + "m",
             "-XX:+UseG1GC",
             "-XX:-UseTransparentHugePages",
             "-XX:-AlwaysPreTouch")
-        : List.of("-Xmx" + heapMb + "m", "-Xms" + heapMb + "m");
+        : List.of("-Xmx" + heapMb + "m");
   }
 
   private ManagedProcess createStandIn(String name, List<String> javaOptions, Endpoint control) {
