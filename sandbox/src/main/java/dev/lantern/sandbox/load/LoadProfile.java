@@ -2,6 +2,7 @@ package dev.lantern.sandbox.load;
 
 import dev.lantern.common.OperationException;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import picocli.CommandLine.Option;
 
 /** The traffic that a {@link LoadRun} generates. Also the load options of the commands. */
@@ -9,8 +10,16 @@ public final class LoadProfile {
   /** A worker thread is started for each this many requests a second. */
   private static final int REQUEST_RATE_PER_WORKER = 40_000;
 
+  /** The first workers start earlier: at low rates each response has a TCP segment of its own. */
+  private static final int REQUEST_RATE_PER_EARLY_WORKER = 8_000;
+
+  private static final int EARLY_WORKER_COUNT = 3;
+
   /** The cost of a TLS handshake, in requests. */
   private static final int HANDSHAKE_COST = 100;
+
+  /** Below this rate, short ticks would mostly find nothing to send. */
+  private static final int MIN_RATE_FOR_SHORT_TICKS = 4_000;
 
   @Option(names = "--rate", paramLabel = "N", description = "New payments a second, on average.")
   int rate = 100;
@@ -174,9 +183,22 @@ public final class LoadProfile {
 
   int getWorkerCount() {
     int handshakeRate = Math.min(stormRate, stormConnectionRate);
+    int requestRate = rate + stormRate + HANDSHAKE_COST * handshakeRate;
     return threadCount > 0
         ? threadCount
-        : Math.ceilDiv(rate + stormRate + HANDSHAKE_COST * handshakeRate, REQUEST_RATE_PER_WORKER);
+        : Math.max(
+            Math.min(EARLY_WORKER_COUNT, Math.ceilDiv(requestRate, REQUEST_RATE_PER_EARLY_WORKER)),
+            Math.ceilDiv(requestRate, REQUEST_RATE_PER_WORKER));
+  }
+
+  /**
+   * Returns the period at which a worker sends, and the longest for which it delays a read. Both
+   * count as added latency. Each tick costs a wake-up and a TCP segment, so the period grows with
+   * the rate, to 1 ms at 120,000/s.
+   */
+  Duration getTickPeriod() {
+    int micros = rate < MIN_RATE_FOR_SHORT_TICKS ? 1_000 : Math.clamp(rate / 120, 300, 1_000);
+    return Duration.of(micros, ChronoUnit.MICROS);
   }
 
   /** Throws {@link OperationException}, naming the option, if a value is out of range. */

@@ -12,7 +12,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -25,9 +24,6 @@ import java.util.stream.Stream;
 
 /** A running load generator. Thread-safe. */
 public final class LoadRun implements AutoCloseable {
-  /** Counts as added latency, so it is no longer than the arrival tick. */
-  private static final Duration MAX_POLL_PERIOD = Duration.ofMillis(1);
-
   private static final long CONNECT_TIMEOUT_SECONDS = 15;
 
   private final RunContext run;
@@ -102,7 +98,7 @@ public final class LoadRun implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             profile.getWorkerCount(),
             new DefaultThreadFactory("load", true),
-            PacedIoHandler.newFactory(MAX_POLL_PERIOD));
+            PacedIoHandler.newFactory(profile.getTickPeriod()));
     try {
       return new LoadRun(run, loops, historyFile, progressListener);
     } catch (IOException | InterruptedException | RuntimeException e) {

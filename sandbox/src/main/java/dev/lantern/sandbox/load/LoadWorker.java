@@ -20,11 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Acts as a share of the merchants: submits payments on schedule and retries each with its key
- * until it has a final response. All state belongs to one event loop, and one tick a millisecond
- * sends whatever is due.
+ * until it has a final response. All state belongs to one event loop, and each tick sends whatever
+ * is due.
  */
 final class LoadWorker implements Request.Listener {
-  private static final long TICK_US = 1_000;
   private static final long HISTORY_FLUSH_INTERVAL_US = 100_000;
   private static final long INITIAL_BACKOFF_US = 500_000;
   private static final long MAX_BACKOFF_US = 5_000_000;
@@ -71,7 +70,9 @@ final class LoadWorker implements Request.Listener {
 
   /** Starts ticking. The result completes once there is a connection to the merchant URL. */
   CompletableFuture<Void> connect() {
-    var ticks = loop.scheduleWithFixedDelay(this::runTick, 0, TICK_US, TimeUnit.MICROSECONDS);
+    var ticks =
+        loop.scheduleWithFixedDelay(
+            this::runTick, 0, profile.getTickPeriod().toNanos(), TimeUnit.NANOSECONDS);
     ticks.addListener(result -> finished.completeExceptionally(result.cause()));
     finished.whenComplete((_, _) -> ticks.cancel(false));
     return connected;

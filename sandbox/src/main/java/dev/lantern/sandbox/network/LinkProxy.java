@@ -28,11 +28,14 @@ import java.util.function.Consumer;
  * Forwards TCP connections with the delay and the cuts of the link between their two hosts.
  *
  * <p>Merchant connections have event loops of their own, so that a connection storm adds no jitter
- * to replication and leases.
+ * to replication and leases. Acquirer connections have one that polls rarely: their time is part of
+ * the acquirer's, and so is no added latency.
  */
 final class LinkProxy implements AutoCloseable {
   /** Adds to the configured delay, and only under load. */
   private static final Duration MAX_POLL_PERIOD = Duration.ofNanos(200_000);
+
+  private static final Duration MAX_ACQUIRER_POLL_PERIOD = Duration.ofMillis(2);
 
   private static final int ACCEPT_BACKLOG = 4096;
 
@@ -40,22 +43,28 @@ final class LinkProxy implements AutoCloseable {
   private final LinkConditions conditions;
   private final EventLoopGroup linkLoops;
   private final EventLoopGroup merchantLoops;
+  private final EventLoopGroup acquirerLoop;
   private final Set<Relay> relays = ConcurrentHashMap.newKeySet();
 
   LinkProxy(NetworkConfiguration configuration) {
     this.configuration = configuration;
     this.conditions = new LinkConditions(configuration.siteLatencyMs());
-    this.linkLoops = createLoops("link");
-    this.merchantLoops = createLoops("edge");
+    int threadCount = configuration.threadCount();
+    this.linkLoops = createLoops("link", threadCount, MAX_POLL_PERIOD);
+    this.merchantLoops = createLoops("edge", Math.ceilDiv(threadCount, 2), MAX_POLL_PERIOD);
+    this.acquirerLoop = createLoops("acquirer-link", 1, MAX_ACQUIRER_POLL_PERIOD);
   }
 
   /** Listens on every route. */
   void start() {
     for (Route route : configuration.routes()) {
-      listen(
-          route.listen(),
-          route.host().kind() == Host.Kind.MERCHANT_API ? merchantLoops : linkLoops,
-          client -> startRelay(client, route));
+      EventLoopGroup loops =
+          switch (route.host().kind()) {
+            case MERCHANT_API -> merchantLoops;
+            case ACQUIRER -> acquirerLoop;
+            default -> linkLoops;
+          };
+      listen(route.listen(), loops, client -> startRelay(client, route));
     }
   }
 
@@ -89,16 +98,14 @@ final class LinkProxy implements AutoCloseable {
 
   @Override
   public void close() {
-    for (EventLoopGroup loops : List.of(linkLoops, merchantLoops)) {
+    for (EventLoopGroup loops : List.of(linkLoops, merchantLoops, acquirerLoop)) {
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     }
   }
 
-  private EventLoopGroup createLoops(String name) {
+  private static EventLoopGroup createLoops(String name, int threadCount, Duration maxPollPeriod) {
     return new MultiThreadIoEventLoopGroup(
-        configuration.threadCount(),
-        new DefaultThreadFactory(name),
-        PacedIoHandler.newFactory(MAX_POLL_PERIOD));
+        threadCount, new DefaultThreadFactory(name), PacedIoHandler.newFactory(maxPollPeriod));
   }
 
   private static void listen(

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The input of the process that holds the link proxy and the edge.
  *
  * @param siteLatencyMs the one-way delay between the sites; the third location is half as far
- * @param threadCount event loops for the links, and again for merchant connections
+ * @param threadCount event loops for the links; merchant connections get half as many
  * @param hostsByAddress identifies the source of a connection by its loopback IP address
  * @param caCertificate the path of the PEM file that verifies the gateways
  */

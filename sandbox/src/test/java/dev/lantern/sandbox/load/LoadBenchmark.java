@@ -73,7 +73,7 @@ final class LoadBenchmark extends Http2Endpoint {
       Path merchantsFile =
           Files.write(
               directory.resolve("merchants.jsonl"),
-              IntStream.range(0, 100)
+              IntStream.range(0, 40_000)
                   .mapToObj(index ->
                       "{\"id\":\"acct_%d\",\"api_key\":\"sk_%040d\"}".formatted(index, index))
                   .toList());
