@@ -6,6 +6,7 @@ import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.security.CardKeyRing;
 import dev.lantern.common.security.TlsContexts;
+import dev.lantern.common.warmup.WarmUpRunner;
 import dev.lantern.gateway.api.ApiSettings;
 import dev.lantern.gateway.card.CardKeyWatcher;
 import dev.lantern.gateway.http.MerchantListener;
@@ -25,7 +26,6 @@ import io.netty.handler.ssl.SslContext;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -44,10 +44,9 @@ public final class GatewayProcess {
 
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration DRAIN_POLL_PERIOD = Duration.ofMillis(50);
-  private static final Duration STANDBY_POLL_PERIOD = Duration.ofSeconds(1);
 
   /** About twice the invocations after which HotSpot applies its optimizing compiler. */
-  private static final int WARM_UP_REQUEST_COUNT = 30_000;
+  private static final int WARM_REQUEST_COUNT = 30_000;
 
   private final List<GatewayWorker> workers = new CopyOnWriteArrayList<>();
   private final ApiSettings apiSettings;
@@ -145,30 +144,10 @@ public final class GatewayProcess {
             workers.stream().map(GatewayWorker::getConnections).toList());
     runtime.addShutdownHook(() -> drainRequests(listener));
     Path certificateFile = runtime.getSecrets().getMerchantIdentity().certificateFile();
-    Thread.ofPlatform().daemon().name("warm-up").start(() -> warmUp(certificateFile));
-  }
-
-  /** Runs once the gateway is a standby. An active gateway is warmed by its traffic. */
-  private void warmUp(Path certificateFile) {
-    while (!isStandby()) {
-      LockSupport.parkNanos(STANDBY_POLL_PERIOD.toNanos());
-    }
-    if (getRequestCount() >= WARM_UP_REQUEST_COUNT) {
-      // Synthetic types would only make the JIT discard the code that real traffic has compiled.
-      return;
-    }
-    long startNanos = System.nanoTime();
-    try {
-      Map<Integer, Integer> responseCounts =
-          WarmUp.runPayments(
-              tlsContext, certificateFile, WARM_UP_REQUEST_COUNT, () -> !isStandby());
-      LOGGER.info(
-          "Warmed up: durationMs={} responsesByStatus={}",
-          Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
-          responseCounts);
-    } catch (RuntimeException e) {
-      LOGGER.warn("The warm-up failed, so the first payments will be slower", e);
-    }
+    WarmUpRunner.startThread(
+        () -> new WarmUp(tlsContext, certificateFile),
+        this::isStandby,
+        () -> getRequestCount() >= WARM_REQUEST_COUNT);
   }
 
   private long getRequestCount() {

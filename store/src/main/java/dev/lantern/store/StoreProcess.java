@@ -3,14 +3,18 @@ package dev.lantern.store;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.common.warmup.WarmUpRunner;
 import dev.lantern.payments.merchants.SystemShard;
 import dev.lantern.payments.settlement.ShardSettlement;
 import dev.lantern.payments.shard.PaymentShard;
+import dev.lantern.replication.proto.ReplicaReport;
+import dev.lantern.replication.proto.ReplicaRole;
 import dev.lantern.replication.shard.ReplicaNode;
 import dev.lantern.replication.shard.StateMachine;
 import dev.lantern.replication.storage.ShardStorage;
 import dev.lantern.store.backup.BackupRoutes;
 import dev.lantern.store.storage.StorageEngine;
+import dev.lantern.store.warmup.LeaderWarmUp;
 import java.io.IOException;
 import java.util.List;
 
@@ -35,6 +39,19 @@ public final class StoreProcess {
     ReplicaNode node =
         ReplicaProcess.startReplicas(runtime, new StoreProcess(runtime, storageEngine)::openShard);
     new BackupRoutes(runtime, node).addRoutes();
+    WarmUpRunner.startThread(
+        () -> new LeaderWarmUp(runtime.getConfiguration().acquirers()),
+        () -> isOnlyFollowing(node),
+        () -> false);
+  }
+
+  private static boolean isOnlyFollowing(ReplicaNode node) {
+    List<ReplicaReport> replicas = node.createReport().getReplicasList();
+    return !replicas.isEmpty()
+        && replicas.stream()
+            .allMatch(replica ->
+                replica.getRole() == ReplicaRole.REPLICA_ROLE_FOLLOWER
+                    && replica.getCommitIndex() > 0);
   }
 
   private StateMachine openShard(int shard, ReplicaNode.Loop loop) {

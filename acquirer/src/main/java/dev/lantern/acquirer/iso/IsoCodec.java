@@ -21,12 +21,12 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /** Translates calls to ISO 8583 requests, and responses to results. */
-final class IsoCodec {
+public final class IsoCodec {
   private static final String ORIGINAL_INSTITUTION_IDS = "0".repeat(22);
 
   private IsoCodec() {}
 
-  static IsoMessage encodeCall(
+  public static IsoMessage encodeCall(
       AcquirerCall call, Function<ByteString, String> cardDecryptor, LongSupplier wallClock) {
     return switch (call.getKindCase()) {
       case AUTHORIZE -> encodeAuthorization(call.getAuthorize());
@@ -55,7 +55,7 @@ final class IsoCodec {
     return response.getType() < IsoCodes.BATCH_UPLOAD;
   }
 
-  static AcquirerResult.Builder decodeResult(IsoMessage response) {
+  public static AcquirerResult.Builder decodeResult(IsoMessage response) {
     String code = response.getField(IsoField.RESPONSE_CODE);
     if (isOperationResponse(response)) {
       return decodeOperationResult(response, code);

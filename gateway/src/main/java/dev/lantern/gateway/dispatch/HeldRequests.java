@@ -12,8 +12,11 @@ import java.util.function.Predicate;
 /** A bounded queue of requests that wait for the gateway's lease (E3). Nothing is written yet. */
 final class HeldRequests {
 
-  /** Small enough that the loop serves its sockets between the batches of a large backlog. */
-  private static final int BATCH_SIZE = 128;
+  /**
+   * The loop serves its sockets between batches, so new requests overtake a large backlog and each
+   * of their steps waits for at most one batch (journal/takeover-gap.md).
+   */
+  private static final int BATCH_SIZE = 32;
 
   /**
    * A request that has not been served.

@@ -47,7 +47,10 @@ public final class RequestDispatcher implements MerchantHandler {
   /** A switchover first waits for the slowest acquirer call at the draining site. */
   private static final long FORWARDED_HOLD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-  /** How long after a switchover the load balancer may still send requests to the old site. */
+  /**
+   * How long the load balancer may still send requests to this site after a switchover from it, or
+   * after a takeover by it was withdrawn.
+   */
   private static final long FORWARDING_GRACE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final long CONNECTION_CLOSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -96,7 +99,8 @@ public final class RequestDispatcher implements MerchantHandler {
   }
 
   public void updateMode(GatewayMode newMode) {
-    if (mode == GatewayMode.DRAINING && newMode == GatewayMode.STANDBY) {
+    if (newMode == GatewayMode.STANDBY
+        && (mode == GatewayMode.DRAINING || mode == GatewayMode.INCOMING)) {
       forwardingEndNanos = scheduler.getMonotonicNanos() + FORWARDING_GRACE_NANOS;
     }
     mode = newMode;

@@ -1,10 +1,15 @@
 package dev.lantern.gateway.warmup;
 
 import com.google.protobuf.Message;
+import dev.lantern.acquirer.iso.IsoCodec;
+import dev.lantern.acquirer.iso.IsoCodes;
+import dev.lantern.acquirer.iso.IsoField;
+import dev.lantern.acquirer.iso.IsoMessage;
 import dev.lantern.acquirer.json.JsonCodec;
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.AcquirerPort;
+import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.AcquirerRouter;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
@@ -17,6 +22,8 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.OutcomeResponse;
 import dev.lantern.payments.proto.RecordOutcome;
+import io.netty.buffer.Unpooled;
+import java.nio.charset.StandardCharsets;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -26,6 +33,8 @@ import java.util.function.Predicate;
  * results that follows a takeover: grants, replays, pending payments, declines and voids.
  */
 final class SyntheticBackend implements AcquirerPort, AcquirerRouter {
+  private static final String APPROVAL_CODE = "123456";
+  private static final String ISO_DECLINE_CODE = "05";
   private static final Outcome[] REPLAYED_OUTCOMES = {
     Outcome.APPROVED, Outcome.PENDING, Outcome.APPROVED, Outcome.DECLINED, Outcome.VOIDED
   };
@@ -51,15 +60,12 @@ final class SyntheticBackend implements AcquirerPort, AcquirerRouter {
   @Override
   public void send(
       AcquirerCall call, BooleanSupplier sendGuard, Consumer<AcquirerResult> onResult) {
-    int callBytes = sendGuard.getAsBoolean() ? JsonCodec.encodeCall(call).length : 0;
     boolean isApproved = scheduler.getRandom().nextInt(10) > 0;
-    AcquirerResult result =
-        AcquirerResult.newBuilder()
-            .setStatus(isApproved ? AcquirerResult.Status.APPROVED : AcquirerResult.Status.DECLINED)
-            .setTransactionId(sequence)
-            .setDurationMicros(1_000 * callBytes)
-            .build();
-    scheduler.execute(() -> onResult.accept(result));
+    AcquirerResult.Builder result =
+        sendGuard.getAsBoolean() && scheduler.getRandom().nextBoolean()
+            ? exchangeIsoMessages(call, isApproved)
+            : exchangeJsonDocuments(call, isApproved);
+    scheduler.execute(() -> onResult.accept(result.setDurationMicros(200_000).build()));
   }
 
   @Override
@@ -75,6 +81,32 @@ final class SyntheticBackend implements AcquirerPort, AcquirerRouter {
   @Override
   public void releaseAcquirer(String acquirer) {
     // A reservation holds nothing.
+  }
+
+  private AcquirerResult.Builder exchangeIsoMessages(AcquirerCall call, boolean isApproved) {
+    byte[] frame =
+        IsoCodec.encodeCall(call, _ -> "", scheduler::getWallClockMillis)
+            .setField(IsoField.RESPONSE_CODE, isApproved ? IsoCodes.SUCCESS : ISO_DECLINE_CODE)
+            .setField(IsoField.APPROVAL_CODE, APPROVAL_CODE)
+            .setNumber(IsoField.TRANSACTION_ID, sequence)
+            .encode();
+    return IsoCodec.decodeResult(
+        IsoMessage.decode(Unpooled.wrappedBuffer(frame).skipBytes(Integer.BYTES)));
+  }
+
+  private static AcquirerResult.Builder exchangeJsonDocuments(
+      AcquirerCall call, boolean isApproved) {
+    String response =
+        "{\"reference\":\""
+            + AcquirerReferences.formatReference(call.getAuthorize().getOperation().getReference())
+            + "\",\"status\":\""
+            + (isApproved ? "approved" : "declined")
+            + "\",\"approval_code\":\""
+            + APPROVAL_CODE
+            + "\",\"transaction_id\":"
+            + JsonCodec.encodeCall(call).length
+            + "}";
+    return JsonCodec.decodeResponse(response.getBytes(StandardCharsets.US_ASCII)).result();
   }
 
   private Message answerIntent(int shard, BeginIntent request) {

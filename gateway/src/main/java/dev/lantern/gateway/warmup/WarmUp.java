@@ -2,12 +2,13 @@ package dev.lantern.gateway.warmup;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.common.node.NodeLoop;
-import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.common.security.CardKeyRing;
 import dev.lantern.common.security.TlsContexts;
+import dev.lantern.common.warmup.WarmUpLoop;
+import dev.lantern.common.warmup.WarmUpRunner;
 import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.api.ApiSettings;
 import dev.lantern.gateway.api.MerchantApi;
@@ -33,14 +34,10 @@ import dev.lantern.replication.shard.ShardClient;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.EventLoop;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -50,8 +47,6 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.SSLParameters;
 
@@ -63,84 +58,64 @@ import javax.net.ssl.SSLParameters;
  * certificate: its loop, lease, merchant and keys are its own, its network has no socket, and its
  * acquirer is {@link SyntheticBackend}.
  */
-public final class WarmUp {
-  private static final String NODE = "warm-up";
+public final class WarmUp implements WarmUpRunner.Workload {
+  private static final String NODE = WarmUpLoop.ADDRESS.node();
   private static final int SHARD_COUNT = 4;
   private static final int MAX_REQUEST_COUNT = 1_024;
-  private static final int HTTP_2_REQUESTS_PER_CONNECTION = 200;
+  private static final int HTTP_2_REQUESTS_PER_CONNECTION = 400;
   private static final int HTTP_1_REQUESTS_PER_CONNECTION = 50;
-  private static final int HTTP_1_CONNECTION_INTERVAL = 2;
   private static final long CONNECTION_TIMEOUT_SECONDS = 30;
 
-  /** Leaves most of a core to the compiler threads and to real traffic. */
-  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  private final EventLoop eventLoop =
-      new MultiThreadIoEventLoopGroup(
-              1, new DefaultThreadFactory(NODE, true), EpollIoHandler.newFactory())
-          .next();
+  private final WarmUpLoop warmUpLoop = new WarmUpLoop();
+  private final NodeLoop loop = warmUpLoop.getLoop();
   private final SecureRandom random = new SecureRandom();
   private final String apiKey = ApiKeys.generateKey(random, false);
   private final SortedMap<Integer, Integer> responseCountsByStatus = new TreeMap<>();
-
-  private WarmUp() {}
+  private final SslContext http1Context;
+  private final SslContext http2Context;
+  private final MerchantListener listener;
 
   /**
-   * Sends at least {@code requestCount} payments, or fewer once {@code isCancelled}. Blocks.
+   * Opens a temporary loopback port.
    *
    * @param certificateFile the certificate chain that {@code serverContext} presents
-   * @return the number of responses with each HTTP status
    */
-  public static SortedMap<Integer, Integer> runPayments(
-      SslContext serverContext,
-      Path certificateFile,
-      int requestCount,
-      BooleanSupplier isCancelled) {
-    WarmUp warmUp = new WarmUp();
-    try {
-      warmUp.sendPayments(serverContext, certificateFile, requestCount, isCancelled);
-    } finally {
-      warmUp
-          .eventLoop
-          .parent()
-          .shutdownGracefully(100, 2_000, TimeUnit.MILLISECONDS)
-          .awaitUninterruptibly();
-    }
-    return warmUp.responseCountsByStatus;
-  }
-
-  private void sendPayments(
-      SslContext serverContext,
-      Path certificateFile,
-      int requestCount,
-      BooleanSupplier isCancelled) {
-    Address address = new Address(NODE, 1);
-    NodeLoop loop =
-        new NodeLoop(
-            eventLoop, new LoopbackNetwork(address, eventLoop), NodeLoop.createWallClock());
-    RequestDispatcher dispatcher = loop.callAndWait(() -> createDispatcher(loop, address));
+  public WarmUp(SslContext serverContext, Path certificateFile) {
+    http1Context = TlsContexts.createClientContext(certificateFile);
+    http2Context =
+        TlsContexts.createClientContext(certificateFile, ApplicationProtocolNames.HTTP_2);
     // Not the API's controller: the warm-up saturates its loop, and must not be refused for that.
     AdmissionController overloadControl =
         loop.callAndWait(() -> new AdmissionController(loop, MAX_REQUEST_COUNT));
     ConnectionGroup connections =
         new ConnectionGroup(
-            eventLoop, serverContext, HttpLimits.createDefaults(), dispatcher, overloadControl);
-    SslContext http1Context = TlsContexts.createClientContext(certificateFile);
-    SslContext http2Context =
-        TlsContexts.createClientContext(certificateFile, ApplicationProtocolNames.HTTP_2);
-    try (MerchantListener listener =
+            loop.getEventLoop(),
+            serverContext,
+            HttpLimits.createDefaults(),
+            loop.callAndWait(this::createDispatcher),
+            overloadControl);
+    listener =
         new MerchantListener(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), List.of(connections))) {
-      int sentCount = 0;
-      for (int index = 0; sentCount < requestCount && !isCancelled.getAsBoolean(); index++) {
-        boolean isHttp1 = index % HTTP_1_CONNECTION_INTERVAL == 0;
-        sentCount += runConnection(listener, isHttp1 ? http1Context : http2Context, isHttp1);
-        LockSupport.parkNanos(PAUSE_NANOS);
-      }
-    }
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), List.of(connections));
   }
 
-  private int runConnection(MerchantListener listener, SslContext context, boolean isHttp1) {
+  @Override
+  public void runRound() {
+    runConnection(http1Context, true);
+    runConnection(http2Context, false);
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+    warmUpLoop.close();
+  }
+
+  SortedMap<Integer, Integer> getResponseCountsByStatus() {
+    return loop.callAndWait(() -> new TreeMap<>(responseCountsByStatus));
+  }
+
+  private void runConnection(SslContext context, boolean isHttp1) {
     int requestCount = isHttp1 ? HTTP_1_REQUESTS_PER_CONNECTION : HTTP_2_REQUESTS_PER_CONNECTION;
     ChannelInitializer<Channel> initializer =
         new ChannelInitializer<>() {
@@ -166,7 +141,7 @@ public final class WarmUp {
           }
         };
     new Bootstrap()
-        .group(eventLoop)
+        .group(loop.getEventLoop())
         .channel(EpollSocketChannel.class)
         .handler(initializer)
         .connect(listener.getAddress())
@@ -174,10 +149,9 @@ public final class WarmUp {
         .channel()
         .closeFuture()
         .awaitUninterruptibly(CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    return requestCount;
   }
 
-  private RequestDispatcher createDispatcher(NodeLoop loop, Address address) {
+  private RequestDispatcher createDispatcher() {
     Topology topology =
         new Topology(List.of(new Topology.Node(NODE, Role.GATEWAY, Location.A, 1)), SHARD_COUNT);
     Lease lease = new Lease(loop::getMonotonicNanos);
@@ -200,7 +174,7 @@ public final class WarmUp {
                 loop,
                 loop.getRpc(),
                 topology,
-                address,
+                WarmUpLoop.ADDRESS,
                 new CardCipher(settings.cardKeys()),
                 MAX_REQUEST_COUNT),
             MAX_REQUEST_COUNT,

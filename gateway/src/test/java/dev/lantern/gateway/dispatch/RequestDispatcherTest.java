@@ -137,6 +137,19 @@ final class RequestDispatcherTest {
   }
 
   @Test
+  void forwardsHeldRequestsToTheActiveSiteWhenATakeoverIsWithdrawn() {
+    standby.dispatcher.updateMode(GatewayMode.INCOMING);
+    standby.sendPayment();
+    runFor(300);
+    standby.dispatcher.updateMode(GatewayMode.STANDBY);
+    runFor(1_200);
+
+    assertThat(standby.getStatuses()).containsExactly(200);
+    assertThat(active.submissionCount).isEqualTo(1);
+    assertThat(standby.connectionCloseCount).isEqualTo(1);
+  }
+
+  @Test
   void refusesAHeldRequestAfterFiveSeconds() {
     standby.dispatcher.updateMode(GatewayMode.INCOMING);
     standby.sendPayment();

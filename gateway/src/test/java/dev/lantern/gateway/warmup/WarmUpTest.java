@@ -15,14 +15,14 @@ final class WarmUpTest {
       throws IOException {
     TestCertificates certificates = TestCertificates.createCertificates(directory, "pay.example");
 
-    Map<Integer, Integer> responseCounts =
-        WarmUp.runPayments(
-            certificates.createServerContext(),
-            certificates.identity().certificateFile(),
-            1_000,
-            () -> false);
+    try (WarmUp warmUp =
+        new WarmUp(certificates.createServerContext(), certificates.identity().certificateFile())) {
+      warmUp.runRound();
+      warmUp.runRound();
 
-    assertThat(responseCounts).containsOnlyKeys(200, 202, 402);
-    assertThat(responseCounts.values().stream().mapToInt(count -> count).sum()).isEqualTo(1_000);
+      Map<Integer, Integer> responseCounts = warmUp.getResponseCountsByStatus();
+      assertThat(responseCounts).containsOnlyKeys(200, 202, 402);
+      assertThat(responseCounts.values().stream().mapToInt(count -> count).sum()).isEqualTo(900);
+    }
   }
 }

@@ -6,7 +6,7 @@ public enum GatewayMode {
   SERVING,
   /** It holds a lease, finishes work in flight and forwards the request to the other site (E4). */
   DRAINING,
-  /** Its site is about to receive a lease: it holds the request for a few seconds (E3). */
+  /** Its site expects to receive a lease: it holds the request for a few seconds (E3). */
   INCOMING,
   /** It refuses the request: its site is the standby, is deposed or cannot reach the witnesses. */
   STANDBY

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -28,6 +29,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class GatewayWitnessClient {
   private static final int MAX_UNANSWERED_PROBE_PERIODS = 6;
+
+  /** Witnesses that can no longer commit leave a takeover pending although the fault has ended. */
+  private static final long PENDING_TAKEOVER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final Scheduler scheduler;
   private final Network network;
@@ -45,6 +49,8 @@ public final class GatewayWitnessClient {
   private long revokedEpoch;
   private long stoppedEpoch;
   private boolean hasStoppedAdmitting;
+  private boolean isTakeoverPending;
+  private long pendingTakeoverEndNanos;
   private volatile GatewayMode mode = GatewayMode.STANDBY;
   private volatile boolean isReady;
 
@@ -119,6 +125,10 @@ public final class GatewayWitnessClient {
       }
     }
     hasStoppedAdmitting = false;
+    if (view.getIsTakeoverPending() && !isTakeoverPending) {
+      pendingTakeoverEndNanos = scheduler.getMonotonicNanos() + PENDING_TAKEOVER_TIMEOUT_NANOS;
+    }
+    isTakeoverPending = view.getIsTakeoverPending();
     host.updateView(view);
     refreshMode();
     if (isNewlyRevoked) {
@@ -183,8 +193,11 @@ public final class GatewayWitnessClient {
       return phase == EpochPhase.EPOCH_PHASE_DRAINING ? GatewayMode.DRAINING : GatewayMode.SERVING;
     }
     boolean expectsLease =
-        isOwnSite(view.getIncomingSite())
-            || (isOwnSite(view.getActiveSite()) && phase != EpochPhase.EPOCH_PHASE_REVOKING);
+        isOwnSite(view.getActiveSite())
+            ? phase != EpochPhase.EPOCH_PHASE_REVOKING
+            : isOwnSite(view.getIncomingSite())
+                || (isTakeoverPending
+                    && scheduler.getMonotonicNanos() - pendingTakeoverEndNanos < 0);
     return expectsLease && link.reachesMajority() ? GatewayMode.INCOMING : GatewayMode.STANDBY;
   }
 

@@ -57,6 +57,9 @@ final class EpochPolicy {
     } else if (view.getPhase() == EpochPhase.EPOCH_PHASE_DRAINING) {
       advanceDrain(next);
     }
+    next.getViewBuilder()
+        .setIsTakeoverPending(
+            view.getPhase() != EpochPhase.EPOCH_PHASE_REVOKING && detector.hasReason());
   }
 
   /** Enters {@code phase}, with the standby as the incoming site. */

@@ -88,6 +88,11 @@ final class TakeoverDetector {
     reasonStartMillis = health.getNowMillis();
   }
 
+  /** Returns whether there is a reason for a takeover, confirmed or not. */
+  boolean hasReason() {
+    return reason.isPresent();
+  }
+
   Optional<String> findConfirmedReason() {
     long sampleMillis = standbySamples.getLast().timeMillis();
     return reason.filter(_ -> sampleMillis - reasonStartMillis >= confirmationMillis);

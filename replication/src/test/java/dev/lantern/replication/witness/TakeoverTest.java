@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.cluster.GatewayMode;
+import dev.lantern.replication.cluster.GatewayWitnessClient;
 import dev.lantern.replication.proto.EpochPhase;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -185,6 +186,35 @@ class TakeoverTest {
       cluster.resumeNodes("a-");
       assertNoTakeoverFor(400);
     }
+  }
+
+  @Test
+  void theStandbyHoldsRequestsOnlyWhileAFaultIsBeingConfirmed() {
+    GatewayWitnessClient standby = cluster.getGateway("b-gateway-1").client;
+    cluster.pauseNodes("a-");
+    assertNoTakeoverFor(900);
+    assertThat(standby.getMode()).isEqualTo(GatewayMode.INCOMING);
+    assertThat(standby.isReady()).isTrue();
+    assertThat(cluster.holdsLease("b")).isFalse();
+
+    cluster.resumeNodes("a-");
+    assertNoTakeoverFor(400);
+    assertThat(standby.getMode()).isEqualTo(GatewayMode.STANDBY);
+    assertThat(standby.isReady()).isFalse();
+  }
+
+  @Test
+  void theStandbyStopsHoldingIfTheWitnessesCannotWithdrawAPendingTakeover() {
+    GatewayWitnessClient standby = cluster.getGateway("b-gateway-1").client;
+    cluster.pauseNodes("a-");
+    cluster.waitUntil(standby::isReady, 900);
+    cluster.cutBothWays("witness", "witness");
+    cluster.resumeNodes("a-");
+
+    cluster.runFor(2500);
+    assertThat(standby.isReady()).isTrue();
+    cluster.waitUntil(() -> !standby.isReady(), 700);
+    assertThat(cluster.holdsLease("a")).isTrue();
   }
 
   @Test

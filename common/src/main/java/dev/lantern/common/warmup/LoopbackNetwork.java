@@ -1,4 +1,4 @@
-package dev.lantern.gateway.warmup;
+package dev.lantern.common.warmup;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
