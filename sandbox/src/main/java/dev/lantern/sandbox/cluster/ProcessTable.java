@@ -60,7 +60,9 @@ final class ProcessTable {
     } else {
       networkOptions.addAll(RESIDENT_HEAP_OPTIONS);
       acquirerOptions.addAll(RESIDENT_HEAP_OPTIONS);
-      acquirerOptions.addAll(List.of("-Xms1g", "-XX:SoftMaxHeapSize=1g"));
+      // Shenandoah takes a reserve of 5% of the maximum out of the soft limit, and collects without
+      // a break if that leaves too little.
+      acquirerOptions.addAll(List.of("-Xms3g", "-XX:SoftMaxHeapSize=3g", "-Xmx6g"));
     }
     return List.of(
         createStandIn(NETWORK, networkOptions, layout.getNetworkControlEndpoint()),
