@@ -160,7 +160,9 @@ public final class RequestDispatcher implements MerchantHandler {
           }
           responder.accept(headers.addHeaders(response, idempotencyKey));
         };
-    HeldRequests.Entry entry = new HeldRequests.Entry(request, finisher, isForwarded, arrivalNanos);
+    long timeoutNanos = isForwarded ? FORWARDED_HOLD_TIMEOUT_NANOS : HOLD_TIMEOUT_NANOS;
+    HeldRequests.Entry entry =
+        new HeldRequests.Entry(request, finisher, isForwarded, arrivalNanos + timeoutNanos);
     if (!dispatchRequest(entry) && !heldRequests.holdRequest(entry)) {
       finisher.accept(ApiError.NOT_ACTIVE.createResponse());
     }
@@ -183,10 +185,7 @@ public final class RequestDispatcher implements MerchantHandler {
       return true;
     }
     // A forwarded request can arrive before the view that makes this site the incoming one.
-    boolean mayWait =
-        entry.isForwarded()
-            ? nowNanos - entry.arrivalNanos() < FORWARDED_HOLD_TIMEOUT_NANOS
-            : nowNanos - entry.arrivalNanos() < HOLD_TIMEOUT_NANOS && mode != GatewayMode.STANDBY;
+    boolean mayWait = entry.isForwarded() || mode != GatewayMode.STANDBY;
     if (!mayWait) {
       entry.responder().accept(ApiError.NOT_ACTIVE.createResponse());
     }
