@@ -34,6 +34,27 @@ compress.
 **The cost is not flat.** From the first step to the last, a write rose from 4.3 to 7.6 µs and a
 lookup from 3.8 to 7.5 µs. That is about 17 µs a payment for the cluster.
 
+## Records were rewritten up to 25 times
+
+Records have sequential keys, so compaction looked free: files should only move between levels. But
+payments finish out of order, so every flush overlaps the newest file, and each compaction of four
+flushes rewrote that file, of up to 128 MiB. The slower the shard, the worse the ratio. The bytes and
+compaction time below are from RocksDB's event log, for 170-byte records. Each pair ran once, side by
+side, on an 8-core virtual machine.
+
+| Payments a checkpoint; in all | 128 MiB files, 4 flushes | **16 MiB files, 16 flushes** |
+| --- | --- | --- |
+| 100,000; 25 million | 740 bytes written, 2.3 µs | 356 bytes, 0.8 µs |
+| 10,000, as at 12,000/s; 15 million | 1,367 bytes, 4.6 µs | 409 bytes, 1.0 µs |
+| 500; 1.5 million | 4,211 bytes, 10.5 µs | 1,015 bytes, 2.4 µs |
+| The whole write at 10,000, mean of five steps | 10.9 µs | 7.2 µs |
+
+32 MiB and 8 flushes gave 566 bytes at 10,000. The price is more files: about 60 for each GB of records.
+
+The index was the suspect, and did not respond to tuning. At 10,000 a checkpoint it wrote 107 to 130
+bytes a payment in 2.3 to 3.2 µs, with 10 or 16 runs, size ratios of 1, 20 or 100, and merge widths of
+2 to 4.
+
 ## Not built
 
 Append-only record files with an own index of sorted 16-byte runs would avoid JNI, the memtable and

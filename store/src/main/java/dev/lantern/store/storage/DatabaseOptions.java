@@ -26,6 +26,8 @@ final class DatabaseOptions {
   private static final int BACKGROUND_JOB_COUNT = 6;
   private static final int FILTER_BITS_PER_KEY = 12;
   private static final int INDEX_RUN_COUNT = 10;
+  private static final int RECORD_FLUSH_COUNT = 16;
+  private static final long RECORD_FILE_BYTES = 16 * MIB;
 
   private final Cache blockCache = new LRUCache(BLOCK_CACHE_BYTES);
   private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
@@ -77,16 +79,19 @@ final class DatabaseOptions {
             .setPeriodicCompactionSeconds(0);
     switch (table) {
       case CHECKPOINT -> options.setLevel0FileNumCompactionTrigger(2);
-      case RECORDS -> options.setMergeOperator(concatenation);
+      case RECORDS -> {
+        // Late records make each flush overlap the newest file, which every compaction therefore
+        // rewrites. Small files and infrequent compactions bound that cost.
+        setLevel0FileCount(options, RECORD_FLUSH_COUNT)
+            .setTargetFileSizeBase(RECORD_FILE_BYTES)
+            .setMergeOperator(concatenation);
+      }
       case INDEX -> {
         format.setFilterPolicy(filter);
-        options
+        setLevel0FileCount(options, INDEX_RUN_COUNT)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
             .setCompactionOptionsUniversal(
                 new CompactionOptionsUniversal().setSizeRatio(20).setMinMergeWidth(4))
-            .setLevel0FileNumCompactionTrigger(INDEX_RUN_COUNT)
-            .setLevel0SlowdownWritesTrigger(4 * INDEX_RUN_COUNT)
-            .setLevel0StopWritesTrigger(6 * INDEX_RUN_COUNT)
             .setCompressionType(CompressionType.NO_COMPRESSION);
       }
       case ENTRIES -> {
@@ -95,5 +100,14 @@ final class DatabaseOptions {
       }
     }
     return options.setTableFormatConfig(format);
+  }
+
+  /** Starts a compaction at {@code fileCount} files, and stalls writes only far above that. */
+  private static ColumnFamilyOptions setLevel0FileCount(
+      ColumnFamilyOptions options, int fileCount) {
+    return options
+        .setLevel0FileNumCompactionTrigger(fileCount)
+        .setLevel0SlowdownWritesTrigger(4 * fileCount)
+        .setLevel0StopWritesTrigger(6 * fileCount);
   }
 }
