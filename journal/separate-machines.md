@@ -105,3 +105,16 @@ its data directories erased, while b regained the log replicas.
 
 `lantern verify` passed the 14 checks that the run exercised: 2,660,690 approvals, each settled once.
 8,720 payments failed, about 5,000 of them in the 6 s after the takeover.
+
+## Run 3: rolling restart
+
+A second set of machines, with 4-core gateways in the standby site. All 15 nodes got SIGTERM in turn,
+each after `lantern status --wait-healthy` had succeeded, which took 14 to 25 s for the active site's
+nodes. Of 3,961,794 payments none failed, none was pending, no request went unanswered, the epoch
+stayed, and `lantern verify` passed.
+
+But 275,068 requests were refused and retried, in two periods of 7 s and 22 s. After both gateways had
+restarted, one of them had every connection. In the second period it served 8,500 payments/s at 35%
+of its cores, and then suddenly 34,000/s. The first guess was a stuck admission limit. The likelier
+cause is the page faults of a heap that grows under load, which [scale-out.md](scale-out.md) isolated
+at the same time.
