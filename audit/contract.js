@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, readdirSync, rmSync, statSync } from "node:fs";
+import { readFile } from "node:fs/promises";
 import { connect } from "node:http2";
 import { request } from "node:https";
 import { tmpdir } from "node:os";
@@ -19,6 +20,12 @@ const readCertificate = () => readFileSync(cluster.readManifest().ca_certificate
 const injectFault = (fault) => cluster.runCommand("dev fault", fault);
 /** @param {string} command */
 const readRows = async (command) => parseJsonLines(await cluster.runCommand(command));
+/**
+ * The result is [""] for a process that has exited, whether or not init has reaped it.
+ * @param {number} pid
+ */
+const readCommandLine = async (pid) =>
+  (await readFile(`/proc/${pid}/cmdline`, "utf8").catch(() => "")).split("\0");
 /** @param {string} mode */
 const setAcquirerModes = async (mode) => {
   for (const name of ACQUIRERS) await injectFault(`acquirer ${name} ${mode}`);
@@ -98,11 +105,11 @@ describe("a default sandbox", () => {
     assert.equal(await cluster.runCommand("dev acquirer-log"), "");
   });
 
-  it("describes its nodes and merchants", () => {
+  it("describes its nodes and merchants", async () => {
     assert.equal(cluster.readMerchants().filter(({ id, api_key }) => id && api_key).length, 100);
     const logs = readdirSync(join(cluster.directory, "logs"));
     for (const node of cluster.readManifest().nodes) {
-      assert.ok(readFileSync(`/proc/${node.pid}/cmdline`, "utf8").split("\0").includes(node.role));
+      assert.ok((await readCommandLine(node.pid)).includes(node.role));
       assert.ok(statSync(node.data_directory).isDirectory());
       assert.ok(logs.includes(`${node.name}.log`));
     }
@@ -194,12 +201,12 @@ describe("a default sandbox", () => {
   });
 
   it("fails a payment that never reached its acquirer", async () => {
-    const keys = Array.from({ length: 100 }, (_, index) => `lost-${index}`);
-    const cut = injectFault("cut-acquirers a");
+    let endsAt = Infinity;
+    const cut = injectFault("cut-acquirers a").finally(() => (endsAt = Date.now() + 500));
     const responses = [];
-    for (const key of keys) {
-      responses.push(sendPayment(key).catch(() => undefined));
-      await sleep(30);
+    while (Date.now() < endsAt) {
+      responses.push(sendPayment(`lost-${responses.length}`).catch(() => undefined));
+      await sleep(50);
     }
     await Promise.all([cut, ...responses]);
     await waitUntilServingFrom("b");
@@ -256,7 +263,7 @@ describe("a default sandbox", () => {
   it("keeps its data across dev down, and tolerates a repeated dev up", async () => {
     const { url, nodes } = cluster.readManifest();
     await cluster.runCommand("dev down");
-    nodes.forEach((node) => assert.throws(() => process.kill(node.pid, 0)));
+    for (const node of nodes) assert.deepEqual(await readCommandLine(node.pid), [""]);
     assert.notEqual((await cluster.tryCommand("status", "--json")).exitCode, 0);
     await cluster.runCommand("dev up");
     assert.equal(cluster.readManifest().url, url);
