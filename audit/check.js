@@ -1,6 +1,7 @@
 // Checks the record in a run's directory, prints the verdicts, and exits with 1 on any violation.
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
+import { findAccountDifferences } from "./accounts.js";
 import { MUTATION_COUNT, findUndetectedMutations } from "./mutations.js";
 import { PAYMENT_CHECKS, getExchanges, getOutcome } from "./payment-checks.js";
 import { readRecord } from "./record.js";
@@ -39,8 +40,24 @@ function getPendingDurationMs(payment) {
   );
 }
 
+/**
+ * Shows whether the client kept up with the requested rates.
+ * @param {string} title
+ * @param {import("./record.js").Exchange[]} exchanges
+ */
+function printSendRate(title, exchanges) {
+  /** @type {Map<number, number>} */
+  const counts = new Map();
+  for (const { sentAt } of exchanges) {
+    const second = Math.floor(sentAt / 1000);
+    counts.set(second, (counts.get(second) ?? 0) + 1);
+  }
+  const rates = [...counts.values()].sort((a, b) => b - a);
+  console.log(`${title} a second: median ${rates[rates.length >> 1]}, 20th highest ${rates[19]}`);
+}
+
 const directory = process.argv[2];
-const { payments, timeline, inquiryTimes } = await readRecord(directory);
+const { payments, timeline, inquiryTimes, accounts } = await readRecord(directory);
 payments.forEach((payment) => payment.exchanges.sort((a, b) => a.sentAt - b.sentAt));
 const exchanges = payments.flatMap((payment) => payment.exchanges);
 
@@ -53,6 +70,19 @@ printCounts(
   "acquirer events",
   payments.flatMap(({ events }) => events.map(({ event }) => event)),
 );
+printCounts(
+  "refusals",
+  exchanges.filter((e) => e.status >= 429).map((e) => e.error),
+);
+printCounts(
+  "webhook deliveries",
+  payments.flatMap(({ deliveries }) => deliveries?.map(({ type }) => type) ?? []),
+);
+printSendRate(
+  "New payments",
+  payments.flatMap((payment) => payment.exchanges.slice(0, 1)),
+);
+printSendRate("Requests", exchanges);
 const pendingMs = payments.reduce((longest, p) => Math.max(longest, getPendingDurationMs(p)), 0);
 console.log(`Longest pending payment: ${pendingMs} ms`);
 
@@ -79,5 +109,10 @@ for (const [name, check] of Object.entries(TIMELINE_CHECKS)) {
     ...measurements,
   ]);
 }
+const differences = findAccountDifferences(accounts, payments);
+printVerdict("accounts-match-responses", differences.length, [
+  ...differences.slice(0, MAX_EXAMPLES),
+  `${accounts.length} balances, ${accounts.flatMap((a) => a.listedIds ?? []).length} listed payments`,
+]);
 const undetected = findUndetectedMutations(payments);
 printVerdict(`${MUTATION_COUNT} planted violations are detected`, undetected.length, undetected);

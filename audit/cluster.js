@@ -1,11 +1,11 @@
-// The sandbox as an outside test sees it: the lantern command and cluster.json.
+// A cluster as an outside test sees it: the lantern command and cluster.json.
 import { spawn } from "node:child_process";
 import { closeSync, openSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-const LANTERN = fileURLToPath(new URL("../bin/lantern", import.meta.url));
+const LANTERN = process.env.LANTERN ?? fileURLToPath(new URL("../bin/lantern", import.meta.url));
 const COMMAND_TIMEOUT_MS = 900_000;
 
 /**
@@ -45,20 +45,29 @@ export async function waitUntil(description, timeoutMs, isSatisfied) {
 }
 
 export class Cluster {
-  /** @param {string} directory */
-  constructor(directory) {
-    this.directory = directory;
+  /**
+   * @param {string} path a sandbox's directory, or a deployment's configuration file
+   * @param {"--dir" | "--config"} pathOption
+   */
+  constructor(path, pathOption = "--dir") {
+    this.path = path;
+    this.pathOption = pathOption;
   }
 
   /**
-   * Runs `lantern COMMAND --dir D ARGUMENTS`.
+   * Runs `lantern COMMAND PATH_OPTION PATH ARGUMENTS`.
    * @param {string} command
    * @param {string} [commandArguments]
    * @param {string} [outputFile] receives stdout in place of the result
    * @returns {Promise<CommandResult>}
    */
   tryCommand(command, commandArguments = "", outputFile = undefined) {
-    const words = [...command.split(" "), "--dir", this.directory, ...commandArguments.split(" ")];
+    const words = [
+      ...command.split(" "),
+      this.pathOption,
+      this.path,
+      ...commandArguments.split(" "),
+    ];
     const output = outputFile ? openSync(outputFile, "w") : "pipe";
     const child = spawn(LANTERN, words.filter(Boolean), {
       stdio: ["ignore", output, "pipe"],
@@ -106,7 +115,7 @@ export class Cluster {
 
   /** @returns {Manifest} */
   readManifest() {
-    return JSON.parse(readFileSync(join(this.directory, "cluster.json"), "utf8"));
+    return JSON.parse(readFileSync(join(this.path, "cluster.json"), "utf8"));
   }
 
   /** @returns {Merchant[]} */

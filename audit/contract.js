@@ -91,7 +91,7 @@ describe("a default sandbox", () => {
   before(() => cluster.runCommand("dev up", `--base-port ${BASE_PORT}`));
   after(async () => {
     await cluster.runCommand("dev down");
-    rmSync(join(cluster.directory, ".."), { recursive: true });
+    rmSync(join(cluster.path, ".."), { recursive: true });
   });
 
   it("starts with site a active and an empty ledger", async () => {
@@ -107,7 +107,7 @@ describe("a default sandbox", () => {
 
   it("describes its nodes and merchants", async () => {
     assert.equal(cluster.readMerchants().filter(({ id, api_key }) => id && api_key).length, 100);
-    const logs = readdirSync(join(cluster.directory, "logs"));
+    const logs = readdirSync(join(cluster.path, "logs"));
     for (const node of cluster.readManifest().nodes) {
       assert.ok((await readCommandLine(node.pid)).includes(node.role));
       assert.ok(statSync(node.data_directory).isDirectory());
@@ -297,6 +297,22 @@ describe("a default sandbox", () => {
     });
   }
 
+  it("writes no card number or API key to the nodes' data or logs", async () => {
+    await cluster.runCommand("dev down");
+    const contents = ["data", "logs"]
+      .flatMap((name) =>
+        readdirSync(join(cluster.path, name), { recursive: true, withFileTypes: true }),
+      )
+      .filter((entry) => entry.isFile())
+      .map((entry) => readFileSync(join(entry.parentPath, entry.name)));
+    /** @param {string | Buffer} value */
+    const isStored = (value) => contents.some((content) => content.includes(value));
+    assert.ok(isStored("after-restart"), "the search finds an idempotency key");
+    const cardNumber = "4242424242424242";
+    assert.ok(!isStored(cardNumber) && !isStored(Buffer.from(cardNumber, "hex")));
+    assert.ok(!isStored(cluster.readMerchants()[0].api_key));
+  });
+
   it("writes acquirer records of the documented shapes", async () => {
     /** @type {Record<string, Record<string, string>>} */
     const shapes = {
@@ -306,6 +322,7 @@ describe("a default sandbox", () => {
         currency: "string",
         approved: "boolean",
       },
+      batch_closed: {},
       inquiry: { rate_limited: "boolean" },
       reversal: { matched: "boolean" },
       settled: { transaction_id: "string", amount: "number" },
@@ -317,7 +334,7 @@ describe("a default sandbox", () => {
       const shape = { acquirer: "string", received_at_ms: "number", ...shapes[event.event] };
       const types = Object.keys(shape).map((name) => typeof event[name]);
       assert.deepEqual(types, Object.values(shape), JSON.stringify(event));
-      assert.equal("batch_id" in event, event.event === "settled");
+      assert.equal("batch_id" in event, ["settled", "batch_closed"].includes(event.event));
       if (event.event === "authorization" || event.matched) assert.ok("transaction_id" in event);
     }
   });

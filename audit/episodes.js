@@ -8,7 +8,9 @@
 
 /**
  * `stopsPayments` marks the faults under which docs/failure-model.md promises safety only.
- * @typedef {{name: string, faults: string[], repairs: string[], stopsPayments?: boolean}} Episode
+ * `keepsEpoch` marks those that it lists as not moving the epoch.
+ * @typedef {{name: string, faults: string[], repairs: string[], stopsPayments?: boolean,
+ *   keepsEpoch?: boolean}} Episode
  */
 
 const ACQUIRERS = ["a", "b", "c", "d", "e", "f"];
@@ -28,6 +30,9 @@ const setAcquirerMode = (mode, names = ACQUIRERS) =>
  */
 const defineEpisode = (name, faults, repairs = ["heal"]) => ({ name, faults, repairs });
 
+/** @type {typeof defineEpisode} */
+const defineToleratedEpisode = (...fields) => ({ ...defineEpisode(...fields), keepsEpoch: true });
+
 /** @type {Record<string, Episode[]>} */
 export const EPISODES = {
   single: [
@@ -36,25 +41,29 @@ export const EPISODES = {
     defineEpisode("cut-witness-inbound", ["cut-witness ACTIVE --inbound"]),
     defineEpisode("kill-active", ["kill ACTIVE"], ["restart ACTIVE"]),
     defineEpisode("pause-active", ["pause ACTIVE"], ["resume ACTIVE"]),
-    defineEpisode("cut-sites", ["cut-sites"], ["heal cut-sites"]),
+    defineToleratedEpisode("cut-sites", ["cut-sites"], ["heal cut-sites"]),
     defineEpisode("cut-acquirers", ["cut-acquirers ACTIVE"]),
     defineEpisode("cut-acquirers-held", ["cut-acquirers ACTIVE --deliver-on-heal"]),
     defineEpisode("cut-ingress", ["cut-ingress ACTIVE"]),
     defineEpisode("switchover", ["switchover STANDBY"], []),
-    defineEpisode("wipe-standby", ["kill STANDBY", "wipe STANDBY"], ["restart STANDBY"]),
-    defineEpisode("pause-gateway", ["pause ACTIVE-gateway-1"], ["resume ACTIVE-gateway-1"]),
-    defineEpisode(
+    defineToleratedEpisode("wipe-standby", ["kill STANDBY", "wipe STANDBY"], ["restart STANDBY"]),
+    defineToleratedEpisode(
+      "pause-gateway",
+      ["pause ACTIVE-gateway-1"],
+      ["resume ACTIVE-gateway-1"],
+    ),
+    defineToleratedEpisode(
       "wipe-nodes",
       ["kill ACTIVE-store-1", "kill witness-1", "wipe ACTIVE-store-1", "wipe witness-1"],
       ["restart ACTIVE-store-1", "restart witness-1"],
     ),
-    defineEpisode("acquirer-down", ["acquirer b down"], ["acquirer b normal"]),
-    defineEpisode(
+    defineToleratedEpisode("acquirer-down", ["acquirer b down"], ["acquirer b normal"]),
+    defineToleratedEpisode(
       "drop-responses",
       setAcquirerMode("drop-responses", ["d", "e"]),
       setAcquirerMode("normal", ["d", "e"]),
     ),
-    defineEpisode(
+    defineToleratedEpisode(
       "slow-acquirer",
       ["acquirer a slow --min-ms 2000 --max-ms 6000"],
       ["acquirer a normal"],

@@ -115,10 +115,16 @@ export class Http2Connection {
       this.acceptsRequests = false;
       this.#expireStreams(Infinity);
     });
+    // The settings are HEADER_TABLE_SIZE and INITIAL_WINDOW_SIZE.
     // MAX_STREAM_ID keeps a connection's responses within this one receive window.
     this.#write(
       PREFACE +
-        encodeFrame(SETTINGS, 0, 0, `\0\x01${encodeUint32(0)}`) +
+        encodeFrame(
+          SETTINGS,
+          0,
+          0,
+          `\0\x01${encodeUint32(0)}\0\x04${encodeUint32(MAX_WINDOW_BYTES)}`,
+        ) +
         encodeFrame(WINDOW_UPDATE, 0, 0, encodeUint32(MAX_WINDOW_BYTES - INITIAL_WINDOW_BYTES)),
     );
   }

@@ -1,4 +1,5 @@
 // Shows that each check can fail: plants one violation in a copy of the run's own record.
+import { findAccountDifferences } from "./accounts.js";
 import { PAYMENT_CHECKS, getEvents, getOutcome } from "./payment-checks.js";
 import { TIMELINE_CHECKS } from "./timeline-checks.js";
 
@@ -37,6 +38,13 @@ const PAYMENT_MUTATIONS = [
   ["settled-exactly-once", (p) => (p.events = getEvents(p, "authorization"))],
   ["settled-exactly-once", (p) => (p.exchanges[0].outcome = "failed")],
   ["refunded-at-most-once", (p) => copyEvent(p, "settled", { event: "refund_settled" })],
+  ["cancellation-releases-hold", (p) => addRetry(p, { kind: "cancel" })],
+  ["attempt-has-intent", (p) => p.rows.pop()],
+  ["attempt-has-intent", (p) => (p.rows[0].reference = "other")],
+  ["read-returns-outcome", (p) => addRetry(p, { kind: "retrieve", outcome: "pending" })],
+  ["read-returns-outcome", (p) => addRetry(p, { kind: "retrieve", status: 404, id: undefined })],
+  ["hidden-from-other-merchants", (p) => addRetry(p, { kind: "foreign" })],
+  ["webhooks-match-responses", (p) => (p.deliveries = [])],
   ["one-attempt", (p) => copyEvent(p, "authorization", { approved: false })],
   ["outcome-matches-acquirer", (p) => copyEvent(p, "authorization", { event: "reversal" })],
   ["outcome-matches-acquirer", (p) => (p.exchanges[0].outcome = "declined")],
@@ -77,10 +85,26 @@ const TIMELINE_MUTATIONS = [
       ],
     }),
   ],
+  [
+    "epoch-moves-as-documented",
+    (e) => ({
+      exchanges: [e, { ...e, epoch: Number(e.epoch) + 1 }],
+      timeline: [
+        { type: "episode", name: "", startedAt: 0, endedAt: e.receivedAt, keepsEpoch: true },
+      ],
+    }),
+  ],
   ["inquiries-within-limit", (e) => ({ inquiryTimes: Array(501).fill(e.sentAt) })],
 ];
 
-export const MUTATION_COUNT = PAYMENT_MUTATIONS.length + TIMELINE_MUTATIONS.length;
+/**
+ * Each entry changes the account of a merchant with one settled sale.
+ * @type {Partial<import("./accounts.js").Account>[]}
+ */
+const ACCOUNT_MUTATIONS = [{ available: 0 }, { pending: 1 }, { listedIds: [] }];
+
+export const MUTATION_COUNT =
+  PAYMENT_MUTATIONS.length + TIMELINE_MUTATIONS.length + ACCOUNT_MUTATIONS.length;
 
 /**
  * Returns the names of the checks that missed a planted violation.
@@ -96,7 +120,11 @@ export function findUndetectedMutations(payments) {
   );
   if (!sale) throw new Error("The record has no valid approved sale to mutate");
   const [approval] = sale.exchanges;
+  const account = { merchant: approval.merchant, available: approval.amount, pending: 0 };
   return [
+    ...ACCOUNT_MUTATIONS.filter(
+      (changes) => findAccountDifferences([{ ...account, ...changes }], [sale]).length === 0,
+    ).map(() => ["accounts-match-responses"]),
     ...PAYMENT_MUTATIONS.filter(([name, mutate]) => {
       const copy = structuredClone(sale);
       mutate(copy);

@@ -9,6 +9,13 @@ import { isFinal } from "./record.js";
  */
 
 const MAX_PENDING_MS = 600_000;
+const UNKEYED_KINDS = ["changed", "retrieve", "foreign"];
+/** The statuses that say nothing about a payment. 0 is a timeout or a closed connection. */
+const REFUSAL_STATUSES = [0, 429, 503];
+
+/** The responses to a capture, cancellation or refund that another one has preceded. */
+const RACE_ERRORS =
+  /^400 .*\/(payment_intent_unexpected_state|charge_already_refunded|amount_too_large)$/;
 
 /** The rows of the API's table of outcomes, as "HTTP status, outcome, status". */
 const PAYMENT_RESPONSES = new Set([
@@ -38,15 +45,37 @@ export const getOutcome = (payment) => getExchanges(payment, "payment").find(isF
  * @param {Payment} payment
  * @param {Exchange["kind"]} kind
  */
-const countApprovedKeys = (payment, kind) =>
+export const countApprovedKeys = (payment, kind) =>
   new Set(getExchanges(payment, kind).flatMap((e) => (e.status === 200 ? [e.key] : []))).size;
 
+/** @param {Payment} payment */
+export const isCharged = (payment) =>
+  getOutcome(payment) === "approved" &&
+  (!payment.exchanges[0].manual || countApprovedKeys(payment, "capture") > 0);
+
 /**
- * Returns the exchanges of each idempotency key, without the deliberately changed requests.
+ * Returns the event types that docs/webhooks.md promises for the payment's final responses.
+ * @param {Payment} payment
+ */
+function getExpectedEventTypes(payment) {
+  const isApproved = getOutcome(payment) === "approved";
+  const conditions = {
+    "payment_intent.amount_capturable_updated": isApproved && payment.exchanges[0].manual,
+    "payment_intent.canceled": countApprovedKeys(payment, "cancel") > 0,
+    "payment_intent.payment_failed": !isApproved,
+    "payment_intent.succeeded": isCharged(payment),
+    "refund.created": countApprovedKeys(payment, "refund") > 0,
+    "refund.failed": getExchanges(payment, "refund").some((e) => e.status === 402),
+  };
+  return Object.entries(conditions).flatMap(([type, isExpected]) => (isExpected ? [type] : []));
+}
+
+/**
+ * Returns the exchanges of each idempotency key, without reads and deliberately changed requests.
  * @param {Payment} payment
  */
 function groupByKey(payment) {
-  const exchanges = payment.exchanges.filter((exchange) => exchange.kind !== "changed");
+  const exchanges = payment.exchanges.filter((exchange) => !UNKEYED_KINDS.includes(exchange.kind));
   return [...new Set(exchanges.map((e) => e.key))].map((key) =>
     exchanges.filter((e) => e.key === key),
   );
@@ -81,8 +110,7 @@ export const PAYMENT_CHECKS = {
   },
 
   "settled-exactly-once"(payment) {
-    const isCaptured = !payment.exchanges[0]?.manual || countApprovedKeys(payment, "capture") > 0;
-    const expectedCount = getOutcome(payment) === "approved" && isCaptured ? 1 : 0;
+    const expectedCount = isCharged(payment) ? 1 : 0;
     const count = getEvents(payment, "settled").length;
     if (count !== expectedCount) return `settled ${count} times, expected ${expectedCount}`;
   },
@@ -93,6 +121,20 @@ export const PAYMENT_CHECKS = {
     if (approvedCount > 1 || count !== approvedCount) {
       return `${approvedCount} full refunds approved and ${count} settled`;
     }
+  },
+
+  "cancellation-releases-hold"(payment) {
+    if (countApprovedKeys(payment, "cancel") === 0) return;
+    if (countApprovedKeys(payment, "capture") > 0) return "both captured and canceled";
+    if (getEvents(payment, "reversal").length === 0) return "canceled without a reversal";
+  },
+
+  "attempt-has-intent"(payment) {
+    const [row] = payment.rows;
+    const orphan = getEvents(payment, "authorization").find(
+      (request) => request.acquirer !== row?.acquirer || request.reference !== row.reference,
+    );
+    if (orphan) return `no ledger row has reference ${orphan.reference} at ${orphan.acquirer}`;
   },
 
   "one-attempt"(payment, timeline) {
@@ -112,7 +154,9 @@ export const PAYMENT_CHECKS = {
     }
     const reversedIds = getEvents(payment, "reversal").map((event) => event.transaction_id);
     const standing = requests.filter((r) => r.approved && !reversedIds.includes(r.transaction_id));
-    if (outcome === "approved" && standing.length === 0) return "no unreversed authorization";
+    const isCanceled = countApprovedKeys(payment, "cancel") > 0;
+    if (outcome === "approved" && !isCanceled && standing.length === 0)
+      return "no unreversed authorization";
     const settled = getEvents(payment, "settled");
     if (settled.some((event) => !standing.some((r) => r.transaction_id === event.transaction_id))) {
       return "a reversed or unknown transaction settled";
@@ -156,9 +200,40 @@ export const PAYMENT_CHECKS = {
 
   "changed-request-rejected"(payment) {
     const accepted = getExchanges(payment, "changed").find(
-      (e) => ![0, 429, 503].includes(e.status) && !e.error?.startsWith("idempotency_error"),
+      (e) => !REFUSAL_STATUSES.includes(e.status) && !e.error?.startsWith("idempotency_error"),
     );
     if (accepted) return `a changed request got status ${accepted.status}`;
+  },
+
+  "read-returns-outcome"(payment) {
+    // The merchants read a payment only after its final response.
+    const final = getExchanges(payment, "payment").find(isFinal);
+    const stale = getExchanges(payment, "retrieve").find(
+      (e) =>
+        !REFUSAL_STATUSES.includes(e.status) &&
+        (e.id !== final?.id || e.outcome !== final?.outcome),
+    );
+    if (stale) return `a read got ${stale.status} ${stale.outcome} after ${final?.outcome}`;
+  },
+
+  "hidden-from-other-merchants"(payment) {
+    const leak = getExchanges(payment, "foreign").find(
+      (e) => !REFUSAL_STATUSES.includes(e.status) && e.status !== 404,
+    );
+    if (leak) return `another merchant's read got status ${leak.status}`;
+  },
+
+  "webhooks-match-responses"(payment) {
+    const { deliveries } = payment;
+    if (!deliveries) return;
+    if (deliveries.some((d) => !d.isSigned || d.merchant !== payment.exchanges[0]?.merchant)) {
+      return "a delivery has a wrong signature or merchant";
+    }
+    const actual = [...new Set(deliveries.map((d) => d.type))].sort().join();
+    const expected = getExpectedEventTypes(payment).join();
+    if (actual !== expected) return `received [${actual}], expected [${expected}]`;
+    const successes = deliveries.filter((d) => d.type === "payment_intent.succeeded");
+    if (new Set(successes.map((d) => d.id)).size > 1) return "one success has two event ids";
   },
 
   "final-within-10-minutes"(payment) {
@@ -176,12 +251,12 @@ export const PAYMENT_CHECKS = {
         return `${description} lacks Lantern-Site or Lantern-Epoch`;
       if ([202, 429, 503].includes(e.status) && !e.retryable)
         return `${description} is not retryable`;
-      if (e.status === 429 || e.status === 503 || e.kind === "changed") continue;
+      if (REFUSAL_STATUSES.includes(e.status) || UNKEYED_KINDS.includes(e.kind)) continue;
       if (e.id && e.objectAmount !== e.amount) return `the response has amount ${e.objectAmount}`;
       const isDocumented =
         e.kind === "payment"
           ? PAYMENT_RESPONSES.has(description)
-          : [200, 202, 402].includes(e.status) || (e.kind === "refund" && e.status === 400);
+          : [200, 202, 402].includes(e.status) || RACE_ERRORS.test(`${e.status} ${e.error}`);
       if (!isDocumented) return `${e.kind} got ${description} ${e.error}`;
       if (
         e.kind === "payment" &&

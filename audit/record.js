@@ -1,23 +1,27 @@
 // The files of one run, joined by each payment's unique amount.
-import { createReadStream, readdirSync } from "node:fs";
+import { createReadStream, existsSync, readdirSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 
 /**
  * One request and its response. `first` marks a new payment's first request to the edge.
- * @typedef {{kind: "payment" | "changed" | "capture" | "refund", merchant: string, key: string,
+ * @typedef {{kind: "payment" | "changed" | "capture" | "cancel" | "refund" | "retrieve" | "foreign",
+ *   merchant: string, key: string,
  *   amount: number, manual?: boolean, first?: boolean, sentAt: number, receivedAt: number,
  *   status: number, site?: string, epoch?: number, replayed?: boolean, acquirerMs: number,
  *   retryable?: boolean, id?: string, objectAmount?: number, objectStatus?: string,
  *   outcome?: string, error?: string, bodyHash: string}} Exchange
  * @typedef {{id: string, merchant_id: string, idempotency_key: string, amount: number,
- *   currency: string, outcome: string, epoch: number}} LedgerRow
+ *   currency: string, outcome: string, epoch: number, acquirer: string, reference: string}} LedgerRow
  * @typedef {{event: string, acquirer: string, transaction_id?: string, reference?: string,
  *   amount: number, approved?: boolean, matched?: boolean, received_at_ms: number}} AcquirerEvent
  * @typedef {{type: "step" | "episode" | "outage" | "recovery" | "drain" | "close", name: string,
- *   startedAt: number, endedAt: number}} TimelineEntry
- * @typedef {{exchanges: Exchange[], rows: LedgerRow[], events: AcquirerEvent[]}} Payment
- * @typedef {{payments: Payment[], timeline: TimelineEntry[], inquiryTimes: number[]}} RunRecord
+ *   startedAt: number, endedAt: number, keepsEpoch?: boolean}} TimelineEntry
+ * @typedef {{id: string, type: string, merchant: string, isSigned: boolean}} Delivery
+ * @typedef {{exchanges: Exchange[], rows: LedgerRow[], events: AcquirerEvent[],
+ *   deliveries?: Delivery[]}} Payment `deliveries` is absent unless the merchant has a webhook endpoint
+ * @typedef {{payments: Payment[], timeline: TimelineEntry[], inquiryTimes: number[],
+ *   accounts: import("./accounts.js").Account[]}} RunRecord
  */
 
 /** @param {Exchange} exchange */
@@ -49,13 +53,34 @@ export async function readRecord(directory) {
     payments.set(amount, payment);
     return payment;
   };
+  /** @type {Set<string>} */
+  const subscribers = new Set();
+  const webhookFile = join(directory, "webhooks.jsonl");
+  if (existsSync(webhookFile)) {
+    await readJsonLines(webhookFile, (line) => {
+      if (line.subscriber) subscribers.add(line.subscriber);
+      else (getPayment(line.amount).deliveries ??= []).push(line);
+    });
+  }
   for (const name of readdirSync(directory).filter((name) => name.startsWith("history-"))) {
-    await readJsonLines(join(directory, name), (exchange) =>
-      getPayment(exchange.amount).exchanges.push(exchange),
-    );
+    await readJsonLines(join(directory, name), (exchange) => {
+      const payment = getPayment(exchange.amount);
+      payment.exchanges.push(exchange);
+      if (subscribers.has(exchange.merchant)) payment.deliveries ??= [];
+    });
   }
   await readJsonLines(join(directory, "ledger.jsonl"), (row) => {
-    const { id, merchant_id, idempotency_key, amount, currency, outcome, epoch } = row;
+    const {
+      id,
+      merchant_id,
+      idempotency_key,
+      amount,
+      currency,
+      outcome,
+      epoch,
+      acquirer,
+      reference,
+    } = row;
     getPayment(amount).rows.push({
       id,
       merchant_id,
@@ -64,6 +89,8 @@ export async function readRecord(directory) {
       currency,
       outcome,
       epoch,
+      acquirer,
+      reference,
     });
   });
 
@@ -91,5 +118,9 @@ export async function readRecord(directory) {
   /** @type {TimelineEntry[]} */
   const timeline = [];
   await readJsonLines(join(directory, "timeline.jsonl"), (entry) => timeline.push(entry));
-  return { payments: [...payments.values()], timeline, inquiryTimes };
+  timeline.sort((a, b) => a.startedAt - b.startedAt);
+  /** @type {RunRecord["accounts"]} */
+  const accounts = [];
+  await readJsonLines(join(directory, "accounts.jsonl"), (account) => accounts.push(account));
+  return { payments: [...payments.values()], timeline, inquiryTimes, accounts };
 }

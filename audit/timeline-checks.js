@@ -34,6 +34,44 @@ function measureGapSeconds(firstRequests, episode, isServed) {
   return seconds.map(({ total, served }) => served < 0.99 * total).lastIndexOf(true) + 1;
 }
 
+/** @param {Exchange[]} exchanges */
+function summarizeEpochs(exchanges) {
+  /** @type {Map<number, {sites: Set<string | undefined>, firstReceivedAt: number, lastSentAt: number}>} */
+  const epochs = new Map();
+  for (const e of exchanges.filter(isAnswer)) {
+    const epoch = epochs.get(Number(e.epoch)) ?? {
+      sites: new Set(),
+      firstReceivedAt: Infinity,
+      lastSentAt: 0,
+    };
+    epoch.sites.add(e.site);
+    epoch.firstReceivedAt = Math.min(epoch.firstReceivedAt, e.receivedAt);
+    epoch.lastSentAt = Math.max(epoch.lastSentAt, e.sentAt);
+    epochs.set(Number(e.epoch), epoch);
+  }
+  return epochs;
+}
+
+/** @param {TimelineEntry[]} timeline */
+const selectEpisodes = (timeline) => timeline.filter((e) => ["episode", "outage"].includes(e.type));
+
+/**
+ * Returns the intervals in which service is promised: each episode, and the time from the end of an
+ * episode or outage to the next one.
+ * @param {TimelineEntry[]} timeline
+ * @returns {TimelineEntry[]}
+ */
+function getServiceIntervals(timeline) {
+  const trafficEnd = timeline.find((entry) => entry.type === "drain");
+  return selectEpisodes(timeline).flatMap((episode, index, episodes) => {
+    const endedAt = (episodes[index + 1] ?? trafficEnd)?.startedAt ?? episode.endedAt;
+    const name = `after ${episode.name}`;
+    /** @type {TimelineEntry} */
+    const repair = { type: "recovery", name, startedAt: episode.endedAt, endedAt };
+    return [episode, repair].filter((e) => e.type !== "outage" && e.endedAt - e.startedAt >= 1000);
+  });
+}
+
 /** @type {Record<string, (observations: Observations) => Result>} */
 export const TIMELINE_CHECKS = {
   "fenced-within-3-seconds"({ exchanges, timeline }) {
@@ -48,27 +86,15 @@ export const TIMELINE_CHECKS = {
         .filter(
           (e) => e.site === site && isAnswer(e) && e.receivedAt < (heal?.startedAt ?? Infinity),
         )
-        .reduce((latest, e) => Math.max(latest, e.receivedAt - cut.endedAt), 0);
-      const text = `${cut.name}: last answer ${lastAnswerMs} ms after the cut`;
+        .reduce((latest, e) => Math.max(latest, e.receivedAt - cut.endedAt), -Infinity);
+      const text = `${cut.name}: last answer ${lastAnswerMs} ms after a cut that took ${cut.endedAt - cut.startedAt} ms`;
       (lastAnswerMs > MAX_FENCING_MS ? result.violations : result.measurements).push(text);
     }
     return result;
   },
 
   "only-current-epoch-answers"({ exchanges }) {
-    /** @type {Map<number, {sites: Set<string | undefined>, firstReceivedAt: number, lastSentAt: number}>} */
-    const epochs = new Map();
-    for (const e of exchanges.filter(isAnswer)) {
-      const epoch = epochs.get(Number(e.epoch)) ?? {
-        sites: new Set(),
-        firstReceivedAt: Infinity,
-        lastSentAt: 0,
-      };
-      epoch.sites.add(e.site);
-      epoch.firstReceivedAt = Math.min(epoch.firstReceivedAt, e.receivedAt);
-      epoch.lastSentAt = Math.max(epoch.lastSentAt, e.sentAt);
-      epochs.set(Number(e.epoch), epoch);
-    }
+    const epochs = summarizeEpochs(exchanges);
     const violations = [];
     for (const [number, epoch] of epochs) {
       if (epoch.sites.size > 1) violations.push(`both sites answered in epoch ${number}`);
@@ -81,11 +107,31 @@ export const TIMELINE_CHECKS = {
     return { violations, measurements: [`${epochs.size} epochs`] };
   },
 
+  "epoch-moves-as-documented"({ exchanges, timeline }) {
+    /** @type {Result} */
+    const result = { violations: [], measurements: [] };
+    const epochs = [...summarizeEpochs(exchanges)].sort(([a], [b]) => a - b);
+    for (const [number, { sites, firstReceivedAt }] of epochs.slice(1)) {
+      const cause = selectEpisodes(timeline)
+        .filter((e) => e.startedAt <= firstReceivedAt)
+        .at(-1);
+      const isExpected =
+        cause && !cause.keepsEpoch && (cause.type === "outage" || firstReceivedAt <= cause.endedAt);
+      const delay = cause
+        ? `${firstReceivedAt - cause.startedAt} ms after ${cause.name}`
+        : "without a fault";
+      result[isExpected ? "measurements" : "violations"].push(
+        `site ${[...sites]} first answered in epoch ${number} ${delay}`,
+      );
+    }
+    return result;
+  },
+
   "service-within-30-seconds"({ exchanges, timeline }) {
     const firstRequests = exchanges.filter((exchange) => exchange.first);
     /** @type {Result} */
     const result = { violations: [], measurements: [] };
-    for (const episode of timeline.filter((entry) => entry.type === "episode")) {
+    for (const episode of getServiceIntervals(timeline)) {
       const refusalSeconds = measureGapSeconds(firstRequests, episode, isAnswer);
       const slowSeconds = measureGapSeconds(
         firstRequests,
@@ -101,9 +147,8 @@ export const TIMELINE_CHECKS = {
       const steps = timeline.filter((e) => e.type === "step" && e.endedAt <= episode.endedAt);
       const lastFaultMs = (steps.at(-1)?.startedAt ?? 0) - episode.startedAt;
       const isLate = refusalSeconds * 1000 > Math.max(lastFaultMs, 0) + MAX_REFUSAL_MS;
-      (isLate || refusalSeconds === durationSeconds ? result.violations : result.measurements).push(
-        text,
-      );
+      const hasNotResumed = episode.type === "episode" && refusalSeconds === durationSeconds;
+      (isLate || hasNotResumed ? result.violations : result.measurements).push(text);
     }
     return result;
   },

@@ -1,0 +1,79 @@
+// Reads a sample of merchants' balances and lists after settlement, and compares them with the responses.
+import { countApprovedKeys, getExchanges, isCharged } from "./payment-checks.js";
+
+/**
+ * @typedef {import("./merchant-client.js").MerchantClient} MerchantClient
+ * @typedef {{merchant: string, available: number, pending: number, listedIds?: string[]}} Account
+ */
+
+const SAMPLED_MERCHANT_COUNT = 200;
+/** The merchants below this index have too many payments to list. */
+const FIRST_LISTED_INDEX = 8;
+const LISTED_SHARE = 0.02;
+
+/** @param {{amount: number}[]} amounts */
+const sumAmounts = (amounts) => amounts.reduce((sum, { amount }) => sum + amount, 0);
+
+/**
+ * @param {MerchantClient} client
+ * @param {import("./cluster.js").Merchant} merchant
+ */
+async function listPaymentIds(client, merchant) {
+  /** @type {string[]} */
+  const ids = [];
+  for (let cursor = ""; ; cursor = `&starting_after=${ids.at(-1)}`) {
+    const path = `/v1/payment_intents?limit=100${cursor}`;
+    const page = await client.fetchDocument({ merchant, path });
+    ids.push(...page.data.map((/** @type {{id: string}} */ payment) => payment.id));
+    if (!page.has_more) return ids;
+  }
+}
+
+/**
+ * @param {MerchantClient} client
+ * @returns {Promise<Account[]>}
+ */
+export function readAccounts(client) {
+  const listedEnd = FIRST_LISTED_INDEX + LISTED_SHARE * client.merchants.length;
+  return Promise.all(
+    client.merchants.slice(0, SAMPLED_MERCHANT_COUNT).map(async (merchant, index) => {
+      const balance = await client.fetchDocument({ merchant, path: "/v1/balance" });
+      const isListed = index >= FIRST_LISTED_INDEX && index < listedEnd;
+      return {
+        merchant: merchant.id,
+        available: sumAmounts(balance.available),
+        pending: sumAmounts(balance.pending),
+        listedIds: isListed ? await listPaymentIds(client, merchant) : undefined,
+      };
+    }),
+  );
+}
+
+/**
+ * Returns a description of each account that differs from the merchant's own record.
+ * @param {Account[]} accounts
+ * @param {import("./record.js").Payment[]} payments
+ */
+export function findAccountDifferences(accounts, payments) {
+  const expectedAccounts = new Map(
+    accounts.map(({ merchant }) => [merchant, { balance: 0, ids: /** @type {string[]} */ ([]) }]),
+  );
+  for (const payment of payments) {
+    const response = getExchanges(payment, "payment").find((exchange) => exchange.id);
+    const expected = response && expectedAccounts.get(response.merchant);
+    if (!expected) continue;
+    expected.ids.push(String(response.id));
+    const chargeCount = Number(isCharged(payment)) - countApprovedKeys(payment, "refund");
+    expected.balance += chargeCount * response.amount;
+  }
+  return accounts.flatMap(({ merchant, available, pending, listedIds }) => {
+    const { balance, ids } = expectedAccounts.get(merchant) ?? { balance: 0, ids: [] };
+    if (available !== balance || pending !== 0) {
+      return `${merchant} has ${available} available and ${pending} pending, expected ${balance} and 0`;
+    }
+    if (listedIds && [...listedIds].sort().join() !== ids.sort().join()) {
+      return `${merchant} lists ${listedIds.length} ids that differ from its ${ids.length} payments`;
+    }
+    return [];
+  });
+}

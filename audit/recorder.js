@@ -1,0 +1,97 @@
+// Writes a run's record: the merchants' traffic, the timeline, the accounts and the ledger.
+import { fork } from "node:child_process";
+import { once } from "node:events";
+import { appendFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { readAccounts } from "./accounts.js";
+import { logProgress } from "./cluster.js";
+import { MerchantClient } from "./merchant-client.js";
+
+const PAYMENTS_PER_PROCESS = 2000;
+
+/** The command-line options of the traffic, for util.parseArgs. */
+export const TRAFFIC_OPTIONS = /** @type {const} */ ({
+  rate: { type: "string", default: "1000" },
+  "storm-epochs": { type: "string", default: "" },
+});
+
+export class Recorder {
+  /** The last time at which a merchant process had over 1% of a second's new payments refused. */
+  lastUnservedAt = 0;
+  /** @type {{child: import("node:child_process").ChildProcess, exit: Promise<any[]>}[]} */
+  #merchantProcesses = [];
+
+  /**
+   * @param {string} directory
+   * @param {import("./cluster.js").Cluster} cluster
+   * @param {import("./merchant-client.js").Target} target
+   */
+  constructor(directory, cluster, target) {
+    this.directory = directory;
+    this.cluster = cluster;
+    this.target = target;
+    this.client = new MerchantClient(target);
+  }
+
+  /**
+   * Runs the action, and appends its interval to the timeline.
+   * @param {Omit<import("./record.js").TimelineEntry, "startedAt" | "endedAt">} fields
+   * @param {() => Promise<unknown>} action
+   */
+  async recordInterval(fields, action) {
+    const startedAt = Date.now();
+    await action();
+    const entry = { ...fields, startedAt, endedAt: Date.now() };
+    appendFileSync(join(this.directory, "timeline.jsonl"), `${JSON.stringify(entry)}\n`);
+    logProgress(`${entry.type} ${entry.name}: ${entry.endedAt - startedAt} ms`);
+  }
+
+  /** @param {Record<keyof TRAFFIC_OPTIONS, string>} options */
+  startTraffic(options) {
+    const count = Math.ceil(Number(options.rate) / PAYMENTS_PER_PROCESS);
+    this.#merchantProcesses = Array.from({ length: count }, (_, index) => {
+      /** @type {import("./merchants.js").Options} */
+      const childOptions = {
+        target: this.target,
+        historyFile: join(this.directory, `history-${index}.jsonl`),
+        rate: Number(options.rate) / count,
+        stormEpochs: options["storm-epochs"].split(",").filter(Boolean).map(Number),
+        index,
+        count,
+      };
+      const child = fork(new URL("merchants.js", import.meta.url), [JSON.stringify(childOptions)], {
+        execArgv: ["--max-semi-space-size=64"],
+      });
+      child.on("message", (/** @type {{served: number, unserved: number}} */ counts) => {
+        if (counts.served <= 99 * counts.unserved) this.lastUnservedAt = Date.now();
+      });
+      return { child, exit: once(child, "exit") };
+    });
+  }
+
+  /** Returns when every operation is final and a sample of the payments has been replayed. */
+  stopTraffic() {
+    return this.recordInterval({ type: "drain", name: "" }, async () => {
+      this.#merchantProcesses.forEach(({ child }) => child.send("stop"));
+      for (const { exit } of this.#merchantProcesses) {
+        const [exitCode] = await exit;
+        if (exitCode !== 0) throw new Error(`A merchant process exited with ${exitCode}`);
+      }
+    });
+  }
+
+  closeBatches() {
+    return this.recordInterval({ type: "close", name: "" }, () =>
+      this.cluster.runCommand("settlement close"),
+    );
+  }
+
+  async recordFinalState() {
+    const [accounts] = await Promise.all([
+      readAccounts(this.client),
+      this.cluster.runCommand("ledger export", "", join(this.directory, "ledger.jsonl")),
+    ]);
+    const lines = accounts.map((account) => `${JSON.stringify(account)}\n`);
+    writeFileSync(join(this.directory, "accounts.jsonl"), lines.join(""));
+  }
+}
