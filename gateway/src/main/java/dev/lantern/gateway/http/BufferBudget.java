@@ -15,6 +15,10 @@ final class BufferBudget {
     this.parent = parent;
   }
 
+  boolean isUnused() {
+    return usedBytes == 0;
+  }
+
   void addBytes(int byteCount) {
     usedBytes += byteCount;
     if (parent != null) {

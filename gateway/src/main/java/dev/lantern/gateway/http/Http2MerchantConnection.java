@@ -102,6 +102,10 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
       }
       return;
     }
+    // Only a stream that buffers bytes has a timeout, and visiting thousands stalls the loop.
+    if (budget.isUnused()) {
+      return;
+    }
     for (Http2Stream stream : findOverdueStreams(nowNanos)) {
       Exchange exchange = stream.getProperty(exchangeKey);
       if (exchange != null && exchange.getPhase() == Exchange.Phase.RECEIVING) {
