@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.http.HttpLink;
 import dev.lantern.acquirer.iso.IsoLink;
 import dev.lantern.acquirer.link.AcquirerLink;
+import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.AcquirerPort.LateResultHandler;
@@ -23,9 +24,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** One TLS connection to an acquirer, and the calls that await a response on it. */
@@ -40,7 +39,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
       new WriteBufferWaterMark(16 << 20, 32 << 20);
 
   private record OpenCall(
-      long sentAtNanos, boolean isBatchCall, Consumer<AcquirerResult> onResult) {}
+      long id, long sentAtNanos, boolean isBatchCall, Consumer<AcquirerResult> onResult) {}
 
   private final AcquirerProfile profile;
   private final ConnectorContext context;
@@ -50,7 +49,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   private final AcquirerLink link;
 
   /** In the order of sending, so that the calls that time out first come first. */
-  private final Map<Long, OpenCall> openCalls = new LinkedHashMap<>();
+  private final SequenceMap<OpenCall> openCalls = new SequenceMap<>();
 
   private boolean isSignedOn;
   private int silentTickCount;
@@ -128,7 +127,8 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   /** Writes {@code call} without flushing; throws as {@link AcquirerLink#writeCall} does. */
   void writeCall(AcquirerCall call, Consumer<AcquirerResult> onResult) {
     long callId = link.writeCall(call);
-    openCalls.put(callId, new OpenCall(scheduler.getMonotonicNanos(), isBatchCall(call), onResult));
+    openCalls.add(
+        callId, new OpenCall(callId, scheduler.getMonotonicNanos(), isBatchCall(call), onResult));
   }
 
   void flush() {
@@ -173,28 +173,26 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   private void expireCalls() {
     long nowNanos = scheduler.getMonotonicNanos();
     long timeoutNanos = MILLISECONDS.toNanos(profile.getCallTimeoutMs());
-    Iterator<Map.Entry<Long, OpenCall>> entries = openCalls.entrySet().iterator();
-    while (entries.hasNext()) {
-      Map.Entry<Long, OpenCall> entry = entries.next();
-      OpenCall call = entry.getValue();
-      long ageNanos = nowNanos - call.sentAtNanos();
-      if (ageNanos < timeoutNanos) {
-        return;
-      }
-      if (!call.isBatchCall() || ageNanos >= BATCH_TIMEOUT_NANOS) {
-        long callId = entry.getKey();
-        entries.remove();
-        scheduler.schedule(LATE_RESPONSE_WINDOW_NANOS, () -> link.abandonCall(callId));
-        deliverResult(call, AcquirerResult.newBuilder().setStatus(Status.UNKNOWN));
-      }
+    List<OpenCall> overdueCalls =
+        openCalls.values().stream()
+            .takeWhile(call -> nowNanos - call.sentAtNanos() >= timeoutNanos)
+            .filter(
+                call -> !call.isBatchCall() || nowNanos - call.sentAtNanos() >= BATCH_TIMEOUT_NANOS)
+            .toList();
+    for (OpenCall call : overdueCalls) {
+      long callId = call.id();
+      scheduler.schedule(LATE_RESPONSE_WINDOW_NANOS, () -> link.abandonCall(callId));
+      failCall(call);
     }
   }
 
   private void failOpenCalls() {
-    for (OpenCall call : openCalls.values()) {
-      deliverResult(call, AcquirerResult.newBuilder().setStatus(Status.UNKNOWN));
-    }
-    openCalls.clear();
+    List.copyOf(openCalls.values()).forEach(this::failCall);
+  }
+
+  private void failCall(OpenCall call) {
+    openCalls.remove(call.id());
+    deliverResult(call, AcquirerResult.newBuilder().setStatus(Status.UNKNOWN));
   }
 
   /** Runs the callback as a task: Netty would take its exception for a fault of the connection. */

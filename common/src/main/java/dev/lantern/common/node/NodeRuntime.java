@@ -43,6 +43,9 @@ public final class NodeRuntime implements AutoCloseable {
   /** For worker loops. The control loop is never delayed. */
   private static final Duration MAX_POLL_PERIOD = Duration.ofMillis(1);
 
+  /** A payment passes through worker loops about 15 times, so only busy ones trade latency. */
+  private static final double MIN_PACED_UTILIZATION = 0.5;
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
   private static final long REFRESH_PERIOD_MILLIS = 1_000;
   private static final long LOOP_SHUTDOWN_TIMEOUT_MILLIS = 2_000;
@@ -191,7 +194,8 @@ public final class NodeRuntime implements AutoCloseable {
     return new MultiThreadIoEventLoopGroup(
             1,
             new DefaultThreadFactory(threadName, true),
-            PacedIoHandler.newFactory(index == 0 ? Duration.ZERO : MAX_POLL_PERIOD))
+            PacedIoHandler.newFactory(
+                index == 0 ? Duration.ZERO : MAX_POLL_PERIOD, MIN_PACED_UTILIZATION))
         .next();
   }
 }

@@ -2,6 +2,7 @@ package dev.lantern.common.rpc;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.proto.RpcRequest;
 import dev.lantern.common.proto.RpcResponse;
 import dev.lantern.common.runtime.Address;
@@ -25,7 +26,7 @@ public final class Rpc {
   private final Network network;
   private final Map<HandlerKey, BiConsumer<ByteString, Consumer<Message>>> handlers =
       new HashMap<>();
-  private final Map<Long, Call<?>> openCalls = new HashMap<>();
+  private final SequenceMap<Call<?>> openCalls = new SequenceMap<>();
   private final Map<Integer, ArrayDeque<Runnable>> deferredRequestsByScope = new HashMap<>();
   private long nextCallId;
 
@@ -103,7 +104,7 @@ public final class Rpc {
             .setPayload(request.toByteString())
             .build();
     Call<R> call = new Call<>(envelope, responsePrototype, onResponse);
-    openCalls.put(envelope.getId(), call);
+    openCalls.add(envelope.getId(), call);
     return call;
   }
 

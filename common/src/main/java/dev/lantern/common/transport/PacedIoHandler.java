@@ -16,35 +16,41 @@ import java.util.concurrent.locks.LockSupport;
  * Limits how often a busy epoll loop polls, as interrupt coalescing does for a network card.
  *
  * <p>A loop that reacts to every message pays a wake-up and a socket write for each. With a minimum
- * period between polls, messages share both. The period grows with the loop's CPU utilization, so
- * an idle loop adds no latency. See journal/throughput.md.
+ * period between polls, messages share both. The period grows with the loop's CPU utilization, so a
+ * loop with time to spare adds no latency. See journal/throughput.md.
  */
 public final class PacedIoHandler implements IoHandler {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** The utilization at which the period reaches its maximum. */
-  private static final double FULL_PACING_UTILIZATION = 0.5;
+  /** The period grows from zero to its maximum over this much utilization. */
+  private static final double UTILIZATION_RANGE = 0.4;
 
   /** A shorter sleep costs more than it saves. */
   private static final long MIN_SLEEP_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
   private final IoHandler delegate;
   private final long maxPeriodNanos;
+  private final double minUtilization;
   private long periodNanos;
   private long lastPollNanos = System.nanoTime();
   private long sampleStartNanos = lastPollNanos;
   private long sampleStartCpuNanos;
 
-  private PacedIoHandler(IoHandler delegate, long maxPeriodNanos) {
+  private PacedIoHandler(IoHandler delegate, long maxPeriodNanos, double minUtilization) {
     this.delegate = delegate;
+    this.minUtilization = minUtilization;
     this.maxPeriodNanos = maxPeriodNanos;
   }
 
-  /** Returns a factory of epoll handlers that delay an event by at most {@code maxPeriod}. */
-  public static IoHandlerFactory newFactory(Duration maxPeriod) {
+  /**
+   * Returns a factory of epoll handlers that delay an event by at most {@code maxPeriod}, and not
+   * at all while their loop uses less than {@code minUtilization} of a core.
+   */
+  public static IoHandlerFactory newFactory(Duration maxPeriod, double minUtilization) {
     IoHandlerFactory epoll = EpollIoHandler.newFactory();
-    return executor -> new PacedIoHandler(epoll.newHandler(executor), maxPeriod.toNanos());
+    return executor ->
+        new PacedIoHandler(epoll.newHandler(executor), maxPeriod.toNanos(), minUtilization);
   }
 
   @Override
@@ -95,7 +101,8 @@ public final class PacedIoHandler implements IoHandler {
   private void updatePeriod(long nowNanos) {
     long cpuNanos = THREADS.getCurrentThreadCpuTime();
     double utilization = (double) (cpuNanos - sampleStartCpuNanos) / (nowNanos - sampleStartNanos);
-    long targetNanos = (long) (maxPeriodNanos * Math.min(1, utilization / FULL_PACING_UTILIZATION));
+    double share = (utilization - minUtilization) / UTILIZATION_RANGE;
+    long targetNanos = (long) (maxPeriodNanos * Math.clamp(share, 0, 1));
     // Averaging damps the feedback, since a longer period lowers the utilization.
     periodNanos = (periodNanos + targetNanos) / 2;
     sampleStartNanos = nowNanos;

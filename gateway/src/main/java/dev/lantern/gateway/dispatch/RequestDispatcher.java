@@ -1,5 +1,6 @@
 package dev.lantern.gateway.dispatch;
 
+import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.api.MerchantApi;
@@ -10,9 +11,7 @@ import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.replication.cluster.GatewayMode;
 import dev.lantern.replication.cluster.Lease;
 import java.nio.charset.StandardCharsets;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -62,13 +61,14 @@ public final class RequestDispatcher implements MerchantHandler {
   private final Host host;
   private final HeldRequests heldRequests;
   private final ResponseHeaders headers;
-  private final Set<ServedRequest> servedRequests = new LinkedHashSet<>();
+  private final SequenceMap<ServedRequest> servedRequests = new SequenceMap<>();
   private GatewayMode mode = GatewayMode.STANDBY;
   private long forwardingEndNanos;
   private long nextConnectionCloseNanos;
   private boolean hasMisdirectedConnections;
   private int unansweredCount;
   private long requestCount;
+  private long servedCount;
 
   public RequestDispatcher(
       Scheduler scheduler,
@@ -196,7 +196,7 @@ public final class RequestDispatcher implements MerchantHandler {
       MerchantRequest request, Consumer<MerchantResponse> responder, long epoch) {
     headers.updateEpoch(epoch);
     ServedRequest servedRequest = new ServedRequest(responder, epoch);
-    servedRequests.add(servedRequest);
+    servedRequests.add(servedRequest.number, servedRequest);
     api.handleRequest(request, servedRequest);
   }
 
@@ -205,7 +205,7 @@ public final class RequestDispatcher implements MerchantHandler {
    * for an acquirer or a shard timeout. The operations continue, and still report their results.
    */
   private void refuseServedRequests() {
-    for (ServedRequest request : List.copyOf(servedRequests)) {
+    for (ServedRequest request : List.copyOf(servedRequests.values())) {
       request.accept(ApiError.NOT_ACTIVE.createResponse());
     }
   }
@@ -228,6 +228,7 @@ public final class RequestDispatcher implements MerchantHandler {
   private final class ServedRequest implements Consumer<MerchantResponse> {
     private final Consumer<MerchantResponse> responder;
     private final long epoch;
+    private final long number = servedCount++;
 
     private ServedRequest(Consumer<MerchantResponse> responder, long epoch) {
       this.responder = responder;
@@ -236,7 +237,7 @@ public final class RequestDispatcher implements MerchantHandler {
 
     @Override
     public void accept(MerchantResponse response) {
-      if (servedRequests.remove(this)) {
+      if (servedRequests.remove(number) != null) {
         responder.accept(lease.isValid(epoch) ? response : ApiError.NOT_ACTIVE.createResponse());
       }
     }

@@ -1,7 +1,5 @@
 package dev.lantern.payments.acquirer;
 
-import java.util.Locale;
-
 /**
  * The forms in which acquirers see an operation's reference.
  *
@@ -13,7 +11,9 @@ public final class AcquirerReferences {
   /** The largest own reference: what eight base-36 characters and a STAN represent, 61 bits. */
   public static final long MAX_REFERENCE = (1L << 61) - 1;
 
+  private static final String DIGITS = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ";
   private static final int RADIX = 36;
+  private static final int MAX_DIGIT_COUNT = 13;
   private static final int STAN_COUNT = 999_999;
   private static final int TERMINAL_ID_LENGTH = 8;
   private static final long TERMINAL_COUNT = Math.powExact((long) RADIX, TERMINAL_ID_LENGTH);
@@ -73,7 +73,14 @@ public final class AcquirerReferences {
   }
 
   private static String formatBase36(long value, int minLength) {
-    String digits = Long.toUnsignedString(value, RADIX).toUpperCase(Locale.ROOT);
-    return "0".repeat(Math.max(0, minLength - digits.length())) + digits;
+    // A payment formats about six of these, and the library's way allocates five strings for each.
+    char[] digits = new char[MAX_DIGIT_COUNT];
+    int start = digits.length;
+    for (long rest = value;
+        rest != 0 || start > digits.length - minLength;
+        rest = Long.divideUnsigned(rest, RADIX)) {
+      digits[--start] = DIGITS.charAt((int) Long.remainderUnsigned(rest, RADIX));
+    }
+    return new String(digits, start, digits.length - start);
   }
 }

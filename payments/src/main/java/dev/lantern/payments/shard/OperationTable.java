@@ -1,6 +1,7 @@
 package dev.lantern.payments.shard;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.References;
@@ -11,9 +12,6 @@ import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ShardImage;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +24,7 @@ final class OperationTable {
   private final int shard;
   private final Scheduler scheduler;
   private final ShardStorage storage;
-  private final Map<Long, OpenOperation> openOperations = new LinkedHashMap<>();
+  private final SequenceMap<OpenOperation> openOperations = new SequenceMap<>();
   private final NavigableSet<Long> reservedSequences;
   private long lastSequence;
   private long operationCount;
@@ -51,15 +49,17 @@ final class OperationTable {
   }
 
   Collection<OpenOperation> getOpenOperations() {
-    return Collections.unmodifiableCollection(openOperations.values());
+    return openOperations.values();
   }
 
   @Nullable OpenOperation findOpenOperation(long reference) {
-    return openOperations.get(getMapKey(reference));
+    return References.getShard(reference) == shard
+        ? openOperations.get(References.getSequence(reference))
+        : null;
   }
 
   @Nullable Operation findOperation(long reference) {
-    OpenOperation open = openOperations.get(getMapKey(reference));
+    OpenOperation open = findOpenOperation(reference);
     if (open != null) {
       return open.getIntent();
     }
@@ -117,16 +117,18 @@ final class OperationTable {
   }
 
   void addIntent(Operation intent) {
-    openOperations.put(
-        getMapKey(intent.getReference()), new OpenOperation(intent, scheduler.getMonotonicNanos()));
+    openOperations.add(
+        References.getSequence(intent.getReference()),
+        new OpenOperation(intent, scheduler.getMonotonicNanos()));
   }
 
   void storeFinalOperation(Operation operation) {
-    OpenOperation open = openOperations.remove(getMapKey(operation.getReference()));
+    long sequence = References.getSequence(operation.getReference());
+    OpenOperation open = openOperations.remove(sequence);
     if (open != null) {
       open.markDecided();
     }
-    storage.putRecord(References.getSequence(operation.getReference()), operation.toByteArray());
+    storage.putRecord(sequence, operation.toByteArray());
   }
 
   Operation createTombstone(long reference, String acquirer, long timeMs) {
@@ -156,10 +158,5 @@ final class OperationTable {
         .setOperationCount(operationCount)
         .addAllReservedSequences(reservedSequences);
     openOperations.values().forEach(open -> image.addOpenOperations(open.getIntent()));
-  }
-
-  /** Rotates the constant shard bits away, since as the low bits of a hash they would collide. */
-  private static long getMapKey(long reference) {
-    return Long.rotateRight(reference, References.SHARD_BITS);
   }
 }

@@ -55,7 +55,8 @@ public final class AcquirerSimulators implements AutoCloseable {
 
   private AcquirerSimulators(int threadCount, AdminServer controlServer) {
     this.eventLoops =
-        new MultiThreadIoEventLoopGroup(threadCount, PacedIoHandler.newFactory(MAX_POLL_PERIOD));
+        new MultiThreadIoEventLoopGroup(
+            threadCount, PacedIoHandler.newFactory(MAX_POLL_PERIOD, /* minUtilization= */ 0));
     this.controlServer = controlServer;
   }
 

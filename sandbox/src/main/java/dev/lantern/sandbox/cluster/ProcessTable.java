@@ -35,6 +35,10 @@ final class ProcessTable {
   private static final List<String> RESIDENT_HEAP_OPTIONS =
       List.of("-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch");
 
+  /** A JVM sizes its collector as if it had the machine to itself. */
+  private static final List<String> FULL_JAVA_OPTIONS =
+      List.of("-XX:ConcGCThreads=2", "-XX:ParallelGCThreads=4");
+
   private static final List<String> LIGHT_JAVA_OPTIONS =
       List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=4");
 
@@ -210,8 +214,7 @@ final class ProcessTable {
   }
 
   private List<String> addCommonOptions(List<String> javaOptions) {
-    return settings.lightJvm()
-        ? Stream.concat(javaOptions.stream(), LIGHT_JAVA_OPTIONS.stream()).toList()
-        : javaOptions;
+    List<String> commonOptions = settings.lightJvm() ? LIGHT_JAVA_OPTIONS : FULL_JAVA_OPTIONS;
+    return Stream.concat(javaOptions.stream(), commonOptions.stream()).toList();
   }
 }

@@ -98,7 +98,7 @@ public final class LoadRun implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             profile.getWorkerCount(),
             new DefaultThreadFactory("load", true),
-            PacedIoHandler.newFactory(profile.getTickPeriod()));
+            PacedIoHandler.newFactory(profile.getTickPeriod(), /* minUtilization= */ 0));
     try {
       return new LoadRun(run, loops, historyFile, progressListener);
     } catch (IOException | InterruptedException | RuntimeException e) {

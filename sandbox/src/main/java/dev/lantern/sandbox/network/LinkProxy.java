@@ -105,7 +105,9 @@ final class LinkProxy implements AutoCloseable {
 
   private static EventLoopGroup createLoops(String name, int threadCount, Duration maxPollPeriod) {
     return new MultiThreadIoEventLoopGroup(
-        threadCount, new DefaultThreadFactory(name), PacedIoHandler.newFactory(maxPollPeriod));
+        threadCount,
+        new DefaultThreadFactory(name),
+        PacedIoHandler.newFactory(maxPollPeriod, /* minUtilization= */ 0));
   }
 
   private static void listen(
