@@ -9,7 +9,7 @@ The goal is 120,000 payments/s on 32 cores, which allows 267 µs of CPU a paymen
 all stand-ins, with p99 added latency at most 145 ms. The first version used 350 to 360 µs at
 60,000/s, with p50 254 ms and p99 490 ms.
 
-## Exploration
+## First round
 
 These are single 12-second samples on a development machine that other work shared, with up to 16% of
 its CPU time stolen by the host. They chose the direction; they are not benchmark results.
@@ -29,7 +29,7 @@ its CPU time stolen by the host. They chose the direction; they are not benchmar
 | 2 and 1 workers, paced | 868 | 141 | 151 to 174 |
 | 2 and 1 workers, not paced | 839 | 139 | 161 to 188 |
 
-## What was learned
+### What was learned
 
 - **G1's pauses were the largest part of the tail.** Every payment lives for about a second, so each
   young collection copies all that are in flight. A pause goal cannot help with that.
@@ -50,6 +50,68 @@ its CPU time stolen by the host. They chose the direction; they are not benchmar
   was not measured by itself.
 - **After that the profile is flat.** No class of ours has over 3% of a gateway. TLS and its socket
   calls have about 20%, and the collector 8%.
+
+## Second round
+
+These are single 20-second runs on the same shared machine, with under 2% of its time stolen.
+
+### The machine
+
+| Operation, while a cluster runs at 12,000/s | Mean | p99 |
+| --- | --- | --- |
+| Waking a thread | 190 µs | 1.4 ms |
+| `fdatasync` after appending 3 KB | 3.5 ms | 11.5 ms |
+| `fdatasync` after overwriting 3 KB | 1.6 ms | 6.9 ms |
+| The same write with `O_DIRECT` and `O_DSYNC` | 1.3 ms | 4.9 ms |
+
+The host took about 20% of the CPU time during these four. A lookup of an open operation in a
+`LinkedHashMap`, five dependent loads, took about 4.5 µs in a profile at 12,000/s. So a cache miss
+costs nearly a microsecond here, and a loop that has just woken runs several times slower than a
+busy one.
+
+### Latency at 12,000/s
+
+| Change | p50 ms | p99 ms | CPU µs a payment |
+| --- | --- | --- | --- |
+| With local batching and preallocated segments, below | 143.2 | 157.6 | 1,357 |
+| Each busy thread pinned to its own core | 141.8 | 162.0 | 1,256 |
+| Not pinned, with the JIT's default speculation | 142.4 | 164.9 | 1,281 |
+| The same without pacing (chosen below 50% utilization) | 133.8 | 148.7 | 1,404 |
+
+- **Pacing was the largest part of the latency**, 9 ms, although the first round had found none in
+  its noise. Cold loops reach 40% utilization at this rate, so they were paced almost fully. A node's
+  loop is now paced only above 50%.
+- **Pinning was a wrong guess.** Threads waited in run queues for up to 280 µs a wake-up while a third
+  of the machine was idle, but pinning them changed nothing.
+
+### CPU at high rates
+
+| Rate | Change | CPU µs a payment | p50 ms | p99 ms |
+| --- | --- | --- | --- | --- |
+| 80,000/s | Pacing above 50% only | 260 | 191 | 383 |
+| 120,000/s | Cheaper stand-ins ([stand-in-cost.md](stand-in-cost.md)), direct links, 6 gateway workers, 4 GiB heaps | 207 | 407 | 1,526 |
+| 100,000/s | The same with two concurrent collector threads a process, in place of eight | 223 | 165 | 388 |
+| 100,000/s | The same without JIT speculation, as shipped | 242 | 162 | 364 |
+| 40,000/s | As two rows above | 482 | 132 | 144 |
+
+The first two rows ran under a profiler, and the second refused 5% of its requests.
+
+- **The takeover's JIT flags cost 8% of the CPU** at peak and no latency. They stay.
+- **The earlier collapses were cold JVMs.** A ramp to 90,000/s in 30 s outran the compilers: at 500/s,
+  in its second second, p50 was already 690 ms, and retries then kept the cluster saturated. High rates
+  need a ramp of a minute.
+- **Bursts set the p99 near capacity.** The generator sends 1.5 times the base rate for 200 ms every
+  5 s, so 100,000/s queues for what exceeds about 130,000/s.
+- **A gateway allocates about 21 KB a payment**, from over a hundred sites, none above 5%.
+
+### Changes to the product
+
+| Change | Reason |
+| --- | --- |
+| Local batching: the leader's own fsync and the appends within its site run every 8 ms | They have 60 ms of slack. Site a's writer threads woke 4,500 times a second in place of site b's 11,600, for the same entries. |
+| A growing journal fills its next segment with zeros in the background | Segments were recycled only once 16 existed, which takes four minutes at 12,000/s and never happens on a log replica. Until then every fsync appended. |
+| `SequenceMap` for work in flight | Hash maps of requests, calls and open operations were 7% of a gateway and 8% of a store. |
+| The scan for stream timeouts is skipped while no stream buffers bytes | It visited every payment in flight twice a second. |
 
 ## Not tried
 

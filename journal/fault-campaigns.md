@@ -1,0 +1,31 @@
+# Long fault runs on one machine
+
+[separate-machines.md](separate-machines.md) has the runs on real networks and with real power loss.
+
+## Thirty minutes at 12,000/s
+
+```sh
+lantern dev soak --dir D --seed 20270108 --rate 12000 --duration 1800 --warm-up 40 \
+  --merchants 40000 --machine-faults true --lifecycle-share 0.02
+```
+
+One run, of commit 41bdd76, on a 32-core virtual machine that builds shared and whose host took up to
+25% of its CPU time. The schedule injected 188 faults in 111 episodes, and the epoch moved 32 times.
+The cluster regained full redundancy after each episode without an operator. All 16 checks passed.
+
+| Checked | Count |
+| --- | --- |
+| Approvals, each in the ledger and settled once | 20,760,693 |
+| Stray authorizations, each voided before the cutoff | 78,165 |
+| Payments that were pending or in doubt; the longest for 284 s | 386,396 |
+| Answered retries | 2,957,904 |
+| Refunds, each settled once | 274,977 |
+| Latest approval after a cut from the witnesses, in three cuts | 1,463 ms |
+
+The longest period in which over 1% of new payments were refused was 20 s. It spans three episodes in
+a row: site b without acquirers while site a was cut from the witnesses, a hung disk, and site b
+without its database.
+
+The shorter soaks before it had run at a few hundred payments a second, and the guess was that peak
+load would turn some repair into a takeover loop. It did not. What it showed was cost: with every
+fsync appending, on one shared disk, p50 was 20 ms above the floor ([throughput.md](throughput.md)).
