@@ -1,6 +1,7 @@
 package dev.lantern.common.transport;
 
 import dev.lantern.common.runtime.Address;
+import dev.lantern.common.runtime.Role;
 import dev.lantern.common.security.NodeNames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -9,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
@@ -55,6 +57,24 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
       throw new CorruptedFrameException("This node has no loop " + preamble.destinationLoopIndex());
     }
     return preamble;
+  }
+
+  /**
+   * Reads a gateway's connection once in each loop iteration, at most 64 KiB, and not 16 times. An
+   * overload then queues in that socket, and not ahead of replication or of the loop's timers,
+   * whose delay the witnesses would take for a stalled disk.
+   */
+  private void limitReadsFromGateway(Channel channel, String peer) {
+    if (peers
+        .getTopology()
+        .findNode(peer)
+        .filter(node -> node.role() == Role.GATEWAY)
+        .isPresent()) {
+      channel
+          .config()
+          .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+          .maxMessagesPerRead(1);
+    }
   }
 
   private void closeConnection(Channel channel, Throwable cause) {
@@ -155,6 +175,7 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
         source = authenticateSource(typeId, payload);
         // Responses take the link in the other direction, so open it before the first request.
         network.getLink(source);
+        limitReadsFromGateway(context.channel(), source.node());
       } else if (typeId != Frames.PING_TYPE_ID) {
         relay.receiveFrame(source, loopIndex, typeId, payload);
       } else if (context.channel().isWritable()) {

@@ -48,7 +48,7 @@ public final class AdmissionController implements OverloadControl {
   private static final double CORRECTION_MILLIS = 600;
 
   private static final double MIN_CORRECTION_FACTOR = 0.5;
-  private static final double COMPLETION_SMOOTHING = 0.5;
+  private static final double COMPLETION_SMOOTHING = 0.25;
 
   /**
    * The share of requests that is admitted while input waits in the sockets. A refusal costs a
@@ -67,12 +67,12 @@ public final class AdmissionController implements OverloadControl {
   private final RequestBudget budget;
   private long requestCount;
   private long refusalCount;
-  private long tickStartRequestCount;
   private int tickCompletionCount;
   private boolean areAcquirersFull;
   private double readBacklogMillis;
   private double completionsPerNano;
   private long tickStartNanos;
+  private long lastCompletionTickNanos;
   private long lastUncongestedNanos;
   private long lastLimitedNanos;
   private boolean isOverloaded;
@@ -82,6 +82,7 @@ public final class AdmissionController implements OverloadControl {
     this.budget = new RequestBudget(maxRequestCount);
     this.scheduler = scheduler;
     this.tickStartNanos = scheduler.getMonotonicNanos();
+    this.lastCompletionTickNanos = tickStartNanos;
     this.lastUncongestedNanos = tickStartNanos;
     scheduler.schedulePeriodically(TICK_NANOS, this::finishTick);
   }
@@ -155,13 +156,16 @@ public final class AdmissionController implements OverloadControl {
     long nowNanos = scheduler.getMonotonicNanos();
     long elapsedNanos = nowNanos - tickStartNanos;
     long loopLagNanos = elapsedNanos - TICK_NANOS;
-    double intentDelayMillis = delayEstimator.finishTick(isOverloaded) / 1e6;
-    if (tickCompletionCount > 0) {
-      intentDelayMillis = fixedDelayDetector.subtractFixedDelay(intentDelayMillis);
-    }
+    double intentDelayMillis =
+        fixedDelayDetector.subtractFixedDelay(
+            delayEstimator.finishTick(isOverloaded) / 1e6, tickCompletionCount > 0);
     double delayMillis = Math.max(intentDelayMillis, loopLagNanos / 1e6);
-    completionsPerNano +=
-        COMPLETION_SMOOTHING * ((double) tickCompletionCount / elapsedNanos - completionsPerNano);
+    if (tickCompletionCount > 0) {
+      // Completions that arrive in bursts are spread over the ticks between the bursts.
+      double sample = (double) tickCompletionCount / (nowNanos - lastCompletionTickNanos);
+      completionsPerNano += COMPLETION_SMOOTHING * (sample - completionsPerNano);
+      lastCompletionTickNanos = nowNanos;
+    }
     updateOverloadState(delayMillis, nowNanos, loopLagNanos);
     if (isOverloaded
         && intentDelayMillis > MIN_TARGET_DELAY_MILLIS
@@ -178,7 +182,6 @@ public final class AdmissionController implements OverloadControl {
     }
     rates.startTick();
     tickStartNanos = nowNanos;
-    tickStartRequestCount = requestCount;
     tickCompletionCount = 0;
     areAcquirersFull = false;
   }
@@ -221,7 +224,7 @@ public final class AdmissionController implements OverloadControl {
           rates.findRateLimit(FULL_ACQUIRERS_FACTOR * completionCount));
     }
     if (readBacklogMillis > targetMillis) {
-      double backlogCount = READ_BACKLOG_ADMITTED_SHARE * (requestCount - tickStartRequestCount);
+      double backlogCount = READ_BACKLOG_ADMITTED_SHARE * rates.getMeanRequestCount();
       return rates.findRateLimit(
           factor >= 1 ? backlogCount : Math.min(backlogCount, factor * completionCount));
     }

@@ -5,10 +5,19 @@ package dev.lantern.gateway.admission;
  * one slow store. Steering against it would refuse nearly every request.
  *
  * <p>A bottleneck with a standing queue completes requests at its full capacity. So if completions
- * fall far below their rate at the start of the overload and the delay stays, it is not a queue.
+ * fall far below their rate at the start of the overload, keep falling, and the delay stays, it is
+ * not a queue. If they level off, the capacity has dropped.
  */
 final class FixedDelayDetector {
   private static final double MAX_COMPLETION_SHARE = 0.5;
+  private static final double MAX_CONTINUED_COMPLETION_SHARE = 0.8;
+
+  /** Below this the controller lowers admissions too slowly to tell the two cases apart. */
+  private static final double SLOW_CORRECTION_DELAY_MILLIS = 200;
+
+  /** Samples are capped at 1 s, so subtracting more would hide every later queue. */
+  private static final double MAX_FIXED_DELAY_MILLIS = 700;
+
   private static final int REQUIRED_TICK_COUNT = 10;
 
   /** The estimate follows a falling delay within about 50 ticks. */
@@ -16,12 +25,15 @@ final class FixedDelayDetector {
 
   private double fixedDelayMillis;
   private double initialCompletionRate;
+  private double firstTickCompletionRate;
   private double delaySumMillis;
   private int tickCount;
 
   /** Returns the part of a tick's {@code delayMillis} that may be a queue. */
-  double subtractFixedDelay(double delayMillis) {
-    fixedDelayMillis -= DECAY_SMOOTHING * Math.max(0, fixedDelayMillis - delayMillis);
+  double subtractFixedDelay(double delayMillis, boolean hasCompletions) {
+    if (hasCompletions) {
+      fixedDelayMillis -= DECAY_SMOOTHING * Math.max(0, fixedDelayMillis - delayMillis);
+    }
     return Math.max(0, delayMillis - fixedDelayMillis);
   }
 
@@ -40,11 +52,26 @@ final class FixedDelayDetector {
       discardTicks();
       return false;
     }
+    if (tickCount == 0) {
+      firstTickCompletionRate = completionRate;
+    }
     delaySumMillis += delayMillis;
     if (++tickCount < REQUIRED_TICK_COUNT) {
       return false;
     }
-    fixedDelayMillis += delaySumMillis / tickCount;
+    double meanDelayMillis = delaySumMillis / tickCount;
+    discardTicks();
+    boolean hasLeveledOff =
+        meanDelayMillis > SLOW_CORRECTION_DELAY_MILLIS
+            && completionRate > MAX_CONTINUED_COMPLETION_SHARE * firstTickCompletionRate;
+    if (hasLeveledOff) {
+      initialCompletionRate = completionRate;
+      return false;
+    }
+    if (fixedDelayMillis + meanDelayMillis > MAX_FIXED_DELAY_MILLIS) {
+      return false;
+    }
+    fixedDelayMillis += meanDelayMillis;
     return true;
   }
 

@@ -11,6 +11,9 @@ final class MerchantRates {
   /** The weight that a tick's requests keep after each later tick: a memory of 50 ticks. */
   private static final double DECAY_PER_TICK = 0.98;
 
+  /** The weight of the current tick in the mean traffic. Single ticks vary threefold. */
+  private static final double TRAFFIC_SMOOTHING = 0.3;
+
   private static final int BUCKET_COUNT = 32;
   private static final double MIN_RATE_LIMIT = 0.01;
   private static final int BISECTION_STEP_COUNT = 24;
@@ -20,8 +23,8 @@ final class MerchantRates {
   private int[] updateTicksByMerchant = new int[0];
   private int tick;
 
-  // The current tick's requests, grouped by the binary logarithm of their merchant's rate.
-  private final int[] bucketRequestCounts = new int[BUCKET_COUNT];
+  // The mean requests of a tick, grouped by the binary logarithm of their merchant's rate.
+  private final double[] bucketRequestCounts = new double[BUCKET_COUNT];
   private final double[] bucketInverseRateSums = new double[BUCKET_COUNT];
   private double highestRate;
 
@@ -41,8 +44,8 @@ final class MerchantRates {
     ratesByMerchant[merchantNumber] = (float) rate;
     updateTicksByMerchant[merchantNumber] = tick;
     int bucket = Math.clamp(Math.getExponent(rate / rateIncrement), 0, BUCKET_COUNT - 1);
-    bucketRequestCounts[bucket]++;
-    bucketInverseRateSums[bucket] += 1 / rate;
+    bucketRequestCounts[bucket] += TRAFFIC_SMOOTHING;
+    bucketInverseRateSums[bucket] += TRAFFIC_SMOOTHING / rate;
     highestRate = Math.max(highestRate, rate);
     return rate;
   }
@@ -52,16 +55,21 @@ final class MerchantRates {
     return highestRate;
   }
 
+  /** Returns the number of requests in a recent tick. */
+  double getMeanRequestCount() {
+    return Arrays.stream(bucketRequestCounts).sum();
+  }
+
   /**
-   * Returns the per-merchant rate limit that would have admitted {@code admittedCount} of the
-   * current tick's requests, or infinity if there were no more than that.
+   * Returns the per-merchant rate limit that admits {@code admittedCount} of a recent tick's
+   * requests, or infinity if there are no more than that.
    */
   double findRateLimit(double admittedCount) {
-    if (countAdmittedRequests(highestRate) <= admittedCount) {
+    if (getMeanRequestCount() <= admittedCount) {
       return Double.POSITIVE_INFINITY;
     }
     double lowLimit = MIN_RATE_LIMIT;
-    double highLimit = highestRate;
+    double highLimit = Math.scalb(rateIncrement, BUCKET_COUNT);
     for (int step = 0; step < BISECTION_STEP_COUNT; step++) {
       double limit = Math.sqrt(lowLimit * highLimit);
       if (countAdmittedRequests(limit) > admittedCount) {
@@ -76,8 +84,10 @@ final class MerchantRates {
   void startTick() {
     tick++;
     highestRate = 0;
-    Arrays.fill(bucketRequestCounts, 0);
-    Arrays.fill(bucketInverseRateSums, 0);
+    for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
+      bucketRequestCounts[bucket] *= 1 - TRAFFIC_SMOOTHING;
+      bucketInverseRateSums[bucket] *= 1 - TRAFFIC_SMOOTHING;
+    }
   }
 
   private double countAdmittedRequests(double rateLimit) {

@@ -15,11 +15,18 @@ final class QueueDelayEstimator {
 
   private static final int TICKS_PER_BASELINE_PERIOD = 1_200;
 
+  /**
+   * An overloaded store answers in bursts, and the ticks between them do not show an empty queue.
+   */
+  private static final int MAX_REPEATED_TICK_COUNT = 10;
+
   private long previousMinLatencyNanos = Long.MAX_VALUE;
   private long currentMinLatencyNanos = Long.MAX_VALUE;
   private int periodTickCount;
   private long delaySumNanos;
   private int sampleCount;
+  private long delayNanos;
+  private int emptyTickCount;
 
   void recordLatency(long latencyNanos) {
     currentMinLatencyNanos = Math.min(currentMinLatencyNanos, latencyNanos);
@@ -29,12 +36,17 @@ final class QueueDelayEstimator {
   }
 
   /**
-   * Ends a tick and returns its mean delay, or 0 if no intent committed.
+   * Ends a tick and returns its mean delay. Without a commit, the last delay stands for a second.
    *
    * @param isOverloaded slows the aging of the baseline, since most samples then include queueing
    */
   long finishTick(boolean isOverloaded) {
-    long delayNanos = sampleCount == 0 ? 0 : delaySumNanos / sampleCount;
+    if (sampleCount > 0) {
+      delayNanos = delaySumNanos / sampleCount;
+      emptyTickCount = 0;
+    } else if (++emptyTickCount > MAX_REPEATED_TICK_COUNT) {
+      delayNanos = 0;
+    }
     delaySumNanos = 0;
     sampleCount = 0;
     periodTickCount += isOverloaded ? 1 : 10;

@@ -24,6 +24,11 @@ public final class ConnectionGroup {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionGroup.class);
   private static final long CLOSE_GRACE_MILLIS = 1_000;
 
+  private static final long REBALANCE_PERIOD_MILLIS = 1_000;
+
+  /** A throttled connection has a backlog in transit, which is still served. */
+  private static final long REBALANCE_GRACE_MILLIS = 30_000;
+
   /** One TLS record, and the unit in which {@link ReadScheduler} shares the loop. */
   private static final int MAX_READ_BYTES = 16 * 1024;
 
@@ -58,6 +63,11 @@ public final class ConnectionGroup {
     readAllocator.maxMessagesPerRead(MAX_READS_PER_ITERATION);
     loop.scheduleWithFixedDelay(
         this::enforceTimeouts, SWEEP_PERIOD_NANOS, SWEEP_PERIOD_NANOS, TimeUnit.NANOSECONDS);
+    loop.scheduleWithFixedDelay(
+        this::rebalanceConnection,
+        REBALANCE_PERIOD_MILLIS,
+        REBALANCE_PERIOD_MILLIS,
+        TimeUnit.MILLISECONDS);
   }
 
   /** Returns the number of open connections, with or without a handshake, on any thread. */
@@ -67,15 +77,7 @@ public final class ConnectionGroup {
 
   /** Closes the current connections without failing a request that is open or in transit. */
   public void closeConnections() {
-    List<MerchantConnection> closingConnections =
-        List.copyOf(connections).stream().filter(MerchantConnection::announceClose).toList();
-    loop.schedule(
-        () ->
-            closingConnections.stream()
-                .filter(connections::contains)
-                .forEach(MerchantConnection::closeWhenIdle),
-        CLOSE_GRACE_MILLIS,
-        TimeUnit.MILLISECONDS);
+    List.copyOf(connections).forEach(connection -> startClosing(connection, CLOSE_GRACE_MILLIS));
   }
 
   /** Takes ownership of an accepted, unregistered {@code channel}, on any thread. */
@@ -108,6 +110,34 @@ public final class ConnectionGroup {
     sslHandler.setHandshakeTimeoutMillis(limits.receiveTimeout().toMillis());
     channel.pipeline().addLast(sslHandler, new ProtocolSelector());
     channel.config().setAutoRead(true);
+  }
+
+  /**
+   * Makes one throttled client reconnect. Its connection can then go to a loop or a gateway with
+   * spare capacity, such as one that has restarted; HTTP/2 connections would otherwise never move.
+   */
+  private void rebalanceConnection() {
+    for (MerchantConnection connection : connections) {
+      if (connection.isThrottled() && startClosing(connection, REBALANCE_GRACE_MILLIS)) {
+        return;
+      }
+    }
+  }
+
+  /** Returns false if {@code connection} was already closing. */
+  private boolean startClosing(MerchantConnection connection, long graceMillis) {
+    if (!connection.announceClose()) {
+      return false;
+    }
+    loop.schedule(
+        () -> {
+          if (connections.contains(connection)) {
+            connection.closeWhenIdle();
+          }
+        },
+        graceMillis,
+        TimeUnit.MILLISECONDS);
+    return true;
   }
 
   private void enforceTimeouts() {

@@ -117,6 +117,11 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
     }
   }
 
+  @Override
+  public boolean isThrottled() {
+    return isThrottled.getAsBoolean();
+  }
+
   /** Sends the first GOAWAY of RFC 9113 section 6.8, which refuses no stream in transit. */
   @Override
   public boolean announceClose() {
@@ -252,7 +257,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
   private void scheduleFlush() {
     if (!isFlushScheduled) {
       isFlushScheduled = true;
-      if (isThrottled.getAsBoolean()) {
+      if (isThrottled()) {
         getContext()
             .executor()
             .schedule(flushTask, THROTTLED_FLUSH_DELAY_MILLIS, TimeUnit.MILLISECONDS);

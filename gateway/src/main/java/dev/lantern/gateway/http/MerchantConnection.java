@@ -5,6 +5,11 @@ interface MerchantConnection {
   /** Refuses requests and closes the connection as the timeouts of {@link HttpLimits} require. */
   void enforceTimeouts(long nowNanos);
 
+  /** Returns whether {@link ReadScheduler} is serving this connection last. */
+  default boolean isThrottled() {
+    return false;
+  }
+
   /**
    * Tells the client to open a new connection, while still serving what it has already sent.
    * Returns false if that was done before.

@@ -88,9 +88,9 @@ final class ReadScheduler {
 
     private boolean hasLowPriority;
 
-    /** Returns whether the connection is waiting behind those of normal priority. */
+    /** Returns whether the connection has low priority while the loop is saturated. */
     boolean isThrottled() {
-      return hasLowPriority && deferredReadCount > 0;
+      return hasLowPriority && hasBacklog;
     }
 
     @Override

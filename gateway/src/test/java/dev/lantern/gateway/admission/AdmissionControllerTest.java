@@ -29,6 +29,8 @@ final class AdmissionControllerTest {
   private final List<AdmissionController> loops =
       Stream.generate(() -> new AdmissionController(process, MAX_REQUEST_COUNT)).limit(4).toList();
   private final Histogram latencyMillis = new Histogram(3);
+  private int capacity = CAPACITY;
+  private long burstPeriodNanos = 1;
   private long bottleneckFreeNanos;
   private long fixedDelayNanos;
   private double delayedShare;
@@ -152,6 +154,29 @@ final class AdmissionControllerTest {
   }
 
   @Test
+  void controlsAnOverloadOfAStoreThatAnswersInBursts() {
+    offerTraffic(0.5 * CAPACITY, 0, 2);
+    burstPeriodNanos = MILLISECONDS.toNanos(150);
+    offerTraffic(2 * CAPACITY, 0, 10);
+    offerTraffic(2 * CAPACITY, 0, 10);
+
+    assertThat(latencyMillis.getTotalCount() / 10.0).isGreaterThan(0.9 * CAPACITY);
+    assertThat(latencyMillis.getValueAtPercentile(99)).isLessThan(600);
+  }
+
+  @Test
+  void keepsControllingAnOverloadWhenTheCapacityDrops() {
+    offerTraffic(0.5 * CAPACITY, 0, 2);
+    offerTraffic(1.5 * CAPACITY, 0, 2);
+    capacity = CAPACITY / 4;
+    offerTraffic(1.5 * CAPACITY, 0, 20);
+    offerTraffic(1.5 * CAPACITY, 0, 10);
+
+    assertThat(latencyMillis.getTotalCount() / 10.0).isGreaterThan(0.9 * capacity);
+    assertThat(latencyMillis.getValueAtPercentile(99)).isLessThan(300);
+  }
+
+  @Test
   void refusesAFifthOfTheRequestsFromTheHeaviestMerchantWhileInputWaitsInTheSockets() {
     AdmissionController loop = loops.getFirst();
     loop.recordReadBacklog(MILLISECONDS.toNanos(900));
@@ -234,10 +259,11 @@ final class AdmissionControllerTest {
         world.getRandom().nextLong(MILLISECONDS.toNanos(200), MILLISECONDS.toNanos(1_800)),
         () -> acquirerCallCount--);
     long nowNanos = world.getNowNanos();
-    bottleneckFreeNanos = Math.max(bottleneckFreeNanos, nowNanos) + SECONDS.toNanos(1) / CAPACITY;
+    bottleneckFreeNanos = Math.max(bottleneckFreeNanos, nowNanos) + SECONDS.toNanos(1) / capacity;
+    long completionNanos = Math.ceilDiv(bottleneckFreeNanos, burstPeriodNanos) * burstPeriodNanos;
     boolean isDelayed = delayedShare > 0 && world.getRandom().nextDouble() < delayedShare;
     long latencyNanos =
-        bottleneckFreeNanos - nowNanos + ROUND_TRIP_NANOS + (isDelayed ? fixedDelayNanos : 0);
+        completionNanos - nowNanos + ROUND_TRIP_NANOS + (isDelayed ? fixedDelayNanos : 0);
     world.schedule(
         latencyNanos,
         () -> {

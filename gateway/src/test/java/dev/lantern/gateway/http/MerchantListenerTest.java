@@ -31,6 +31,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
@@ -65,13 +66,14 @@ final class MerchantListenerTest {
     TestCertificates certificates = TestCertificates.createCertificates(directory, "localhost");
     clientContext = TlsContexts.createJdkClientContext(certificates.caFile());
     for (EventLoop loop : eventLoops) {
+      RecordingOverloadControl control = new RecordingOverloadControl();
       groups.add(
           new ConnectionGroup(
               loop,
               certificates.createServerContext(),
               LIMITS,
-              new EchoHandler(loop),
-              new RecordingOverloadControl()));
+              new EchoHandler(loop, control),
+              control));
     }
     listener =
         new MerchantListener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), groups);
@@ -148,6 +150,25 @@ final class MerchantListenerTest {
 
       assertThat(response.join().body()).isEqualTo("open");
       await().until(() -> countConnections() == 0);
+    }
+  }
+
+  @Test
+  void movesAThrottledClientToAnotherLoopWithoutFailingARequest() {
+    try (HttpClient client = createClient(HttpClient.Version.HTTP_2)) {
+      sendRequest(client, createPost("/echo", "")).join();
+      CompletableFuture<HttpResponse<String>> openResponse =
+          sendRequest(client, createPost("/defer", "open"));
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .pollInterval(Duration.ofMillis(1))
+          .until(() -> {
+            sendRequest(client, createPost("/overload", "")).join();
+            return groups.stream().allMatch(group -> group.getConnectionCount() == 1);
+          });
+      deferredResponses.remove().run();
+
+      assertThat(openResponse.join().body()).isEqualTo("open");
     }
   }
 
@@ -279,14 +300,20 @@ final class MerchantListenerTest {
 
   private final class EchoHandler implements MerchantHandler {
     private final EventLoop loop;
+    private final RecordingOverloadControl control;
 
-    private EchoHandler(EventLoop loop) {
+    private EchoHandler(EventLoop loop, RecordingOverloadControl control) {
       this.loop = loop;
+      this.control = control;
     }
 
     @Override
     public void handleRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
       Runnable respond = () -> responder.accept(new MerchantResponse(200, request.getBody()));
+      if (request.getHead().getPath().equals("/overload")) {
+        control.recordDecision(true);
+        LockSupport.parkNanos(10 * ReadScheduler.TIME_SLICE_NANOS);
+      }
       if (request.getHead().getPath().equals("/defer")) {
         deferredResponses.add(() -> loop.execute(respond));
       } else {

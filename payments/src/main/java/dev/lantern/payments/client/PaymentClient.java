@@ -21,11 +21,13 @@ import dev.lantern.payments.proto.Rejection;
 import dev.lantern.replication.cluster.Lease;
 import dev.lantern.replication.shard.ShardClient;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class PaymentClient implements OperationSubmitter {
   /** How long routing avoids an acquirer after a leader refused it as draining. */
   private static final long DRAINING_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Shared equally by the shards. It allows 30,000 intents a second that take 135 ms each. */
+  private static final int OPEN_INTENT_REQUEST_LIMIT = 4_096;
 
   private static final long BUSY_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long BUSY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -48,6 +53,7 @@ public final class PaymentClient implements OperationSubmitter {
   private final AcquirerPort acquirerPort;
   private final AcquirerRouter router;
   private final OutcomeReporter reporter;
+  private final List<IntentWindow> windows;
   private final KeyHash keyHash = new KeyHash();
   private final Map<String, Long> drainingUntilNanos = new HashMap<>();
   private final Predicate<String> isDraining = this::isDraining;
@@ -69,6 +75,11 @@ public final class PaymentClient implements OperationSubmitter {
     this.acquirerPort = acquirerPort;
     this.router = router;
     this.reporter = new OutcomeReporter(shardClient, paymentShardCount);
+    int slotCount = Math.ceilDiv(OPEN_INTENT_REQUEST_LIMIT, paymentShardCount);
+    this.windows =
+        Stream.generate(() -> new IntentWindow(scheduler::getMonotonicNanos, slotCount))
+            .limit(paymentShardCount)
+            .toList();
     acquirerPort.setLateResultHandler(
         (acquirer, reference, result) -> reporter.reportLateResult(reference, result));
   }
@@ -98,6 +109,7 @@ public final class PaymentClient implements OperationSubmitter {
    * the new leaders in their first second.
    */
   public void abandonWaitingAttempts() {
+    windows.forEach(IntentWindow::refuseWaitingRequests);
     shardClient.expireRequests(BeginIntent.class);
   }
 
@@ -110,7 +122,7 @@ public final class PaymentClient implements OperationSubmitter {
    * One merchant request. After a refusal it can begin another attempt, under a new attempt id, so
    * that a delayed copy of the refused BeginIntent can never be granted to it.
    */
-  private final class Submission {
+  private final class Submission implements IntentWindow.Request {
     private final Operation request;
     private final Consumer<Answer> onAnswer;
     private final long hash;
@@ -158,13 +170,33 @@ public final class PaymentClient implements OperationSubmitter {
               .setIsKeyClaimed(isKeyClaimed)
               .build();
       beginNanos = scheduler.getMonotonicNanos();
+      getWindow().submitRequest(this);
+    }
+
+    private IntentWindow getWindow() {
+      return windows.get(shard - 1);
+    }
+
+    @Override
+    public void refuseRequest() {
+      refuse(Reason.SHARD_TIMEOUT);
+    }
+
+    @Override
+    public void sendRequest() {
       shardClient.call(
           shard,
           begin,
           BeginIntentResponse.getDefaultInstance(),
-          Operations.SEND_DEADLINE_NANOS,
-          this::handleBeginResponse,
-          this::abandonAttempt);
+          Operations.SEND_DEADLINE_NANOS - getAttemptNanos(),
+          response -> {
+            getWindow().releaseSlot();
+            handleBeginResponse(response);
+          },
+          () -> {
+            getWindow().releaseSlot();
+            abandonAttempt();
+          });
     }
 
     private void handleBeginResponse(BeginIntentResponse response) {

@@ -32,6 +32,9 @@ public final class ShardClient {
   private final Set<OpenRequest<?>> openRequests = new LinkedHashSet<>();
   private final @Nullable Address[] leaderAddresses;
   private final long[] leaderTerms;
+  private final long[] lastResponseNanosByShard;
+  private final long[] highestAnsweredNumbersByShard;
+  private long requestCount;
 
   public ShardClient(Scheduler scheduler, Rpc rpc, Topology topology) {
     this.scheduler = scheduler;
@@ -39,6 +42,8 @@ public final class ShardClient {
     this.topology = topology;
     this.leaderAddresses = new Address[topology.getPaymentShardCount() + 1];
     this.leaderTerms = new long[leaderAddresses.length];
+    this.lastResponseNanosByShard = new long[leaderAddresses.length];
+    this.highestAnsweredNumbersByShard = new long[leaderAddresses.length];
     scheduler.schedulePeriodically(SWEEP_PERIOD_NANOS, this::sweepRequests);
   }
 
@@ -95,12 +100,24 @@ public final class ShardClient {
     for (OpenRequest<?> request : openRequests) {
       if (nowNanos - request.deadlineNanos >= 0) {
         expiredRequests.add(request);
-      } else if (nowNanos - request.sentNanos >= request.retryDelayNanos) {
+      } else if (nowNanos - request.sentNanos >= request.retryDelayNanos
+          && !isQueuedAtLeader(request, nowNanos)) {
         request.retryDelayNanos = Math.min(2 * request.retryDelayNanos, MAX_RETRY_DELAY_NANOS);
         request.transmit(nowNanos);
       }
     }
     timeOutRequests(expiredRequests);
+  }
+
+  /**
+   * A leader that keeps answering earlier requests, and no later one, has not lost {@code request}.
+   * Retransmitting would double the load of a leader that is already behind.
+   */
+  private boolean isQueuedAtLeader(OpenRequest<?> request, long nowNanos) {
+    long answeredNumber = highestAnsweredNumbersByShard[request.shard];
+    return answeredNumber > 0
+        && answeredNumber < request.number
+        && nowNanos - lastResponseNanosByShard[request.shard] < FIRST_RETRY_DELAY_NANOS;
   }
 
   private void timeOutRequests(List<OpenRequest<?>> requests) {
@@ -112,6 +129,7 @@ public final class ShardClient {
   }
 
   private final class OpenRequest<R extends Message> {
+    private final long number = ++requestCount;
     private final int shard;
     private final Class<?> type;
     private final long deadlineNanos;
@@ -139,6 +157,9 @@ public final class ShardClient {
               responsePrototype,
               response -> {
                 openRequests.remove(this);
+                lastResponseNanosByShard[shard] = scheduler.getMonotonicNanos();
+                highestAnsweredNumbersByShard[shard] =
+                    Math.max(highestAnsweredNumbersByShard[shard], number);
                 onResponse.accept(response);
               });
     }
