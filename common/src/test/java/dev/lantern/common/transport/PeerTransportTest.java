@@ -21,7 +21,9 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.security.CertificateAuthority;
 import dev.lantern.common.security.Secrets;
 import dev.lantern.common.security.SecretsInitializer;
+import dev.lantern.common.security.TlsContexts;
 import dev.lantern.common.security.TlsIdentity;
+import io.netty.buffer.ByteBuf;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.io.IOException;
@@ -225,6 +227,24 @@ class PeerTransportTest {
         secrets.getNodeIdentity("b-store"));
 
     assertNothingIsDelivered(startNode("b-store"));
+  }
+
+  @Test
+  void rejectsPeerWithoutCertificate() throws Exception {
+    startNode(RECEIVER.node());
+    Endpoint endpoint = configuration.getNode(RECEIVER.node()).peer().listen();
+    var factory =
+        TlsContexts.createJdkClientContext(secrets.getCaCertificateFile()).getSocketFactory();
+    try (Socket socket = new Socket(endpoint.host(), endpoint.port())) {
+      socket.setSoTimeout(10_000);
+      ByteBuf preamble = new Preamble(configuration.paymentShardCount(), 0, 0).encodePreamble();
+      preamble.readBytes(socket.getOutputStream(), Preamble.BYTES);
+      assertThat(socket.getInputStream().read()).isZero();
+      Socket tlsSocket = factory.createSocket(socket, endpoint.host(), endpoint.port(), true);
+      // The node aborts the connection, so the reset can overtake its alert.
+      assertThatThrownBy(tlsSocket.getInputStream()::read)
+          .hasMessageFindingMatch("certificate_required|Connection reset|Broken pipe");
+    }
   }
 
   @Test

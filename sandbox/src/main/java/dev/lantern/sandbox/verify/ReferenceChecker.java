@@ -102,7 +102,8 @@ final class ReferenceChecker {
     for (AcquirerRecord attempt : attempts) {
       if (entry == null
           || !entry.getAcquirer().equals(attempt.getAcquirer())
-          || entry.getAmount() != attempt.getAmount()) {
+          || entry.getAmount() != attempt.getAmount()
+          || !entry.getCurrency().equals(attempt.getCurrency())) {
         findings.addViolation(
             NO_SECOND_ATTEMPT, subject.describe() + " has no intent for " + describe(attempt));
       }

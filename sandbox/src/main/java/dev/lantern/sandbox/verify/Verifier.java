@@ -100,7 +100,12 @@ public final class Verifier {
   private static List<LedgerPayment> listEntries(LedgerPayment payment) {
     List<LedgerPayment> entries = new ArrayList<>(List.of(payment));
     for (LedgerPayment refund : payment.getRefundsList()) {
-      entries.add(refund.toBuilder().setAcquirer(payment.getAcquirer()).setIsRefund(true).build());
+      entries.add(
+          refund.toBuilder()
+              .setAcquirer(payment.getAcquirer())
+              .setCurrency(payment.getCurrency())
+              .setIsRefund(true)
+              .build());
     }
     return entries;
   }

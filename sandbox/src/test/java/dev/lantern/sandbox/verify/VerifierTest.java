@@ -96,6 +96,12 @@ class VerifierTest {
   }
 
   @Test
+  void detectsAuthorizationInAnotherCurrency() throws Exception {
+    records.findAcquirerRecord("authorization", "early").setCurrency("eur");
+    assertFailures(NO_SECOND_ATTEMPT);
+  }
+
+  @Test
   void detectsApprovalThatTheAcquirerDeclined() throws Exception {
     records.findAcquirerRecord("authorization", "early").setApproved(false);
     assertFailures(APPROVAL_SETTLED_ONCE);
