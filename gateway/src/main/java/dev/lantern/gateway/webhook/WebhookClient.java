@@ -167,7 +167,7 @@ public final class WebhookClient implements AutoCloseable {
     }
 
     private void start() {
-      Future<?> timer = loop.schedule(this::expire, timeout.toNanos(), TimeUnit.NANOSECONDS);
+      Future<?> timer = loop.schedule(this::handleTimeout, timeout.toNanos(), TimeUnit.NANOSECONDS);
       var unusedCancel = result.thenRun(() -> timer.cancel(false));
       Deque<Channel> channels = idleChannels.get(origin);
       if (channels == null) {
@@ -212,7 +212,7 @@ public final class WebhookClient implements AutoCloseable {
       }
     }
 
-    private void expire() {
+    private void handleTimeout() {
       result.complete(Result.UNREACHABLE);
       if (channel != null) {
         var unused = channel.close();

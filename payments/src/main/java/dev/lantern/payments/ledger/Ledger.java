@@ -36,7 +36,7 @@ public final class Ledger implements SettlementPostings {
     private final long[] balances = new long[Account.values().length];
 
     @SuppressWarnings("EnumOrdinal")
-    private void post(Account debit, Account credit, long amount) {
+    private void postTransfer(Account debit, Account credit, long amount) {
       balances[debit.ordinal()] = Math.addExact(balances[debit.ordinal()], amount);
       balances[credit.ordinal()] = Math.subtractExact(balances[credit.ordinal()], amount);
     }
@@ -100,9 +100,9 @@ public final class Ledger implements SettlementPostings {
     }
     if (operation.getKind() == OperationKind.STRAY_REFUND) {
       // The stray charge was paid out to us and belongs to no merchant.
-      batch.book().post(Account.RECEIVABLE, Account.CASH, amount);
+      batch.book().postTransfer(Account.RECEIVABLE, Account.CASH, amount);
     } else {
-      batch.book().post(Account.RECEIVABLE, Account.MERCHANT_PAYABLE, amount);
+      batch.book().postTransfer(Account.RECEIVABLE, Account.MERCHANT_PAYABLE, amount);
       accounts
           .getAccountForUpdate(operation.getMerchant())
           .addFunds(batch.source(), amount, isSettled);
@@ -126,7 +126,7 @@ public final class Ledger implements SettlementPostings {
     for (Batch batch : new ArrayList<>(openBatches.values())) {
       if (isSettled(batch.source())) {
         long netAmount = batch.total().getChargeAmount() - batch.total().getRefundAmount();
-        batch.book().post(Account.CASH, Account.RECEIVABLE, netAmount);
+        batch.book().postTransfer(Account.CASH, Account.RECEIVABLE, netAmount);
         openBatches.remove(batch.source());
       }
     }
@@ -134,7 +134,7 @@ public final class Ledger implements SettlementPostings {
 
   @Override
   public void postFee(String acquirer, String currency, long amount) {
-    getBook(acquirer, currency).post(Account.FEES, Account.CASH, amount);
+    getBook(acquirer, currency).postTransfer(Account.FEES, Account.CASH, amount);
   }
 
   /** Returns whether {@code operation} is approved and in a batch that has settled. */

@@ -31,7 +31,7 @@ public final class VoidQueue {
     return Collections.unmodifiableCollection(entries.values());
   }
 
-  /** Adds {@code entry}, unless the queue already voids the same thing. */
+  /** Adds {@code entry}, unless the queue already has that void. */
   public void addEntry(VoidEntry entry) {
     if (!entries.containsKey(new Key(entry))) {
       putEntry(entry);

@@ -90,7 +90,8 @@ final class JournalRecovery {
     long offset = SegmentHeader.BYTES;
     while (offset < endOffset) {
       long frameOffset = offset;
-      long nextOffset = reader.visitFrame(offset, record -> replay(record, segment, frameOffset));
+      long nextOffset =
+          reader.visitFrame(offset, record -> replayRecord(record, segment, frameOffset));
       if (nextOffset < 0) {
         break;
       }
@@ -99,7 +100,7 @@ final class JournalRecovery {
     return offset;
   }
 
-  private void replay(JournalRecord record, SegmentHeader segment, long frameOffset) {
+  private void replayRecord(JournalRecord record, SegmentHeader segment, long frameOffset) {
     switch (record.type()) {
       case ENTRY ->
           getIndex(record)

@@ -43,7 +43,7 @@ public record ManagedProcess(
     return identity.isEmpty() ? 0 : Long.parseLong(identity.substring(0, identity.indexOf(' ')));
   }
 
-  /** Returns false once every thread is gone, so that the ports and file locks are free. */
+  /** Returns false once every thread has exited, so that the ports and file locks are free. */
   public boolean isRunning() {
     String status = readProcFile("status");
     boolean isZombie = status.contains("State:\tZ") && status.contains("Threads:\t1\n");

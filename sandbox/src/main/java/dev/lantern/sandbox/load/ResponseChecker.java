@@ -82,9 +82,11 @@ final class ResponseChecker {
       throws ContractViolationException {
     int httpStatus = exchange.getHttpStatus();
     if (httpStatus == 503 || httpStatus == 429) {
-      require(headers.contains(HttpHeaderNames.RETRY_AFTER), "Refusal without Retry-After");
-      require(headers.contains(SHOULD_RETRY, "true", false), "Refusal without Stripe-Should-Retry");
-      require(!body.errorType.isEmpty(), "Refusal without an error object");
+      requireCondition(
+          headers.contains(HttpHeaderNames.RETRY_AFTER), "Refusal without Retry-After");
+      requireCondition(
+          headers.contains(SHOULD_RETRY, "true", false), "Refusal without Stripe-Should-Retry");
+      requireCondition(!body.errorType.isEmpty(), "Refusal without an error object");
       return Result.REFUSED;
     }
     if (request.cause == Cause.CHANGED_REQUEST) {
@@ -94,18 +96,18 @@ final class ResponseChecker {
     }
     OperationSpecification specification = request.operation.specification;
     if (httpStatus == 400 && specification.type() != Operation.AUTHORIZE) {
-      require(CONFLICT_CODES.contains(body.errorCode), "Unexpected error.code");
+      requireCondition(CONFLICT_CODES.contains(body.errorCode), "Unexpected error.code");
       return Result.REJECTED;
     }
     exchange.setObjectId(body.id);
     Result result = classifyOutcome(specification, httpStatus, body);
     checkObject(request.operation, result, body);
-    require(!exchange.getSite().isEmpty(), "Missing Lantern-Site");
-    require(exchange.getEpoch() > 0, "Missing Lantern-Epoch");
+    requireCondition(!exchange.getSite().isEmpty(), "Missing Lantern-Site");
+    requireCondition(exchange.getEpoch() > 0, "Missing Lantern-Epoch");
     if (result == Result.PENDING) {
-      require(headers.contains(HttpHeaderNames.RETRY_AFTER), "202 without Retry-After");
+      requireCondition(headers.contains(HttpHeaderNames.RETRY_AFTER), "202 without Retry-After");
     } else if (result != Result.FAILED && !exchange.getReplayed()) {
-      require(headers.contains(SERVER_TIMING), "First response without Server-Timing");
+      requireCondition(headers.contains(SERVER_TIMING), "First response without Server-Timing");
     }
     return result;
   }
@@ -149,7 +151,8 @@ final class ResponseChecker {
     OperationSpecification specification = operation.specification;
     requireEqual("currency", specification.currency(), body.currency);
     if (operation.payment == null || specification.type() == Operation.REFUND) {
-      require(body.id.startsWith(operation.payment == null ? "pi_" : "re_"), "Unexpected id");
+      requireCondition(
+          body.id.startsWith(operation.payment == null ? "pi_" : "re_"), "Unexpected id");
       requireEqual("amount", specification.amount(), body.amount);
     } else {
       requireEqual("id", operation.payment.getObjectId(), body.id);
@@ -164,20 +167,22 @@ final class ResponseChecker {
       throws ContractViolationException {
     Result result = exchange.getResult();
     if (isFinal(result) && request.operation.hasOutcome()) {
-      require(
+      requireCondition(
           request.operation.matchesFinalResponse(exchange),
           "Final response differs from the first one");
     }
     if (request.followsFinalResponse) {
-      require(result != Result.PENDING, "Pending after a final response");
-      require(
+      requireCondition(result != Result.PENDING, "Pending after a final response");
+      requireCondition(
           result != Result.REJECTED || request.cause == Cause.CHANGED_REQUEST,
           "Rejected after a final response");
-      require(!isFinal(result) || exchange.getReplayed(), "Replay without Idempotent-Replayed");
+      requireCondition(
+          !isFinal(result) || exchange.getReplayed(), "Replay without Idempotent-Replayed");
     }
   }
 
-  private static void require(boolean condition, String message) throws ContractViolationException {
+  private static void requireCondition(boolean condition, String message)
+      throws ContractViolationException {
     if (!condition) {
       throw new ContractViolationException(message);
     }

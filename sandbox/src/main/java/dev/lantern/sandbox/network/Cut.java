@@ -44,7 +44,7 @@ public record Cut(Type type, String target, Direction direction, Retention reten
     DISCARD,
     /** They arrive at the heal unless the sender has closed, as with TCP retransmission. */
     RETRANSMIT,
-    /** They arrive at the heal even if the sender is gone. */
+    /** They arrive at the heal even if the sender has closed. */
     DELIVER_ON_HEAL
   }
 

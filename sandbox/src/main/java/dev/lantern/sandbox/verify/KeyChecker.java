@@ -106,7 +106,7 @@ final class KeyChecker {
       if (original != null && result != Result.REFUSED && !isConsistent(original, exchange)) {
         findings.addViolation(
             RETRY_RETURNS_ORIGINAL,
-            key + " got " + describe(original) + ", then " + describe(exchange));
+            key + " got " + describeExchange(original) + ", then " + describeExchange(exchange));
       }
       if (original == null && hasOutcome(exchange)) {
         original = exchange;
@@ -137,7 +137,7 @@ final class KeyChecker {
         checkApproval(key, exchange, payment, isFirstApproval);
         isFirstApproval = false;
       } else if ((hasOutcome(exchange) || result == Result.PENDING)
-          && !matches(exchange, payment)) {
+          && !matchesLedger(exchange, payment)) {
         findings.addViolation(RESPONSES_VALID, describeMismatch(key, exchange, payment));
       }
     }
@@ -150,7 +150,7 @@ final class KeyChecker {
       findings.addCases(APPROVAL_IN_LEDGER, 1);
       findings.addCases(APPROVAL_SURVIVES_SITE_LOSS, precedesSiteLoss ? 1 : 0);
     }
-    if (payment == null || !matches(approval, payment)) {
+    if (payment == null || !matchesLedger(approval, payment)) {
       findings.addViolation(APPROVAL_IN_LEDGER, describeMismatch(key, approval, payment));
       if (precedesSiteLoss) {
         findings.addViolation(
@@ -164,7 +164,7 @@ final class KeyChecker {
     }
   }
 
-  private static boolean matches(Exchange exchange, @Nullable LedgerPayment payment) {
+  private static boolean matchesLedger(Exchange exchange, @Nullable LedgerPayment payment) {
     return payment != null
         && payment.getId().equals(exchange.getObjectId())
         && payment.getAmount() == exchange.getAmount()
@@ -210,7 +210,7 @@ final class KeyChecker {
     return result == Result.APPROVED || result == Result.DECLINED || result == Result.FAILED;
   }
 
-  private static String describe(Exchange exchange) {
+  private static String describeExchange(Exchange exchange) {
     return "%s (HTTP %d, %s, amount %d %s, body checksum %08x)"
         .formatted(
             exchange.getResult().name().toLowerCase(Locale.ROOT),
@@ -232,6 +232,6 @@ final class KeyChecker {
                     payment.getId(),
                     payment.getAmount(),
                     payment.getCurrency());
-    return key + " got " + describe(exchange) + ", but the ledger has " + entry;
+    return key + " got " + describeExchange(exchange) + ", but the ledger has " + entry;
   }
 }

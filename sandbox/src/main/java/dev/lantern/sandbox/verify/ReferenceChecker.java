@@ -105,7 +105,8 @@ final class ReferenceChecker {
           || entry.getAmount() != attempt.getAmount()
           || !entry.getCurrency().equals(attempt.getCurrency())) {
         findings.addViolation(
-            NO_SECOND_ATTEMPT, subject.describe() + " has no intent for " + describe(attempt));
+            NO_SECOND_ATTEMPT,
+            subject.describe() + " has no intent for " + describeRecord(attempt));
       }
     }
   }
@@ -125,7 +126,7 @@ final class ReferenceChecker {
     }
     for (AcquirerRecord item : settledItems) {
       if (!subject.isLedgerApproval(item)) {
-        findings.addViolation(check, subject.describe() + " has a stray " + describe(item));
+        findings.addViolation(check, subject.describe() + " has a stray " + describeRecord(item));
       }
     }
   }
@@ -175,12 +176,13 @@ final class ReferenceChecker {
                   && reversal.getAcquirer().equals(attempt.getAcquirer())
                   && reversal.getTransactionId().equals(attempt.getTransactionId()))) {
         findings.addViolation(
-            STRAY_AUTHORIZATION_VOIDED, subject.describe() + " has an open " + describe(attempt));
+            STRAY_AUTHORIZATION_VOIDED,
+            subject.describe() + " has an open " + describeRecord(attempt));
       }
     }
   }
 
-  private static String describe(AcquirerRecord record) {
+  private static String describeRecord(AcquirerRecord record) {
     return "%s record at acquirer %s, transaction %s, amount %d"
         .formatted(
             record.getEvent(), record.getAcquirer(), record.getTransactionId(), record.getAmount());

@@ -88,11 +88,11 @@ public final class ModelAcquirer {
       return createResult(Status.REJECTED);
     }
     return switch (call.getKindCase()) {
-      case AUTHORIZE -> authorize(call.getAuthorize(), nowMs, latencyMs);
-      case CAPTURE -> capture(call.getCapture());
-      case REFUND -> refund(call.getRefund(), nowMs, latencyMs);
-      case INQUIRE -> inquire(call.getInquire().getReference(), nowMs);
-      case REVERSE -> createResult(reverse(call.getReverse(), nowMs));
+      case AUTHORIZE -> handleAuthorization(call.getAuthorize(), nowMs, latencyMs);
+      case CAPTURE -> handleCapture(call.getCapture());
+      case REFUND -> handleRefund(call.getRefund(), nowMs, latencyMs);
+      case INQUIRE -> handleInquiry(call.getInquire().getReference(), nowMs);
+      case REVERSE -> createResult(handleReversal(call.getReverse(), nowMs));
       default -> batches.processCall(call, nowMs).setAcquirerTimeMs(nowMs);
     };
   }
@@ -101,7 +101,8 @@ public final class ModelAcquirer {
     return AcquirerResult.newBuilder().setStatus(status);
   }
 
-  private AcquirerResult.Builder authorize(AuthorizeCall call, long nowMs, long latencyMs) {
+  private AcquirerResult.Builder handleAuthorization(
+      AuthorizeCall call, long nowMs, long latencyMs) {
     TransactionKind kind =
         call.getAuthorizationOnly()
             ? TransactionKind.TRANSACTION_KIND_AUTHORIZATION
@@ -111,7 +112,7 @@ public final class ModelAcquirer {
         addTransaction(call.getOperation(), kind, isApproved, nowMs, latencyMs));
   }
 
-  private AcquirerResult.Builder capture(CaptureCall call) {
+  private AcquirerResult.Builder handleCapture(CaptureCall call) {
     ModelTransaction authorization = getTransaction(call.getAuthorizationTransactionId());
     if (authorization.captureReference == call.getOperation().getReference()) {
       return createResult(Status.DUPLICATE);
@@ -126,7 +127,7 @@ public final class ModelAcquirer {
     return describeDecision(authorization);
   }
 
-  private AcquirerResult.Builder refund(RefundCall call, long nowMs, long latencyMs) {
+  private AcquirerResult.Builder handleRefund(RefundCall call, long nowMs, long latencyMs) {
     ModelTransaction refund =
         addTransaction(
             call.getOperation(), TransactionKind.TRANSACTION_KIND_REFUND, true, nowMs, latencyMs);
@@ -151,7 +152,7 @@ public final class ModelAcquirer {
     return transactions.getLast();
   }
 
-  private AcquirerResult.Builder inquire(long reference, long nowMs) {
+  private AcquirerResult.Builder handleInquiry(long reference, long nowMs) {
     List<ModelTransaction> visible =
         transactions.stream()
             .filter(t -> t.operation.getReference() == reference || t.captureReference == reference)
@@ -169,7 +170,7 @@ public final class ModelAcquirer {
     return createResult(wasApproved ? Status.REVERSED : Status.DECLINED);
   }
 
-  private Status reverse(ReverseCall call, long nowMs) {
+  private Status handleReversal(ReverseCall call, long nowMs) {
     if (irreversibleIds.contains(call.getTransactionId()) || call.getOperation().getAmount() == 0) {
       return Status.REJECTED;
     }

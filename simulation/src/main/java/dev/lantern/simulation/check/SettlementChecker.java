@@ -46,19 +46,19 @@ public final class SettlementChecker {
     for (ModelTransaction transaction : acquirer.getTransactions()) {
       Long expectedAmount = settledAmountsById.get(transaction.getId());
       if (expectedAmount != null) {
-        require(
+        requireInvariant(
             transaction.isSettled() && transaction.getAmount() == expectedAmount,
             "every approval settles",
             transaction);
       } else if (heldIds.contains(transaction.getId())) {
-        require(
+        requireInvariant(
             transaction.isLive() && !transaction.isSettled(),
             "an uncaptured authorization stays open",
             transaction);
       } else if (transaction.isSettled()) {
-        require(isCompensatedStray(transaction), "only approvals settle", transaction);
+        requireInvariant(isCompensatedStray(transaction), "only approvals settle", transaction);
       } else if (transaction.isLive()) {
-        require(isUndetectable(transaction), "every stray is voided", transaction);
+        requireInvariant(isUndetectable(transaction), "every stray is voided", transaction);
       }
     }
   }
@@ -94,7 +94,7 @@ public final class SettlementChecker {
             || acquirer.getTransactions().stream().anyMatch(stray::isCopyOf));
   }
 
-  private void require(boolean condition, String invariant, ModelTransaction transaction) {
+  private void requireInvariant(boolean condition, String invariant, ModelTransaction transaction) {
     if (!condition) {
       throw new InvariantViolation(invariant, transaction + " at " + acquirer.getProfile());
     }
