@@ -71,6 +71,7 @@ passed either way (`WebhookDeliveryTest`), which was corrected.
 | Low | A retry was refused for good if its card expired while the first attempt was being committed. | A retryable 503 in the first minute after expiry. | `RequestDispatcherTest`* |
 | Low | A space-padded ISO approval code closed the connection. Reversals lacked fields 4 and 7. | Keep the padding. Send fields 3, 4, 7 and 49. | `IsoCodecTest` |
 | Low | The configuration accepted two acquirer contracts that nothing tests: no report with host capture, or with reversal by transaction id. | Refuse both. | `ConfigurationFileTest` |
+| Low | The checker compared an attempt's amount with the ledger, but not its currency. | Compare both. | `VerifierTest` |
 | Low | A failed file replacement left its temporary file. | Delete it. | `DurableFilesTest`* |
 
 The Node SDK's own verifier now checks a webhook signature (`examples/node/webhooks.js`). The
@@ -116,7 +117,8 @@ Only form decoding had a fuzzer. Each run took three minutes on one core of a vi
   [The API guide](../docs/api.md) agrees with them.
 - ISO 8583: compared with two acquirers' public host specifications, not with the standard.
 - Key revocation, isolation of merchants, secrecy of card numbers, refusal to start without TLS or
-  keys, peer certificates and request limits each have a test.
+  keys, peer certificates and request limits each have a test. One for a peer without any
+  certificate was added.
 
 ### Not fixed
 
@@ -128,6 +130,5 @@ Only form decoding had a fuzzer. Each run took three minutes on one core of a vi
 | Medium | Nodes trust each other. A malformed message from an authenticated peer can halt a node, and a running node sees the admin token of each request that it serves. |
 | Low | If damage erases a journal's last frame, and that was a truncation which had already freed a segment, the recovered log starts at an uncommitted entry. By reading, the replica then halts or takes a snapshot; no test follows it that far. Freeing the segment later would keep an idle log replica's disk space. |
 | Low | A real ISO host needs more fields, such as 12, 32 and 42, and an unknown field in a response closes the connection. |
-| Low | The `Stripe-Account` header is ignored and not refused. |
-| Low | The checker does not compare the currency at the acquirer. No test connects a peer that has no certificate at all. |
+| Low | The `Stripe-Account` header is ignored and not refused. The API guide says so. |
 | Design | `MemoryShardStorage` stays in the `replication` module, because a store's warm-up uses it. |
