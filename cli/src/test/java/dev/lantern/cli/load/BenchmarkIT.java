@@ -21,7 +21,7 @@ final class BenchmarkIT {
 
   @Test
   void measuresThroughputAndCost() {
-    JsonNode figures = runBenchmark("throughput --duration=4");
+    JsonNode figures = runBenchmark("throughput --duration=4 --direct-links=true");
 
     assertThat(figures.get("approved_payments").asLong()).isPositive();
     assertThat(figures.get("cpu_us_per_payment_store_a").asDouble()).isPositive();

@@ -25,6 +25,7 @@ public final class ThroughputBenchmark {
     ClusterSettings settings = run.cluster().getSettings();
     Map<String, Object> figures = report.getFigures();
     figures.put("site_round_trip_ms", 2 * settings.siteLatencyMs());
+    figures.put("direct_links", settings.directLinks());
     figures.put("acquirer_limit_scale", settings.acquirerLimitScale());
     figures.putAll(
         usageAtEnd.getFiguresSince(
