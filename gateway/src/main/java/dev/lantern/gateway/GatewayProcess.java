@@ -134,7 +134,7 @@ public final class GatewayProcess {
         .setPreferenceCondition(() -> getLease().getValidEpoch() != Lease.NO_EPOCH);
     new LedgerRoutes(firstLoop, firstWorker.getShardClient(), runtime.getTopology())
         .addRoutes(runtime.getAdminServer());
-    SettlementRoutes.addRoutesAndMetrics(runtime, firstWorker.getPorts());
+    SettlementRoutes.addRoutesAndMetrics(runtime, firstWorker.getPorts(), apiSettings.merchants());
     runtime
         .getAdminServer()
         .addRoute("GET", CardKeyRing.ADMIN_PATH, _ -> apiSettings.cardKeys().get().createSummary());

@@ -20,6 +20,7 @@ import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionList;
 import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionView;
 import dev.lantern.gateway.settlement.SettlementAdminApi.SettledBatchList;
 import dev.lantern.gateway.settlement.SettlementReader.ShardCall;
+import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.resolution.GatewayPorts;
 import dev.lantern.payments.settlement.BatchProgress;
 import dev.lantern.payments.settlement.Transactions;
@@ -49,17 +50,22 @@ public final class SettlementRoutes {
 
   private final GatewayPorts ports;
   private final List<AcquirerProfile> profiles;
+  private final MerchantDirectory merchants;
   private final SettlementReader reader;
 
-  private SettlementRoutes(GatewayPorts ports, List<AcquirerProfile> profiles) {
+  private SettlementRoutes(
+      GatewayPorts ports, List<AcquirerProfile> profiles, MerchantDirectory merchants) {
+    this.merchants = merchants;
     this.ports = ports;
     this.profiles = profiles;
     this.reader = new SettlementReader(ports);
   }
 
   /** Adds the routes and the metrics, which use the worker loop of {@code ports}. */
-  public static void addRoutesAndMetrics(NodeRuntime runtime, GatewayPorts ports) {
-    SettlementRoutes routes = new SettlementRoutes(ports, runtime.getConfiguration().acquirers());
+  public static void addRoutesAndMetrics(
+      NodeRuntime runtime, GatewayPorts ports, MerchantDirectory merchants) {
+    SettlementRoutes routes =
+        new SettlementRoutes(ports, runtime.getConfiguration().acquirers(), merchants);
     routes.addRoutes(runtime.getAdminServer());
     runtime.getMetrics().register(new SettlementMetrics(ports, routes.reader, routes.profiles));
   }
@@ -178,8 +184,7 @@ public final class SettlementRoutes {
           HTTP_NOT_FOUND,
           batchId.map(id -> "Batch " + id + " has not settled").orElse("No batch has settled"));
     }
-    Optional<Integer> merchant =
-        request.findQueryParameter("merchant").map(MerchantAdminApi::parseMerchantId);
+    Optional<Integer> merchant = request.findQueryParameter("merchant").map(this::parseMerchantId);
     String grouping = request.findQueryParameter("by").orElse("acquirer");
     SettlementReport report = new SettlementReport(reader, batches, body);
     if (merchant.isPresent()) {
@@ -210,6 +215,14 @@ public final class SettlementRoutes {
                 HTTP_NOT_FOUND,
                 "Unknown acquirer '%s': expected one of %s"
                     .formatted(name, profiles.stream().map(AcquirerProfile::name).toList())));
+  }
+
+  private int parseMerchantId(String id) {
+    int merchant = MerchantAdminApi.parseMerchantId(id);
+    if (merchants.isLoaded() && merchants.findByNumber(merchant) == null) {
+      throw new AdminException(HTTP_NOT_FOUND, "There is no merchant " + id);
+    }
+    return merchant;
   }
 
   private static Optional<Long> findNumber(AdminRequest request, String name, long maximum) {
