@@ -1,11 +1,13 @@
 package dev.lantern.simulation;
 
+import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.settlement.ShardSettlement;
+import dev.lantern.payments.shard.BulkReadQueue;
 import dev.lantern.payments.shard.PaymentShard;
 import dev.lantern.replication.cluster.Lease;
 import dev.lantern.replication.proto.ClusterView;
@@ -54,6 +56,7 @@ final class SimulatedCluster {
   private final List<Machine> machines = new ArrayList<>();
   private List<AcquirerProfile> storeProfiles;
   private BiConsumer<GatewayMachine, AcquirerCall> callObserver = (_, _) -> {};
+  private Consumer<Message> messageObserver = _ -> {};
 
   SimulatedCluster(SimulatedWorld world, Consumer<String> trace) {
     this(
@@ -80,6 +83,7 @@ final class SimulatedCluster {
     this.protocolChecker = new ProtocolChecker(topology);
     world.setLinkModel((source, destination, message) -> {
       protocolChecker.observeMessage(topology.getNode(source.node()), message);
+      messageObserver.accept(message);
       return network.getDelaysNanos(source, destination, message);
     });
     for (Topology.Node node : topology.getNodes()) {
@@ -119,6 +123,11 @@ final class SimulatedCluster {
   /** Shows {@code observer} each call that a gateway writes, before the network carries it. */
   void setCallObserver(BiConsumer<GatewayMachine, AcquirerCall> observer) {
     callObserver = observer;
+  }
+
+  /** Passes each message that a node sends to {@code observer}. */
+  void setMessageObserver(Consumer<Message> observer) {
+    messageObserver = observer;
   }
 
   /** Restarts every store with {@code profiles} as its configured acquirers. */
@@ -220,6 +229,7 @@ final class SimulatedCluster {
                 new PaymentShard.Environment(
                     loop.scheduler(),
                     loop.rpc(),
+                    new BulkReadQueue(loop.scheduler()),
                     topology,
                     storeProfiles,
                     ShardSettlement.createLoader(loop.scheduler(), storeProfiles)));

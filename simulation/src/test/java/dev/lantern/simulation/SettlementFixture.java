@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile.Recovery;
 import dev.lantern.common.runtime.Location;
+import dev.lantern.common.runtime.Role;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.Answer;
@@ -105,6 +106,13 @@ final class SettlementFixture {
 
   List<SentCall> getSentCalls(AcquirerCall.KindCase kind) {
     return sentCalls.stream().filter(sent -> sent.call().getKindCase() == kind).toList();
+  }
+
+  Machine findStore(Location site) {
+    return cluster.getMachines().stream()
+        .filter(m -> m.getNode().location() == site && m.getNode().role() == Role.STORE)
+        .findFirst()
+        .orElseThrow();
   }
 
   void applyToSite(Location site, Consumer<Machine> action) {

@@ -2,10 +2,12 @@ package dev.lantern.store;
 
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.node.NodeRuntime;
+import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.common.warmup.WarmUpRunner;
 import dev.lantern.payments.merchants.SystemShard;
 import dev.lantern.payments.settlement.ShardSettlement;
+import dev.lantern.payments.shard.BulkReadQueue;
 import dev.lantern.payments.shard.PaymentShard;
 import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.ReplicaRole;
@@ -17,6 +19,8 @@ import dev.lantern.store.storage.StorageEngine;
 import dev.lantern.store.warmup.LeaderWarmUp;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** A store: shard replicas that apply their journals to the storage engine. */
 public final class StoreProcess {
@@ -24,6 +28,7 @@ public final class StoreProcess {
 
   private final NodeRuntime runtime;
   private final StorageEngine storageEngine;
+  private final Map<Scheduler, BulkReadQueue> bulkReadsByLoop = new ConcurrentHashMap<>();
 
   private StoreProcess(NodeRuntime runtime, StorageEngine storageEngine) {
     this.runtime = runtime;
@@ -64,6 +69,7 @@ public final class StoreProcess {
         new PaymentShard.Environment(
             loop.scheduler(),
             loop.rpc(),
+            bulkReadsByLoop.computeIfAbsent(loop.scheduler(), BulkReadQueue::new),
             runtime.getTopology(),
             acquirers,
             ShardSettlement.createLoader(loop.scheduler(), acquirers));

@@ -19,6 +19,7 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.ReadOperations;
 import dev.lantern.payments.proto.RecordOutcome;
 import dev.lantern.payments.settlement.ShardSettlement;
+import dev.lantern.payments.shard.BulkReadQueue;
 import dev.lantern.payments.shard.PaymentShard;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
@@ -88,6 +89,7 @@ public final class PaymentShardBenchmark implements Leadership {
               new PaymentShard.Environment(
                   process,
                   new Rpc(process, process.getNetwork(1)),
+                  new BulkReadQueue(process),
                   new Topology(List.of(), 1),
                   List.of(),
                   ShardSettlement.createLoader(process, List.of())));

@@ -11,12 +11,14 @@ import dev.lantern.payments.proto.OperationKind;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** Recomputes the postings of a shard's records, and compares them with the running balances. */
 public final class LedgerAudit {
+  private record AccountKey(String account, String acquirer, String currency) {}
+
   private record MerchantKey(int merchant, String currency) {}
 
   private final Ledger ledger;
@@ -25,7 +27,7 @@ public final class LedgerAudit {
   private final Map<String, Long> lastSettledBatchIds = new HashMap<>();
 
   /** Postings minus balances, by account. Every value must end as 0. */
-  private final Map<String, Long> accountDifferences = new TreeMap<>();
+  private final Map<AccountKey, Long> accountDifferences = new LinkedHashMap<>();
 
   private final Map<MerchantKey, Long> merchantDifferences = new HashMap<>();
   private int nextMerchant = 1;
@@ -93,9 +95,11 @@ public final class LedgerAudit {
   /** Names each account whose balance is not the sum of its postings. */
   public List<String> findViolations() {
     List<String> violations = new ArrayList<>();
-    accountDifferences.forEach((account, difference) -> {
+    accountDifferences.forEach((key, difference) -> {
       if (difference != 0) {
-        violations.add(account + ": postings exceed the balance by " + difference);
+        violations.add(
+            "%s of acquirer=%s currency=%s: postings exceed the balance by %d"
+                .formatted(key.account(), key.acquirer(), key.currency(), difference));
       }
     });
     if (!merchantDifferences.isEmpty()) {
@@ -116,8 +120,7 @@ public final class LedgerAudit {
   }
 
   private void addDifference(String account, String acquirer, String currency, long amount) {
-    accountDifferences.merge(
-        account + " of acquirer=" + acquirer + " currency=" + currency, amount, Math::addExact);
+    accountDifferences.merge(new AccountKey(account, acquirer, currency), amount, Math::addExact);
   }
 
   private void addMerchantDifference(int merchant, String currency, long amount) {

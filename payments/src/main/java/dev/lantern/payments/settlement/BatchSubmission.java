@@ -114,23 +114,24 @@ final class BatchSubmission {
   private void awaitVoids(BatchProgress progress) {
     boolean hasVoids = progress.getSum(BatchStatus::getBatchVoidCount) > 0;
     if (!hasVoids && progress.getIdleMs() >= schedule.getRequiredIdleMs()) {
-      reconcile();
+      reconcile(progress);
     } else if (!isOverdue()) {
       pollProgress(this::awaitVoids);
     } else if (hasVoids) {
-      raiseException(ExceptionKind.VOIDS_OVERDUE, this::reconcile);
+      raiseException(ExceptionKind.VOIDS_OVERDUE, () -> reconcile(progress));
     } else {
-      reconcile();
+      reconcile(progress);
     }
   }
 
-  private void reconcile() {
+  private void reconcile(BatchProgress progress) {
     if (session.getProfile().settlement().reportKind() == ReportKind.NONE) {
       closeBatch();
       return;
     }
     Reconciliation.voidStrays(
         session,
+        progress,
         result -> {
           if (result.strayCount() > 0 && !isOverdue()) {
             pollProgress(this::awaitVoids);

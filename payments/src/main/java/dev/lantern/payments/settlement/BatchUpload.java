@@ -42,7 +42,7 @@ final class BatchUpload {
   /** Uploads {@code batch}, which has no open operation, and reports the number of parts. */
   static void uploadBatch(AcquirerSession session, BatchProgress batch, IntConsumer onUploaded) {
     BatchUpload upload = new BatchUpload(session, batch);
-    upload.shards.runBulkSteps(
+    upload.shards.runScans(
         upload.shards.getShards(),
         (shard, onDone) -> upload.new ShardStream(shard).start(onDone),
         () -> onUploaded.accept(upload.partCount));

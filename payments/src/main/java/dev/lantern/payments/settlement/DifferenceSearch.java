@@ -90,7 +90,7 @@ final class DifferenceSearch {
 
   private void scanLedger(
       Set<Integer> passShards, Predicate<AcquirerTransaction> isMissing, Runnable onEnd) {
-    shards.runBulkSteps(
+    shards.runScans(
         passShards,
         (shard, onShardEnd) ->
             shards.scanBatch(

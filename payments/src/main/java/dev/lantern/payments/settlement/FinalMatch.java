@@ -4,15 +4,13 @@ import com.google.protobuf.Message;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.settlement.proto.BatchCommand;
-import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.CurrencyAmount;
 import dev.lantern.payments.settlement.proto.ListSettledBatches;
 import dev.lantern.payments.settlement.proto.SettledBatch;
 import dev.lantern.payments.settlement.proto.SettledBatches;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +29,6 @@ final class FinalMatch {
   private final AcquirerClock clock;
   private final long batchId;
   private final Runnable onEnd;
-  private final List<RunningDigest> reportDigests;
   private final RunningTotals reportedTotals = new RunningTotals();
   private final Map<String, Long> feesByCurrency = new TreeMap<>();
 
@@ -42,8 +39,6 @@ final class FinalMatch {
     this.clock = clock;
     this.batchId = batchId;
     this.onEnd = onEnd;
-    this.reportDigests =
-        Stream.generate(RunningDigest::new).limit(session.getShardCount()).toList();
   }
 
   void start() {
@@ -54,8 +49,15 @@ final class FinalMatch {
           return;
         }
       }
+      ShardDigests digests = new ShardDigests(progress);
       ReportReader.ofSettledBatch(session, batchId)
-          .readPages(this::addReportPage, () -> compareDigests(progress));
+          .readPages(
+              (page, onHandled) -> {
+                page.forEach(digests::addTransaction);
+                page.forEach(this::addToTotals);
+                onHandled.run();
+              },
+              () -> handleDifferences(progress, digests.findDifferingShards()));
     });
   }
 
@@ -74,24 +76,17 @@ final class FinalMatch {
         response -> settleBatch(response.getBatches(0)));
   }
 
-  private void addReportPage(List<AcquirerTransaction> page, Runnable onHandled) {
-    for (AcquirerTransaction transaction : page) {
-      reportDigests.get(shards.getShard(transaction) - 1).addTransaction(transaction);
-      reportedTotals.addTransaction(transaction);
-      if (transaction.getFee() != 0) {
-        feesByCurrency.merge(transaction.getCurrency(), transaction.getFee(), Math::addExact);
-      }
+  private void addToTotals(AcquirerTransaction transaction) {
+    reportedTotals.addTransaction(transaction);
+    if (transaction.getFee() != 0) {
+      feesByCurrency.merge(transaction.getCurrency(), transaction.getFee(), Math::addExact);
     }
-    onHandled.run();
   }
 
-  private void compareDigests(BatchProgress progress) {
+  private void handleDifferences(BatchProgress progress, Set<Integer> differingShards) {
     Map<Integer, Long> differingShardSizes = new TreeMap<>();
-    for (int shard : shards.getShards()) {
-      BatchState state = progress.getStatus(shard).getState();
-      if (!reportDigests.get(shard - 1).toDigest().equals(state.getDigest())) {
-        differingShardSizes.put(shard, state.getDigest().getCount());
-      }
+    for (int shard : differingShards) {
+      differingShardSizes.put(shard, progress.getStatus(shard).getState().getDigest().getCount());
     }
     new DifferenceSearch(session, batchId)
         .handleDifferences(

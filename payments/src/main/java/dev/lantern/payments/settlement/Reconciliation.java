@@ -3,14 +3,23 @@ package dev.lantern.payments.settlement;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** One comparison of an acquirer's open transactions with the ledger (S4). */
+/**
+ * One comparison of an acquirer's open transactions with the ledger (S4).
+ *
+ * <p>Nearly all of them are the draining batch's own sales and refunds, which one digest for each
+ * shard confirms. Only if a digest differs is the list read again, and that shard asked about each
+ * of its lines.
+ */
 public final class Reconciliation {
   /**
    * What a pass found.
@@ -23,12 +32,22 @@ public final class Reconciliation {
   /** A listed transaction that the ledger does not confirm. */
   public record Difference(AcquirerTransaction transaction, Verdict verdict) {}
 
+  /** Lines are collected over several pages, since a round of checks waits behind other scans. */
+  private static final int MIN_CHECK_SIZE = 1_000;
+
+  private final AcquirerSession session;
   private final ShardRequests shards;
+  private final BatchProgress batch;
+  private final ShardDigests digests;
   private final RunningTotals totals = new RunningTotals();
+  private final List<AcquirerTransaction> uncheckedLines = new ArrayList<>();
   private long strayCount;
 
-  private Reconciliation(AcquirerSession session) {
+  private Reconciliation(AcquirerSession session, BatchProgress batch) {
+    this.session = session;
     this.shards = new ShardRequests(session);
+    this.batch = batch;
+    this.digests = new ShardDigests(batch);
   }
 
   /**
@@ -45,7 +64,7 @@ public final class Reconciliation {
               shards.checkTransactions(
                   page,
                   (transaction, verdict) -> {
-                    if (verdict != Verdict.CONFIRMED) {
+                    if (verdict != Verdict.CONFIRMED && verdict != Verdict.CAPTURED_LATER) {
                       differences.add(new Difference(transaction, verdict));
                     }
                   },
@@ -54,13 +73,11 @@ public final class Reconciliation {
             onEnd);
   }
 
-  /** Has the shards commit a void of each stray. */
-  static void voidStrays(AcquirerSession session, Consumer<Result> onResult) {
-    Reconciliation pass = new Reconciliation(session);
-    ReportReader.ofOpenTransactions(session)
-        .readPages(
-            pass::handlePage,
-            () -> onResult.accept(new Result(pass.strayCount, pass.totals.toList())));
+  /** Has the shards commit a void of each stray. {@code batch} has no open operation. */
+  static void voidStrays(AcquirerSession session, BatchProgress batch, Consumer<Result> onResult) {
+    Reconciliation run = new Reconciliation(session, batch);
+    Runnable reportResult = () -> onResult.accept(new Result(run.strayCount, run.totals.toList()));
+    run.readList(run::addLine, () -> run.checkDifferingShards(reportResult));
   }
 
   static boolean isStray(Verdict verdict) {
@@ -69,21 +86,73 @@ public final class Reconciliation {
         || verdict == Verdict.UNKNOWN_REFERENCE;
   }
 
+  private void readList(Consumer<AcquirerTransaction> lineVisitor, Runnable onEnd) {
+    ReportReader.ofOpenTransactions(session)
+        .readPages(
+            (page, onHandled) -> {
+              page.forEach(lineVisitor);
+              if (uncheckedLines.size() >= MIN_CHECK_SIZE) {
+                checkLines(onHandled);
+              } else {
+                onHandled.run();
+              }
+            },
+            () -> checkLines(onEnd));
+  }
+
+  private void addLine(AcquirerTransaction line) {
+    if (line.getKind() != TransactionKind.TRANSACTION_KIND_AUTHORIZATION) {
+      totals.addTransaction(line);
+    }
+    if (isLeftToDigest(line)) {
+      digests.addTransaction(line);
+    } else {
+      uncheckedLines.add(line);
+    }
+  }
+
+  private void checkDifferingShards(Runnable onEnd) {
+    Set<Integer> differingShards = digests.findDifferingShards();
+    if (differingShards.isEmpty()) {
+      onEnd.run();
+      return;
+    }
+    readList(
+        line -> {
+          if (isLeftToDigest(line) && differingShards.contains(shards.getShard(line))) {
+            uncheckedLines.add(line);
+          }
+        },
+        onEnd);
+  }
+
   /** An undecided transaction belongs to the next batch, and stays listed until that closes. */
-  private void handlePage(List<AcquirerTransaction> page, Runnable onDone) {
+  private void checkLines(Runnable onDone) {
+    List<AcquirerTransaction> lines = List.copyOf(uncheckedLines);
+    uncheckedLines.clear();
     List<AcquirerTransaction> strays = new ArrayList<>();
     shards.checkTransactions(
-        page,
-        (transaction, verdict) -> {
-          if (transaction.getKind() != TransactionKind.TRANSACTION_KIND_AUTHORIZATION) {
-            totals.addTransaction(transaction);
+        lines,
+        (line, verdict) -> {
+          if (verdict == Verdict.CONFIRMED
+              && line.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE) {
+            digests.addTransaction(line);
           }
           // A stray that has settled is refunded by the match of the final report.
-          if (isStray(verdict) && !transaction.getIsSettled()) {
-            strays.add(transaction);
+          if (isStray(verdict) && !line.getIsSettled()) {
+            strays.add(line);
             strayCount += verdict == Verdict.LATER_STRAY ? 0 : 1;
           }
         },
         () -> shards.voidStrays(strays, onDone));
+  }
+
+  /** A capture is listed under its authorization's reference, so only the shard knows its batch. */
+  private boolean isLeftToDigest(AcquirerTransaction line) {
+    BatchState state = batch.getStatus(shards.getShard(line)).getState();
+    long sequence = References.getSequence(line.getReference());
+    return (line.getKind() == TransactionKind.TRANSACTION_KIND_SALE || Transactions.isRefund(line))
+        && sequence >= state.getFirstSequence()
+        && sequence < state.getEndSequence();
   }
 }

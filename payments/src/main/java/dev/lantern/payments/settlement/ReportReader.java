@@ -18,7 +18,7 @@ import java.util.function.LongFunction;
  */
 final class ReportReader {
   /** Decoding and checking a page holds loops that also serve payments. */
-  private static final int PAGE_SIZE = 1_000;
+  private static final int PAGE_SIZE = 2_000;
 
   private final AcquirerSession session;
   private final LongFunction<AcquirerCall.Builder> callFactory;

@@ -31,6 +31,7 @@ import dev.lantern.payments.shard.ShardLeader;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Runs the resolver and the void sender, and serves settlement requests, for one term. */
@@ -58,8 +59,8 @@ final class SettlementService implements SettlementLeader {
     this.voidSender = new VoidSender(context, state.getShardState(), state.getVoids());
 
     leadership.registerHandler(SettlementCommand.getDefaultInstance(), this::handleCommand);
-    leadership.registerHandler(CheckTransactions.getDefaultInstance(), this::handleCheck);
-    leadership.registerHandler(ReadBatchPage.getDefaultInstance(), this::handlePageRead);
+    registerBulkHandler(CheckTransactions.getDefaultInstance(), this::handleCheck);
+    registerBulkHandler(ReadBatchPage.getDefaultInstance(), this::handlePageRead);
     leadership.registerConfirmedRead(GetBatchStatus.getDefaultInstance(), this::readStatus);
     leadership.registerConfirmedRead(
         ListSettledBatches.getDefaultInstance(), this::readSettledBatches);
@@ -92,6 +93,16 @@ final class SettlementService implements SettlementLeader {
     dispatcher.stop();
     resolver.stop();
     voidSender.stop();
+  }
+
+  private <M extends Message> void registerBulkHandler(
+      M prototype, BiConsumer<M, Consumer<Message>> handler) {
+    leader
+        .getLeadership()
+        .registerHandler(
+            prototype,
+            (request, responder) ->
+                leader.submitBulkRead(() -> handler.accept(request, responder)));
   }
 
   private boolean isHeld() {
@@ -140,9 +151,22 @@ final class SettlementService implements SettlementLeader {
   }
 
   private void handlePageRead(ReadBatchPage request, Consumer<Message> responder) {
+    readPages(request, new ArrayList<>(), responder);
+  }
+
+  /** Each page is a bulk read of its own, so that payments pass between them. */
+  private void readPages(
+      ReadBatchPage request, List<BatchPage> pages, Consumer<Message> responder) {
     BatchPage page = state.getBatches(request.getAcquirer()).readPage(request);
-    if (page != null) {
-      responder.accept(page);
+    if (page == null) {
+      return;
+    }
+    pages.add(page);
+    if (page.getNextCursor() != 0 && pages.size() <= request.getFollowingPageCount()) {
+      ReadBatchPage nextRequest = request.toBuilder().setCursor(page.getNextCursor()).build();
+      leader.submitBulkRead(() -> readPages(nextRequest, pages, responder));
+    } else {
+      responder.accept(pages.removeFirst().toBuilder().addAllFollowingPages(pages).build());
     }
   }
 

@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -25,7 +26,10 @@ import java.util.stream.IntStream;
 
 /** Settlement requests to the shard leaders about one acquirer. Each is repeated until answered. */
 final class ShardRequests {
-  private static final int SHARDS_PER_BULK_STEP = 6;
+  /** The pages of all scans arrive on one gateway loop, which also serves payments. */
+  private static final int MAX_SCAN_COUNT = 4;
+
+  private static final int PAGES_PER_REQUEST = 8;
 
   private final AcquirerSession session;
   private final String acquirer;
@@ -36,12 +40,13 @@ final class ShardRequests {
   }
 
   /**
-   * Runs steps that each hold a shard's loop for up to a millisecond. Only a few shards get one at
-   * a time, since payments wait behind every such request that is queued on their loop.
+   * Runs {@code scan} for each of {@code shards}, a few at a time. Consecutive shards share a
+   * leader's store, so each acquirer takes them in a scattered order of its own.
    */
-  <T> void runBulkSteps(Collection<T> items, BiConsumer<T, Runnable> step, Runnable onDone) {
-    int maxRunningCount = Math.ceilDiv(session.getShardCount(), SHARDS_PER_BULK_STEP);
-    ConcurrentSteps.runLimited(items, maxRunningCount, step, onDone);
+  void runScans(Collection<Integer> shards, BiConsumer<Integer, Runnable> scan, Runnable onDone) {
+    List<Integer> order = new ArrayList<>(shards);
+    Collections.shuffle(order, new SplittableRandom(acquirer.hashCode()));
+    ConcurrentSteps.runLimited(order, MAX_SCAN_COUNT, scan, onDone);
   }
 
   List<Integer> getShards() {
@@ -104,7 +109,7 @@ final class ShardRequests {
       List<AcquirerTransaction> transactions,
       BiConsumer<AcquirerTransaction, Verdict> visitor,
       Runnable onChecked) {
-    runBulkSteps(
+    ConcurrentSteps.runAll(
         groupByShard(transactions).entrySet(),
         (group, onDone) -> {
           CheckTransactions request = group.getValue().build();
@@ -143,7 +148,11 @@ final class ShardRequests {
       long batchId,
       BiConsumer<List<AcquirerTransaction>, Runnable> pageHandler,
       Runnable onEnd) {
-    var request = ReadBatchPage.newBuilder().setAcquirer(acquirer).setBatchId(batchId);
+    var request =
+        ReadBatchPage.newBuilder()
+            .setAcquirer(acquirer)
+            .setBatchId(batchId)
+            .setFollowingPageCount(PAGES_PER_REQUEST - 1);
     readPage(shard, request, pageHandler, onEnd);
   }
 
@@ -156,11 +165,15 @@ final class ShardRequests {
         shard,
         request.build(),
         BatchPage.getDefaultInstance(),
-        page -> {
-          request.setCursor(page.getNextCursor());
-          pageHandler.accept(
-              page.getItemsList(),
-              page.getNextCursor() == 0
+        response -> {
+          List<BatchPage> pages = new ArrayList<>(response.getFollowingPagesList());
+          pages.addFirst(response);
+          request.setCursor(pages.getLast().getNextCursor());
+          ConcurrentSteps.runLimited(
+              pages,
+              1,
+              (page, onHandled) -> pageHandler.accept(page.getItemsList(), onHandled),
+              request.getCursor() == 0
                   ? onEnd
                   : () -> readPage(shard, request, pageHandler, onEnd));
         });

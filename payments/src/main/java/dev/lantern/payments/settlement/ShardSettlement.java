@@ -178,18 +178,29 @@ public final class ShardSettlement implements SettlementState {
     if (operation.getOutcome() == Outcome.APPROVED
         && operation.getDecision().getTransactionId() == transaction.getTransactionId()
         && operation.getAcquirer().equals(acquirer)) {
-      // A capture may be partial. The match of the final report compares its amount.
-      boolean isSameAmount =
-          transaction.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
-              || operation.getAmount() == transaction.getAmount();
-      return isSameAmount && operation.getCurrency().equals(transaction.getCurrency())
+      return checkApproval(operation, transaction);
+    }
+    return isInOldestBatch(acquirer, reference) ? Verdict.STRAY : Verdict.LATER_STRAY;
+  }
+
+  private Verdict checkApproval(Operation approval, AcquirerTransaction transaction) {
+    if (!approval.getCurrency().equals(transaction.getCurrency())) {
+      return Verdict.WRONG_AMOUNT;
+    }
+    if (transaction.getKind() != TransactionKind.TRANSACTION_KIND_CAPTURE) {
+      return approval.getAmount() == transaction.getAmount()
           ? Verdict.CONFIRMED
           : Verdict.WRONG_AMOUNT;
     }
+    // A capture may be partial. The match of the final report compares its amount.
+    return isInOldestBatch(approval.getAcquirer(), shard.getCaptureReference(approval))
+        ? Verdict.CONFIRMED
+        : Verdict.CAPTURED_LATER;
+  }
+
+  private boolean isInOldestBatch(String acquirer, long reference) {
     ShardBatches batches = getBatches(acquirer);
-    return batches.getBatchId(reference) == batches.getOldestBatchId()
-        ? Verdict.STRAY
-        : Verdict.LATER_STRAY;
+    return batches.getBatchId(reference) == batches.getOldestBatchId();
   }
 
   private boolean isOwnReference(long reference) {

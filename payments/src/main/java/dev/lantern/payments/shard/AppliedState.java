@@ -101,6 +101,11 @@ final class AppliedState implements ShardState {
   }
 
   @Override
+  public long getCaptureReference(Operation payment) {
+    return lifecycle.getState(payment).getCaptureReference();
+  }
+
+  @Override
   public long getJournalTimeMs() {
     return journalTimeMs;
   }

@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * sequence number that were not pending.
  */
 final class LedgerAuditor {
-  private static final int RECORDS_PER_SLICE = 500;
-  private static final int MERCHANTS_PER_SLICE = 200;
-  private static final long SLICE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final int RECORD_BYTES_PER_SLICE = 32 * 1024;
+  private static final int MERCHANTS_PER_SLICE = 80;
+  private static final long SLICE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final Scheduler scheduler;
   private final ShardStorage storage;
@@ -75,7 +75,7 @@ final class LedgerAuditor {
     private final long expectedRecordCount;
     private Cancellable timer = () -> {};
     private long nextSequence = 1;
-    private int sliceRecordCount;
+    private int sliceBytes;
 
     private Run(long auditId, long journalIndex) {
       this.auditId = auditId;
@@ -103,9 +103,9 @@ final class LedgerAuditor {
     }
 
     private void scanRecords() {
-      sliceRecordCount = 0;
+      sliceBytes = 0;
       storage.scanRecords(nextSequence, this::visitRecord);
-      if (sliceRecordCount < RECORDS_PER_SLICE) {
+      if (sliceBytes < RECORD_BYTES_PER_SLICE) {
         nextSequence = endSequence;
       }
     }
@@ -119,7 +119,8 @@ final class LedgerAuditor {
         report.setRecordCount(report.getRecordCount() + 1);
       }
       nextSequence = sequence + 1;
-      return ++sliceRecordCount < RECORDS_PER_SLICE;
+      sliceBytes += record.length;
+      return sliceBytes < RECORD_BYTES_PER_SLICE;
     }
 
     private void finishAudit() {

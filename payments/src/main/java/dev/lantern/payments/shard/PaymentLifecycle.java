@@ -162,7 +162,7 @@ final class PaymentLifecycle {
         .toList();
   }
 
-  private PaymentState getState(Operation payment) {
+  PaymentState getState(Operation payment) {
     byte[] value = storage.findEntry(createKey(TableKeys.PAYMENT_STATE, payment.getReference()));
     return value == null
         ? getStateAfter(payment)

@@ -27,6 +27,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
   public record Environment(
       Scheduler scheduler,
       Rpc rpc,
+      BulkReadQueue bulkReads,
       Topology topology,
       List<AcquirerProfile> acquirers,
       SettlementState.Loader settlementLoader) {}
@@ -80,13 +81,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
 
   @Override
   public void startLeading(Leadership leadership) {
-    leader =
-        new PaymentShardLeader(
-            environment.scheduler(),
-            environment.topology(),
-            environment.acquirers(),
-            state,
-            leadership);
+    leader = new PaymentShardLeader(environment, state, leadership);
   }
 
   @Override

@@ -39,6 +39,7 @@ final class PaymentShardLeader implements ShardLeader {
 
   private final Scheduler scheduler;
   private final Topology topology;
+  private final BulkReadQueue bulkReads;
   private final AppliedState state;
   private final Leadership leadership;
   private final Proposer proposer;
@@ -48,15 +49,13 @@ final class PaymentShardLeader implements ShardLeader {
   private final AuthorizationExpirer expirer;
   private Cancellable sweepTimer;
   private boolean hasSkippedSequences;
+  private boolean isStopped;
 
   PaymentShardLeader(
-      Scheduler scheduler,
-      Topology topology,
-      List<AcquirerProfile> acquirers,
-      AppliedState state,
-      Leadership leadership) {
-    this.scheduler = scheduler;
-    this.topology = topology;
+      PaymentShard.Environment environment, AppliedState state, Leadership leadership) {
+    this.scheduler = environment.scheduler();
+    this.topology = environment.topology();
+    this.bulkReads = environment.bulkReads();
     this.state = state;
     this.leadership = leadership;
     this.proposer = new Proposer(scheduler, leadership, state.getJournalTimeMs());
@@ -65,7 +64,7 @@ final class PaymentShardLeader implements ShardLeader {
         new InDoubtTracker(
             state.getOperations(),
             leadership.getEpoch(),
-            getOverdueNanos(acquirers),
+            getOverdueNanos(environment.acquirers()),
             settlement::resolveOperation);
     IntentService intents =
         new IntentService(
@@ -93,6 +92,15 @@ final class PaymentShardLeader implements ShardLeader {
   }
 
   @Override
+  public void submitBulkRead(Runnable read) {
+    bulkReads.submitRead(() -> {
+      if (!isStopped) {
+        read.run();
+      }
+    });
+  }
+
+  @Override
   public void proposeCommand(ByteString command, Runnable onApplied) {
     proposer.proposeCommand(
         ShardCommand.newBuilder().setSettlement(command), unused -> onApplied.run());
@@ -110,6 +118,7 @@ final class PaymentShardLeader implements ShardLeader {
   }
 
   void stop() {
+    isStopped = true;
     sweepTimer.cancel();
     expirer.stop();
     settlement.stop();
@@ -137,8 +146,12 @@ final class PaymentShardLeader implements ShardLeader {
         query -> state.getLedger().getBalance(query.getMerchant()));
     leadership.registerConfirmedRead(
         GetShardStatistics.getDefaultInstance(), query -> inDoubtTracker.getStatistics());
-    leadership.registerConfirmedRead(
-        ExportOperations.getDefaultInstance(), query -> ExportPageReader.readPage(state, query));
+    leadership.registerHandler(ExportOperations.getDefaultInstance(), this::handleExport);
+  }
+
+  private void handleExport(ExportOperations query, Consumer<Message> responder) {
+    leadership.confirmLeadership(
+        () -> submitBulkRead(() -> responder.accept(ExportPageReader.readPage(state, query))));
   }
 
   /** Needs no confirmation: work from a stale leader is late or repeated, but never wrong. */

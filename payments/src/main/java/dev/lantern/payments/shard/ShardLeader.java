@@ -12,6 +12,9 @@ public interface ShardLeader {
   /** Returns the term's view, reads and handlers. Commands go through this interface instead. */
   Leadership getLeadership();
 
+  /** Runs {@code read} when the {@link BulkReadQueue} allows, or never if the term ends first. */
+  void submitBulkRead(Runnable read);
+
   /** Proposes a command for {@link SettlementState#applyCommand}. */
   void proposeCommand(ByteString command, Runnable onApplied);
 

@@ -29,6 +29,9 @@ public interface ShardState {
   /** Returns the pending or final operation, or null if the shard does not know it. */
   @Nullable Operation findOperation(long reference);
 
+  /** Returns the reference of the pending or approved capture of {@code payment}, or 0. */
+  long getCaptureReference(Operation payment);
+
   /** Returns a live view of the pending operations, in ascending order of reference. */
   Collection<OpenOperation> getOpenOperations();
 

@@ -303,7 +303,12 @@ final class SimulatedShards {
 
   PaymentShard.Environment createEnvironment(String store, SettlementState.Loader loader) {
     return new PaymentShard.Environment(
-        getProcess(store), getRpc(store), topology, List.of(), loader);
+        getProcess(store),
+        getRpc(store),
+        new BulkReadQueue(getProcess(store)),
+        topology,
+        List.of(),
+        loader);
   }
 
   private void publishView() {

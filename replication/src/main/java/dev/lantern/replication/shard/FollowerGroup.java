@@ -24,8 +24,11 @@ import org.slf4j.LoggerFactory;
 final class FollowerGroup {
   private static final Logger LOG = LoggerFactory.getLogger(FollowerGroup.class);
 
-  /** A follower this close to the leader delays commits little when it becomes required. */
+  /** A follower that is further behind the leader never becomes required. */
   private static final int JOIN_LAG_TICKS = 5;
+
+  /** A follower that is no further behind delays commits little when it becomes required. */
+  private static final int PROMPT_LAG_TICKS = 2;
 
   /** How long a candidate waits for the remaining replicas once it has a valid set. */
   private static final int INSTALL_GRACE_TICKS = 3;
@@ -44,6 +47,9 @@ final class FollowerGroup {
   private Set<Member> requiredMembers = Set.of();
   private long round;
   private int tickCount;
+
+  /** Whether commits wait until the set is installed or a failed member has left it. */
+  private boolean needsMember = true;
 
   FollowerGroup(
       ShardContext context, ClusterView view, StateMachine stateMachine, long termStartIndex) {
@@ -133,7 +139,7 @@ final class FollowerGroup {
     tickCount++;
     history.recordTick(Math.max(ownDurableIndex, termStartIndex), round);
     rejoinBackoff.handleTick();
-    streamsByNode.values().forEach(FollowerStream::handleTick);
+    streamsByNode.values().forEach(stream -> stream.handleTick(needsMember));
     MembershipChange pendingChange = inSyncSet.getPendingChange();
     if (pendingChange != null && tickCount % ReplicationSettings.HEARTBEAT_TICKS == 0) {
       context.loop().witness().accept(pendingChange);
@@ -144,10 +150,11 @@ final class FollowerGroup {
   void reviewMembership(long ownDurableIndex) {
     List<Member> eligibleMembers = findHealthyMembers();
     inSyncSet.updateBase(eligibleMembers);
-    boolean isSetImpaired =
-        eligibleMembers.size() + 1 < inSyncSet.getConfiguration().getInSyncCount();
+    needsMember =
+        !isInstalled()
+            || eligibleMembers.size() + 1 < inSyncSet.getConfiguration().getInSyncCount();
     updateStreams();
-    updateJoiningMembers(isSetImpaired);
+    updateJoiningMembers();
     joiningMembers.stream().filter(this::holdsCommittedEntries).forEach(eligibleMembers::add);
     eligibleMembers.addFirst(context.getSelf());
     boolean isReady =
@@ -217,19 +224,25 @@ final class FollowerGroup {
     }
   }
 
-  private void updateJoiningMembers(boolean ignoresBackoff) {
+  private void updateJoiningMembers() {
     Set<Member> previousMembers = Set.copyOf(joiningMembers);
     joiningMembers.clear();
     for (FollowerStream stream : streamsByNode.values()) {
       Member member = stream.getMember();
-      if (member == null || inSyncSet.containsMember(member)) {
+      String node = stream.getNode();
+      if (inSyncSet.containsMember(member)) {
         continue;
       }
-      if (stream.isBehind(history, FAILURE_TIMEOUT_TICKS)) {
-        rejoinBackoff.recordBehind(stream.getNode());
-      } else if (previousMembers.contains(member)
-          || (!stream.isBehind(history, JOIN_LAG_TICKS)
-              && (ignoresBackoff || rejoinBackoff.allowsJoin(stream.getNode())))) {
+      if (member == null || stream.isBehind(history, FAILURE_TIMEOUT_TICKS)) {
+        rejoinBackoff.recordBehind(node);
+        continue;
+      }
+      if (stream.isBehind(history, PROMPT_LAG_TICKS)) {
+        rejoinBackoff.recordLate(node);
+      }
+      boolean mayJoin = needsMember || context.isLogReplica(node) || rejoinBackoff.allowsJoin(node);
+      if (previousMembers.contains(member)
+          || (mayJoin && !stream.isBehind(history, JOIN_LAG_TICKS))) {
         joiningMembers.add(member);
       }
     }

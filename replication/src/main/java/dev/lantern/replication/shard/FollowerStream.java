@@ -19,6 +19,9 @@ final class FollowerStream {
   /** Allows 30 MB/s a shard at a 60 ms round trip, and bounds what a hung follower buffers. */
   private static final long MAX_IN_FLIGHT_BYTES = 2L << 20;
 
+  /** A transfer cannot be resumed, so it outlasts a far longer silence than a member may. */
+  private static final int SNAPSHOT_TIMEOUT_TICKS = 200;
+
   private record InFlightRange(long previousIndex, long lastIndex, long byteCount) {}
 
   private final ShardContext context;
@@ -103,11 +106,11 @@ final class FollowerStream {
 
   /** Returns the index after which the leader must keep its log for this follower. */
   long getRetainedIndex() {
-    if (isSilent()) {
-      return Long.MAX_VALUE;
-    }
     if (snapshot != null) {
       return snapshot.getPosition().getIndex();
+    }
+    if (isSilent()) {
+      return Long.MAX_VALUE;
     }
     return inFlightRanges.isEmpty() ? nextIndex - 1 : inFlightRanges.getFirst().previousIndex();
   }
@@ -124,12 +127,13 @@ final class FollowerStream {
     closeSnapshot();
   }
 
-  void handleTick() {
-    silentTicks = Math.min(silentTicks + 1, ReplicationSettings.FAILURE_TIMEOUT_TICKS);
-    if (isSilent()) {
+  /** {@code isUrgent} tells that commits wait for a new member. */
+  void handleTick(boolean isUrgent) {
+    silentTicks = Math.min(silentTicks + 1, SNAPSHOT_TIMEOUT_TICKS);
+    if (silentTicks == SNAPSHOT_TIMEOUT_TICKS) {
       closeSnapshot();
     } else if (snapshot != null) {
-      snapshot.handleTick();
+      snapshot.handleTick(isUrgent);
     }
   }
 

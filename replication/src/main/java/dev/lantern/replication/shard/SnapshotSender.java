@@ -5,17 +5,22 @@ import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.ShardMessage;
 import dev.lantern.replication.proto.SnapshotChunk;
 import dev.lantern.replication.proto.SnapshotResult;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends one snapshot. One chunk is outstanding at a time and at most one starts in each tick, which
- * caps a rebuild at 20 MiB/s a shard and so protects live traffic.
+ * Sends one snapshot, with one chunk outstanding at a time.
+ *
+ * <p>After each chunk it pauses in proportion to the time that the two stores spent on it. A
+ * rebuild thus slows down when either is busy, and leaves both enough for live traffic.
  */
 final class SnapshotSender {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
   private static final int RETRANSMIT_TICKS = 20;
+  private static final int PAUSE_FACTOR = 3;
+  private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final ShardContext context;
   private final String node;
@@ -25,6 +30,11 @@ final class SnapshotSender {
   private @Nullable ByteString chunk;
   private int ticksUntilSend;
   private boolean isClosed;
+  private long sentNanos;
+  private long pauseEndNanos;
+
+  /** The shortest time from one chunk's send until the next was ready: about one round trip. */
+  private long shortestCycleNanos = Long.MAX_VALUE;
 
   SnapshotSender(ShardContext context, String node, SnapshotReader reader) {
     this.context = context;
@@ -43,8 +53,11 @@ final class SnapshotSender {
     return sequence;
   }
 
-  void handleTick() {
-    if (chunk != null && --ticksUntilSend <= 0) {
+  /** {@code isUrgent} skips the pauses, because commits wait for a new member. */
+  void handleTick(boolean isUrgent) {
+    boolean isPaused = !isUrgent && getNowNanos() - pauseEndNanos < 0;
+    if (chunk != null && !isPaused && --ticksUntilSend <= 0) {
+      sentNanos = getNowNanos();
       ticksUntilSend = RETRANSMIT_TICKS;
       SnapshotChunk.Builder message =
           SnapshotChunk.newBuilder()
@@ -76,6 +89,19 @@ final class SnapshotSender {
   private void readChunk() {
     chunk = null;
     ticksUntilSend = 0;
-    reader.readChunk(data -> chunk = isClosed ? null : data);
+    reader.readChunk(data -> {
+      chunk = isClosed ? null : data;
+      pauseEndNanos = getNowNanos() + (sequence == 0 ? 0 : computePauseNanos());
+    });
+  }
+
+  private long computePauseNanos() {
+    long cycleNanos = getNowNanos() - sentNanos;
+    shortestCycleNanos = Math.min(shortestCycleNanos, cycleNanos);
+    return Math.min(PAUSE_FACTOR * (cycleNanos - shortestCycleNanos), MAX_PAUSE_NANOS);
+  }
+
+  private long getNowNanos() {
+    return context.loop().scheduler().getMonotonicNanos();
   }
 }

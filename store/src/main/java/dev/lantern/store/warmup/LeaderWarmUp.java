@@ -1,5 +1,6 @@
 package dev.lantern.store.warmup;
 
+import dev.lantern.payments.shard.BulkReadQueue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
@@ -96,7 +97,7 @@ public final class LeaderWarmUp implements WarmUpRunner.Workload {
         new MemoryShardStorage(loop),
         new PaymentShard.Environment(
             loop,
-            loop.getRpc(),
+            loop.getRpc(), new BulkReadQueue(loop),
             new Topology(List.of(), 1),
             acquirers,
             ShardSettlement.createLoader(loop, acquirers)));

@@ -1,0 +1,65 @@
+package dev.lantern.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.common.runtime.Location;
+import dev.lantern.replication.proto.ShardMessage;
+import dev.lantern.replication.proto.SnapshotChunk;
+import dev.lantern.simulation.machine.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The rebuild of a wiped store that stalls in the middle of a snapshot. */
+class SnapshotTransferTest {
+  private final SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+  private final Machine store = fixture.findStore(Location.B);
+
+  /** The chunks sent for shard 1. */
+  private final List<SnapshotChunk> chunks = new ArrayList<>();
+
+  SnapshotTransferTest() {
+    fixture.startPayments(6_000);
+    // Checkpoints let the leaders trim their journals.
+    fixture.runFor(Duration.ofSeconds(30));
+    store.kill();
+    store.damageDisk(Machine.DiskDamage.WIPE);
+    fixture.cluster.setMessageObserver(message -> {
+      if (message instanceof ShardMessage sent && sent.getShard() == 1 && sent.hasSnapshotChunk()) {
+        chunks.add(sent.getSnapshotChunk());
+      }
+    });
+    fixture.runFor(Duration.ofSeconds(3));
+    store.start();
+    fixture.waitUntil("the transfer runs", () -> chunks.size() >= 3, Duration.ofSeconds(10));
+  }
+
+  @Test
+  void continuesTheSameTransferAfterASilence() {
+    stallStore(Duration.ofSeconds(3));
+
+    fixture.waitUntil("it is rebuilt", fixture.cluster::isFullyRedundant, Duration.ofSeconds(30));
+    assertThat(chunks)
+        .map(SnapshotChunk::getTransferId)
+        .containsOnly(chunks.getFirst().getTransferId());
+  }
+
+  @Test
+  void pausesAfterAChunkThatTheStoreWasSlowToWrite() {
+    stallStore(Duration.ofMillis(500));
+    int chunkCount = chunks.size();
+
+    fixture.runFor(Duration.ofSeconds(1));
+    assertThat(chunks).hasSize(chunkCount);
+
+    fixture.runFor(Duration.ofSeconds(1));
+    assertThat(chunks).hasSizeGreaterThan(chunkCount + 2);
+  }
+
+  private void stallStore(Duration duration) {
+    store.setPaused(true);
+    fixture.runFor(duration);
+    store.setPaused(false);
+  }
+}
