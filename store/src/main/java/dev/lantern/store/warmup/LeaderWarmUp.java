@@ -1,6 +1,5 @@
 package dev.lantern.store.warmup;
 
-import dev.lantern.payments.shard.BulkReadQueue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
@@ -17,6 +16,7 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OutcomeResponse;
 import dev.lantern.payments.proto.RecordOutcome;
 import dev.lantern.payments.settlement.ShardSettlement;
+import dev.lantern.payments.shard.BulkReadQueue;
 import dev.lantern.payments.shard.PaymentShard;
 import dev.lantern.replication.shard.StateMachine;
 import dev.lantern.replication.storage.MemoryShardStorage;
@@ -97,7 +97,8 @@ public final class LeaderWarmUp implements WarmUpRunner.Workload {
         new MemoryShardStorage(loop),
         new PaymentShard.Environment(
             loop,
-            loop.getRpc(), new BulkReadQueue(loop),
+            loop.getRpc(),
+            new BulkReadQueue(loop),
             new Topology(List.of(), 1),
             acquirers,
             ShardSettlement.createLoader(loop, acquirers)));
