@@ -118,3 +118,36 @@ restarted, one of them had every connection. In the second period it served 8,50
 of its cores, and then suddenly 34,000/s. The first guess was a stuck admission limit. The likelier
 cause is the page faults of a heap that grows under load, which [scale-out.md](scale-out.md) isolated
 at the same time.
+
+## Run 4: 30 minutes of random faults
+
+Commit f1d7452 with the new HAProxy file, so with a heap that still grew under
+load. The 61 faults were drawn with seeds 1, 2 and 3, one for each 10 minutes, from three lists. The
+first list hit the third location too often, so the others had more site faults and shorter gaps. A
+fault began 8 to 37 s after the last had ended, often before its recovery was complete.
+
+| Fault | Count |
+| --- | --- |
+| Power loss on everything; on one machine | 5; 18 |
+| SIGKILL on one machine | 3 |
+| Pause of a site for 8 s; of one machine for 6 s | 6; 3 |
+| Partitions of 8 to 15 s: sites, witnesses, database, acquirers or one machine | 26, of which 8 were one-way |
+
+Of 21,601,266 payments, 11,702 failed (0.054%) and none stayed unresolved. There were 12 takeovers,
+each caused by a fault of the active site, and no invalid response. Added latency was p50 159 ms and
+p99 13.4 s.
+
+| Observation | Figure |
+| --- | --- |
+| Power loss on everything | First approval after 10 to 12 s, recovered after 20 to 25 s. The amount of data made no difference. |
+| Active site isolated or cut off from the witnesses | Epoch changed within 2 s. Recovered after 4 to 10 s, sooner with JVMs that had run for minutes. |
+| Active site paused behind its live load balancer | First approval after 4 s, when HAProxy closed the connections; recovered after 8 to 15 s |
+| One active gateway paused | Half the payments waited 5 s, until the generator's PING timed out |
+| Cut between the sites, or standby paused | No refusal; p99 about 1 s for one second |
+
+The paused gateway misses the 1.5 s that the sandbox's edge achieves. HAProxy can close a server's
+connections when its check fails, but not only when the check times out, and a gateway that is shutting
+down refuses checks while it finishes payments. The guide now tells merchants to use a timeout.
+
+After two of the takeovers, and after a store's return, about 500 requests/s were refused for up to a
+minute at normal latency. The cause was not isolated; uneven connections are the likely one.
