@@ -1,5 +1,6 @@
 package dev.lantern.replication.shard;
 
+import dev.lantern.common.collections.SequenceMap;
 import com.google.protobuf.Message;
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Address;
@@ -29,7 +30,7 @@ public final class ShardClient {
   private final Scheduler scheduler;
   private final Rpc rpc;
   private final Topology topology;
-  private final Set<OpenRequest<?>> openRequests = new LinkedHashSet<>();
+  private final SequenceMap<OpenRequest<?>> openRequests = new SequenceMap<>();
   private final @Nullable Address[] leaderAddresses;
   private final long[] leaderTerms;
   private final long[] lastResponseNanosByShard;
@@ -58,7 +59,7 @@ public final class ShardClient {
             topology.getShardAddress(configuration.getLeader().getNode(), shard);
       }
     }
-    for (OpenRequest<?> request : openRequests) {
+    for (OpenRequest<?> request : openRequests.values()) {
       if (request.sentTerm != leaderTerms[request.shard]) {
         request.retryDelayNanos = FIRST_RETRY_DELAY_NANOS;
         request.transmit(scheduler.getMonotonicNanos());
@@ -81,13 +82,13 @@ public final class ShardClient {
     OpenRequest<R> openRequest =
         new OpenRequest<>(
             shard, request, responsePrototype, nowNanos + timeoutNanos, onResponse, onTimeout);
-    openRequests.add(openRequest);
+    openRequests.add(openRequest.number, openRequest);
     openRequest.transmit(nowNanos);
   }
 
   /** Times out the open requests of {@code type} now, oldest first. Their results are unknown. */
   public void expireRequests(Class<? extends Message> type) {
-    timeOutRequests(openRequests.stream().filter(request -> request.type == type).toList());
+    timeOutRequests(openRequests.values().stream().filter(request -> request.type == type).toList());
   }
 
   public int getOpenRequestCount() {
@@ -97,7 +98,7 @@ public final class ShardClient {
   private void sweepRequests() {
     long nowNanos = scheduler.getMonotonicNanos();
     List<OpenRequest<?>> expiredRequests = new ArrayList<>();
-    for (OpenRequest<?> request : openRequests) {
+    for (OpenRequest<?> request : openRequests.values()) {
       if (nowNanos - request.deadlineNanos >= 0) {
         expiredRequests.add(request);
       } else if (nowNanos - request.sentNanos >= request.retryDelayNanos
@@ -122,7 +123,7 @@ public final class ShardClient {
 
   private void timeOutRequests(List<OpenRequest<?>> requests) {
     for (OpenRequest<?> request : requests) {
-      openRequests.remove(request);
+      openRequests.remove(request.number);
       request.call.cancel();
       request.onTimeout.run();
     }
@@ -156,7 +157,7 @@ public final class ShardClient {
               request,
               responsePrototype,
               response -> {
-                openRequests.remove(this);
+                openRequests.remove(number);
                 lastResponseNanosByShard[shard] = scheduler.getMonotonicNanos();
                 highestAnsweredNumbersByShard[shard] =
                     Math.max(highestAnsweredNumbersByShard[shard], number);
