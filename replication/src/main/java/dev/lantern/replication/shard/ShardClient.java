@@ -1,7 +1,7 @@
 package dev.lantern.replication.shard;
 
-import dev.lantern.common.collections.SequenceMap;
 import com.google.protobuf.Message;
+import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Scheduler;
@@ -9,9 +9,7 @@ import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.ShardConfiguration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -88,7 +86,8 @@ public final class ShardClient {
 
   /** Times out the open requests of {@code type} now, oldest first. Their results are unknown. */
   public void expireRequests(Class<? extends Message> type) {
-    timeOutRequests(openRequests.values().stream().filter(request -> request.type == type).toList());
+    timeOutRequests(
+        openRequests.values().stream().filter(request -> request.type == type).toList());
   }
 
   public int getOpenRequestCount() {

@@ -82,7 +82,7 @@ final class Scans {
   private static long findBufferedBlock(List<WriteBuffer> buffers, long minimumNumber) {
     long lowestNumber = NO_BLOCK;
     for (WriteBuffer buffer : buffers) {
-      Long number = buffer.blocksByNumber.ceilingKey(minimumNumber);
+      Long number = buffer.blockNumbers.ceiling(minimumNumber);
       lowestNumber = number == null ? lowestNumber : Math.min(lowestNumber, number);
     }
     return lowestNumber;

@@ -3,10 +3,13 @@ package dev.lantern.store.storage;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.Arrays;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
@@ -18,7 +21,11 @@ final class WriteBuffer {
   private static final int INDEX_ENTRY_BYTES = 48;
   private static final int TREE_ENTRY_BYTES = 96;
 
-  final NavigableMap<Long, RecordBlock> blocksByNumber = new TreeMap<>();
+  final Long2ObjectHashMap<RecordBlock> blocksByNumber = new Long2ObjectHashMap<>();
+
+  /** The keys of {@code blocksByNumber}, for scans. Only a new block pays for the tree. */
+  final NavigableSet<Long> blockNumbers = new TreeSet<>();
+
   final Long2LongHashMap sequencesByHash;
 
   /** An empty value is a deletion. */
@@ -38,9 +45,14 @@ final class WriteBuffer {
   }
 
   void putRecord(long sequence, byte[] record) {
-    blocksByNumber
-        .computeIfAbsent(RecordBlock.getBlockNumber(sequence), _ -> new RecordBlock())
-        .addRecord(sequence, record);
+    long blockNumber = RecordBlock.getBlockNumber(sequence);
+    RecordBlock block = blocksByNumber.get(blockNumber);
+    if (block == null) {
+      block = new RecordBlock();
+      blocksByNumber.put(blockNumber, block);
+      blockNumbers.add(blockNumber);
+    }
+    block.addRecord(sequence, record);
     byteCount += record.length;
   }
 
@@ -58,11 +70,11 @@ final class WriteBuffer {
 
   /** Adds the rows in key order, in which RocksDB inserts them fastest. */
   void addRowsTo(WriteBatch batch, Database database) throws RocksDBException {
-    for (var block : blocksByNumber.entrySet()) {
+    for (long blockNumber : blockNumbers) {
       batch.merge(
           database.getFamily(Table.RECORDS),
-          Numbers.encodeKey(block.getKey()),
-          block.getValue().encodeBlock());
+          Numbers.encodeKey(blockNumber),
+          blocksByNumber.get(blockNumber).encodeBlock());
     }
     for (long hash : listSortedHashes()) {
       batch.put(
