@@ -35,7 +35,7 @@ of 1.5 s while a 2 x overload begins.
 Wrong guess: rate estimates with a memory of 1 s. One request then counts as 1/s, which is above the
 fair share of a loop at 2 x, and small merchants had 4,451 refusals. A memory of 5 s gave 609.
 
-## With real processes
+## First runs with real processes
 
 One 8-core virtual machine held both sites, the stand-ins and the load generator, with one gateway
 and one store a site. These are single runs, and the generator was itself late by 1 to 3 s at p99.
@@ -55,12 +55,68 @@ requests came again. The handshake limit made it worse, because it counted timer
 stretch with the iteration. Reads are now bounded to 512 KiB an iteration, and handshakes by time.
 No run had a wrong answer or a false takeover.
 
-## Still open
+## The gateway's CPU as the bottleneck
 
-- When the gateway's own CPU is the bottleneck, goodput is 50 to 70% of capacity, not 90%. From the
-  rates above, a refusal costs roughly a fifth of a payment.
-- The backlog then stands in the sockets, where the signal does not see it. A small merchant that
-  shares a connection with a heavy one waits for seconds. The round trip of an HTTP/2 PING would
-  measure that queue.
-- A probe can still time out in the first second of a steep overload.
-- Goodput with the stores as the bottleneck is measured only in simulation.
+The later runs use the method of docs/performance.md: the node under test has a core of its own,
+shared with busy loops to lower its capacity, and the generators and stand-ins have other cores. The
+host was noisy. The same loop served between 5,100/s and 9,900/s within one run, so single runs show
+collapses, but not differences of 10%.
+
+At 2 x, with half the capacity from Zipf merchants and the rest from one merchant on 40 to 60
+connections of its own:
+
+| Version | Goodput | Refusals | Small merchants' added latency, p50 and p99 |
+| --- | --- | --- | --- |
+| 512 KiB an iteration (start) | 5,100/s, with a second of none when the edge closed every connection | 5,200/s | 7,900 and 12,300 ms |
+| 3 ms time slice, round-robin; up to 60% of the reads refused | 6,700/s | 9,800/s | 910 and 1,700 ms |
+| The same; connections with refusals last, their writes delayed by 50 ms; 20% refused (chosen) | 8,600/s | 2,900/s | 210 and 1,400 ms; on quiet connections 200 and 310 ms |
+| Time slice only, no refusals (1.5 x) | 6,500 to 8,000/s | 0 | 12,000 to 14,000 and 13,000 to 19,000 ms; on quiet connections 210 and 290 ms |
+
+The three parts of the third row were not measured separately.
+
+- **Refusing the whole excess cannot work.** At 10,000/s the first version fell from 8,400 served to
+  4,600 served and 23,000 refused a second, which makes a refusal a sixth of a payment. A profile gave
+  a fifth, nearly all in Netty's HTTP/2 codec, TLS and the API key's hash. Merchants that retry every
+  5 s add a fifth of all unserved payments to each second's load, so the refusals grow without bound.
+  Only unread bytes are free. Rendering the 429 body once was kept, but is a small part of that cost.
+- **Round-robin was a wrong guess.** It is fair to connections, and the heavy merchant had most of
+  them. Refusals are what identifies its connections, which is why a fifth are still made.
+- **The PING's round trip was not built.** A client controls it, and could make a gateway shed others.
+  The loop already knows when it leaves input unread.
+- **Short iterations cost socket writes.** With 80 backlogged connections nearly every response had a
+  write of its own, 15% of the profile. A throttled connection now flushes every 50 ms.
+- **The price is paid on shared connections.** With all merchants on the same connections, goodput
+  held (9,000/s), but small merchants waited 7 s at p50. The first version had 7.6 s and half the
+  goodput, although that run also drained the previous one's backlog.
+- **A stopped generator leaves its backlog in the link proxy**, and the gateway serves it. Two early
+  runs measured that by mistake; later ones wait until the gateway is idle.
+
+## Health checks
+
+The edge closed a gateway's connections after one check timed out. It now ignores that timeout if the
+gateway has sent merchants any byte in the last 600 ms. A frozen or cut-off gateway fails the same check
+as before, so the takeover gap is unchanged. Requiring two misses would have added 850 ms.
+
+HAProxy had the same flaw in a worse form: its checks open a new TLS connection, which waited behind
+every other handshake, and two misses closed all sessions of the site. Handshakes now start newest
+first, and the shipped configuration tolerates slow checks.
+
+## The store's CPU as the bottleneck
+
+The simulation had a FIFO of constant capacity. A whole store on a quarter or a third of a core varies
+between 1,000/s and 15,000/s, as compaction, the collector and the JIT take their turns. That found
+four faults:
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A false takeover in each of the first three runs | The worker thread was runnable throughout, but one iteration read up to 1 MiB from each gateway and took over 0.8 s, which counts as a stalled disk. | One read of 64 KiB. Alone, it postponed the takeover but did not prevent it. |
+| No refusal although intents took seconds | Commits came in bursts, and each tick between them counted as an empty queue. | The last delay stands for a second. |
+| Goodput of zero, and payments failed as not sent | Intents were retransmitted after 0.7 s and written after their deadline. | No retransmission while earlier requests are being answered; at most 4,096 open intents a loop |
+| The same for 100 s, in a 30-minute run with that fixed window | Below 2,000/s a full window takes longer than the deadline. No intent then commits in time, so there is no delay to measure. | The window shrinks until responses take a second. |
+
+A drop in capacity by half also looked like a fixed delay, after which the capped samples hid every
+queue. The detector now requires completions to keep falling, and subtracts at most 700 ms. Keeping the
+limit in force after a detection was tried, and made two simulated cases worse.
+
+A trace showed the limit jumping between 0 and 5,000/s from tick to tick, because it was solved from
+one tick's arrivals and completions. Both are now averaged over three to four ticks.

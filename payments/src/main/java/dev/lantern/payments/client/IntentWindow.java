@@ -9,6 +9,9 @@ import java.util.function.LongSupplier;
  * Bounds the requests for intents that one loop has open at one shard. The excess of an overload
  * waits here, where it can still be refused at no cost. At the store it would be written after its
  * deadline, and the store would spend its capacity on payments that then fail as not sent.
+ *
+ * <p>Each slow response or timeout shrinks the window by one slot, and each other response grows
+ * it. However far the shard's capacity falls, its queue is therefore about a second long.
  */
 final class IntentWindow {
   /** A request that ends in exactly one of these calls. */
@@ -22,20 +25,26 @@ final class IntentWindow {
   /** Outlasts a leader change, and leaves half of the send deadline to the shard. */
   static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  static final long SLOW_RESPONSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final int MIN_SLOT_COUNT = 16;
+
   private record WaitingRequest(Request request, long deadlineNanos) {}
 
   private final LongSupplier clock;
   private final Queue<WaitingRequest> waitingRequests = new ArrayDeque<>();
-  private int freeSlotCount;
+  private final int maxSlotCount;
+  private int slotCount;
+  private int openCount;
 
-  IntentWindow(LongSupplier clock, int slotCount) {
+  IntentWindow(LongSupplier clock, int maxSlotCount) {
     this.clock = clock;
-    this.freeSlotCount = slotCount;
+    this.maxSlotCount = Math.max(maxSlotCount, MIN_SLOT_COUNT);
+    this.slotCount = this.maxSlotCount;
   }
 
   void submitRequest(Request request) {
-    if (freeSlotCount > 0) {
-      freeSlotCount--;
+    if (openCount < slotCount) {
+      openCount++;
       request.sendRequest();
     } else {
       waitingRequests.add(new WaitingRequest(request, clock.getAsLong() + WAIT_TIMEOUT_NANOS));
@@ -43,13 +52,15 @@ final class IntentWindow {
     }
   }
 
-  void releaseSlot() {
+  /** Ends a request {@code latencyNanos} after it was sent. */
+  void releaseSlot(long latencyNanos) {
+    openCount--;
+    int change = latencyNanos < SLOW_RESPONSE_NANOS ? 1 : -1;
+    slotCount = Math.clamp(slotCount + change, MIN_SLOT_COUNT, maxSlotCount);
     refuseOverdueRequests();
-    WaitingRequest next = waitingRequests.poll();
-    if (next == null) {
-      freeSlotCount++;
-    } else {
-      next.request().sendRequest();
+    while (openCount < slotCount && !waitingRequests.isEmpty()) {
+      openCount++;
+      waitingRequests.remove().request().sendRequest();
     }
   }
 

@@ -184,17 +184,18 @@ public final class PaymentClient implements OperationSubmitter {
 
     @Override
     public void sendRequest() {
+      long sentNanos = scheduler.getMonotonicNanos();
       shardClient.call(
           shard,
           begin,
           BeginIntentResponse.getDefaultInstance(),
-          Operations.SEND_DEADLINE_NANOS - getAttemptNanos(),
+          Operations.SEND_DEADLINE_NANOS - (sentNanos - beginNanos),
           response -> {
-            getWindow().releaseSlot();
+            getWindow().releaseSlot(scheduler.getMonotonicNanos() - sentNanos);
             handleBeginResponse(response);
           },
           () -> {
-            getWindow().releaseSlot();
+            getWindow().releaseSlot(scheduler.getMonotonicNanos() - sentNanos);
             abandonAttempt();
           });
     }
