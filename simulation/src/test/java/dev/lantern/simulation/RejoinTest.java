@@ -21,7 +21,7 @@ class RejoinTest {
   @Test
   void joinsOnceItAcknowledgesPromptly() {
     runWithStalls(Duration.ofSeconds(10));
-    assertThat(isInAnySet()).isFalse();
+    assertThat(fixture.isInAnySet(store)).isFalse();
 
     fixture.waitUntil("it joins", fixture.cluster::isFullyRedundant, Duration.ofSeconds(2));
   }
@@ -40,11 +40,5 @@ class RejoinTest {
       fixture.submitPayment();
       fixture.runFor(Duration.ofMillis(100));
     }
-  }
-
-  private boolean isInAnySet() {
-    return fixture.cluster.getView().getShardsList().stream()
-        .flatMap(shard -> shard.getInSyncList().stream())
-        .anyMatch(member -> member.getNode().equals(store.getNode().name()));
   }
 }

@@ -115,6 +115,12 @@ final class SettlementFixture {
         .orElseThrow();
   }
 
+  boolean isInAnySet(Machine store) {
+    return cluster.getView().getShardsList().stream()
+        .flatMap(shard -> shard.getInSyncList().stream())
+        .anyMatch(member -> member.getNode().equals(store.getNode().name()));
+  }
+
   void applyToSite(Location site, Consumer<Machine> action) {
     cluster.getMachines().stream().filter(m -> m.getNode().location() == site).forEach(action);
   }

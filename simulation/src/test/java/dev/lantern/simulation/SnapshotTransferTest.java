@@ -57,6 +57,19 @@ class SnapshotTransferTest {
     assertThat(chunks).hasSizeGreaterThan(chunkCount + 2);
   }
 
+  /** The system shard's snapshot is far smaller than the others. */
+  @Test
+  void joinsNoSetWhileAnotherShardReceivesItsSnapshot() {
+    int chunkCount = 0;
+    while (chunks.size() > chunkCount) {
+      assertThat(fixture.isInAnySet(store)).as("in a set after %d chunks", chunks.size()).isFalse();
+      chunkCount = chunks.size();
+      fixture.runFor(Duration.ofMillis(500));
+    }
+
+    fixture.waitUntil("it joins", fixture.cluster::isFullyRedundant, Duration.ofSeconds(6));
+  }
+
   private void stallStore(Duration duration) {
     store.setPaused(true);
     fixture.runFor(duration);

@@ -93,7 +93,8 @@ final class Follower {
         .setRound(append.getRound())
         .setStreamId(append.getStreamId())
         .setDurableIndex(durableIndex)
-        .setDurableVersion(durableVersion);
+        .setDurableVersion(durableVersion)
+        .setIsRebuilding(context.loop().snapshotActivity().isActive());
   }
 
   private void sendResult(String leaderNode, AppendResult.Builder result) {

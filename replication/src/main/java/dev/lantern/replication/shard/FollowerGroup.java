@@ -237,7 +237,7 @@ final class FollowerGroup {
         rejoinBackoff.recordBehind(node);
         continue;
       }
-      if (stream.isBehind(history, PROMPT_LAG_TICKS)) {
+      if (stream.isRebuilding() || stream.isBehind(history, PROMPT_LAG_TICKS)) {
         rejoinBackoff.recordLate(node);
       }
       boolean mayJoin = needsMember || context.isLogReplica(node) || rejoinBackoff.allowsJoin(node);

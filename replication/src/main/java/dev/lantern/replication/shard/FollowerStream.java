@@ -48,6 +48,7 @@ final class FollowerStream {
   private long durableIndex;
   private long durableVersion;
   private long acknowledgedRound;
+  private boolean isRebuilding;
 
   private long timedRound;
   private long timedRoundStartNanos;
@@ -97,6 +98,11 @@ final class FollowerStream {
 
   long getAcknowledgedRound() {
     return acknowledgedRound;
+  }
+
+  /** Returns whether the follower's store is receiving a snapshot of any shard. */
+  boolean isRebuilding() {
+    return isRebuilding;
   }
 
   /** Returns a number that changes whenever the follower stores more of the log or a snapshot. */
@@ -158,6 +164,7 @@ final class FollowerStream {
 
   void handleAppendResult(Member sender, AppendResult result) {
     silentTicks = 0;
+    isRebuilding = result.getIsRebuilding();
     if (!sender.equals(member)) {
       member = sender;
       durableIndex = 0;

@@ -16,4 +16,5 @@ record LoopContext(
     Scheduler scheduler,
     Network network,
     Rpc rpc,
+    SnapshotActivity snapshotActivity,
     Consumer<MembershipChange> witness) {}

@@ -55,6 +55,7 @@ public final class ReplicaNode {
     this.witness =
         new StoreWitnessClient(
             controlScheduler, control.network(), topology, this::createReport, this::publishView);
+    SnapshotActivity snapshotActivity = new SnapshotActivity(controlScheduler);
     for (Loop worker : workerLoops) {
       LoopContext context =
           new LoopContext(
@@ -64,6 +65,7 @@ public final class ReplicaNode {
               worker.scheduler(),
               worker.network(),
               worker.rpc(),
+              snapshotActivity,
               this::submitChange);
       ShardHost host =
           new ShardHost(

@@ -83,6 +83,7 @@ final class SnapshotReceiver {
   }
 
   private void sendResult(String leaderNode, SnapshotChunk chunk, boolean isFinished) {
+    context.loop().snapshotActivity().recordProgress();
     SnapshotResult.Builder result =
         SnapshotResult.newBuilder()
             .setTransferId(chunk.getTransferId())
