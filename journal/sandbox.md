@@ -70,8 +70,8 @@ wrong one. It cannot drop unsynced writes: power loss needs real machines.
   ready, so the next gateway was stopped too early. And one fault's last payments were still in flight
   when the next fault began, which looked like a delay of 9.9 s.
 
-Open: when a site's stores rejoin the in-sync sets, p99 of live payments rises from about 90 ms to
-about 500 ms for 3 s. The cause was not isolated; the stores were cold JVMs on shared cores.
+When a site's stores rejoined the in-sync sets, p99 of live payments rose from about 90 ms to about
+500 ms for 3 s. [settlement-close.md](settlement-close.md#rebuild-and-rejoin) follows that up.
 
 ## Sharing a machine
 
