@@ -7,9 +7,10 @@ import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,16 +29,22 @@ final class Edge implements AutoCloseable {
 
   private static final Duration HOLD_POLL_PERIOD = Duration.ofMillis(20);
 
+  /** Above a check period: the gateway that is seen ready first would get every held connection. */
+  private static final Duration RELEASE_DELAY = Duration.ofMillis(250);
+
   /** How long a gateway that answers "not ready" may finish requests while another is ready. */
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
 
   /** Below the timeout of a check, so a gateway that freezes still fails its very next check. */
   private static final Duration RESPONSE_WINDOW = Duration.ofMillis(600);
 
+  private record HeldConnection(Channel client, long deadlineNanos) {}
+
   private final NetworkConfiguration configuration;
   private final LinkProxy proxy;
   private final Function<NetworkConfiguration.Route, Health> healthCheck;
   private final List<Backend> backends;
+  private final Queue<HeldConnection> heldConnections = new ConcurrentLinkedQueue<>();
   private final ExecutorService checkThreads = Executors.newVirtualThreadPerTaskExecutor();
 
   /** Creates an edge whose {@code healthCheck} blocks for a bounded time. */
@@ -64,10 +71,11 @@ final class Edge implements AutoCloseable {
       proxy.listenForMerchants(
           balancer.listen(),
           balancer.site() == null
-              ? client -> holdUntilReady(client, System.nanoTime() + HOLD_TIMEOUT.toNanos())
+              ? this::acceptConnection
               : client -> forwardConnection(client, siteBackends, Origin.SITE));
     }
     backends.forEach(backend -> checkThreads.execute(() -> monitorBackend(backend)));
+    checkThreads.execute(this::releaseConnections);
   }
 
   @Override
@@ -75,16 +83,36 @@ final class Edge implements AutoCloseable {
     checkThreads.shutdownNow();
   }
 
-  private void holdUntilReady(Channel client, long deadlineNanos) {
-    if (hasReadyBackend() || System.nanoTime() - deadlineNanos >= 0) {
+  private void acceptConnection(Channel client) {
+    if (hasReadyBackend() && heldConnections.isEmpty()) {
       forwardConnection(client, backends, Origin.EDGE);
     } else {
-      client
-          .eventLoop()
-          .schedule(
-              () -> holdUntilReady(client, deadlineNanos),
-              HOLD_POLL_PERIOD.toNanos(),
-              TimeUnit.NANOSECONDS);
+      heldConnections.add(new HeldConnection(client, System.nanoTime() + HOLD_TIMEOUT.toNanos()));
+    }
+  }
+
+  /**
+   * Forwards in the order of arrival, so that the pools that reconnect together after a fault are
+   * spread evenly over the gateways and their loops, whatever short connections came later.
+   */
+  private void releaseConnections() {
+    long lastUnreadyNanos = System.nanoTime();
+    try {
+      while (true) {
+        long nowNanos = System.nanoTime();
+        if (!hasReadyBackend()) {
+          lastUnreadyNanos = nowNanos;
+        }
+        boolean isReady = nowNanos - lastUnreadyNanos > RELEASE_DELAY.toNanos();
+        while (heldConnections.peek() instanceof HeldConnection(Channel client, long deadlineNanos)
+            && (isReady || nowNanos - deadlineNanos >= 0)) {
+          heldConnections.remove();
+          client.eventLoop().submit(() -> forwardConnection(client, backends, Origin.EDGE)).await();
+        }
+        Thread.sleep(HOLD_POLL_PERIOD);
+      }
+    } catch (InterruptedException e) {
+      LOG.debug("Stopped releasing held connections");
     }
   }
 

@@ -14,6 +14,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +33,7 @@ final class EdgeTest {
   private final LinkProxy proxy;
   private final Endpoint edgeEndpoint;
   private final Endpoint siteEndpoint;
+  private volatile @Nullable Host checkDelayedHost;
 
   EdgeTest() throws IOException {
     network = new NetworkFixture(GATEWAY_A1, GATEWAY_A2, GATEWAY_B);
@@ -66,6 +70,21 @@ final class EdgeTest {
     assertThat(isSilent(client)).isTrue();
     setHealth(GATEWAY_B, Health.READY);
     assertThat(network.accept(GATEWAY_B).getInputStream().read()).isEqualTo(1);
+  }
+
+  @Test
+  void spreadsHeldConnectionsOverGatewaysThatAreSeenReadyOneAfterTheOther() throws IOException {
+    for (int index = 0; index < 3; index++) {
+      network.connectAsMerchant(edgeEndpoint).getOutputStream().write(1);
+    }
+    Socket lastClient = network.connectAsMerchant(edgeEndpoint);
+    lastClient.getOutputStream().write(1);
+    assertThat(isSilent(lastClient)).isTrue();
+    checkDelayedHost = GATEWAY_A2;
+    healthByHost.putAll(Map.of(GATEWAY_A1, Health.READY, GATEWAY_A2, Health.READY));
+    for (Host gateway : List.of(GATEWAY_A1, GATEWAY_A1, GATEWAY_A2, GATEWAY_A2)) {
+      assertThat(network.accept(gateway).getInputStream().read()).isEqualTo(1);
+    }
   }
 
   @Test
@@ -131,6 +150,9 @@ final class EdgeTest {
 
   private Health checkHealth(Host gateway) {
     checkCountsByHost.merge(gateway, 1, Integer::sum);
+    if (gateway.equals(checkDelayedHost)) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(40));
+    }
     return healthByHost.getOrDefault(gateway, Health.NOT_READY);
   }
 
