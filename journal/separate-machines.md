@@ -135,7 +135,15 @@ fault began 8 to 37 s after the last had ended, often before its recovery was co
 
 Of 21,601,266 payments, 11,702 failed (0.054%) and none stayed unresolved. There were 12 takeovers,
 each caused by a fault of the active site, and no invalid response. Added latency was p50 159 ms and
-p99 13.4 s.
+p99 13.4 s. No process exited by itself or logged an error, and each store ended with 2.5 GB.
+
+`lantern verify` passed all 16 checks: 20,757,002 approvals, each settled once, and 78,091 stray
+authorizations, all voided. A site that was cut off from the witnesses gave its last approval after
+1,497 ms, and the longest pending time was 219 s. Settlement took about 6 minutes. The checker took
+333 s and 12 GB of temporary files. It bounded the longest outage at 31 s without a violation, which is
+at its limit. That is probably an artefact: payments in flight at the last power loss were submitted
+just before it, so they count against the fault 29 s earlier. The heartbeats could not tell a fully
+isolated site from a paused one, so fencing was checked only for cuts of the witnesses alone.
 
 | Observation | Figure |
 | --- | --- |
