@@ -70,7 +70,7 @@ public record ClusterSettings(
         /* logReplicaCount= */ 2,
         /* shardCount= */ Math.min(coreCount, ClusterConfiguration.DEFAULT_PAYMENT_SHARD_COUNT),
         /* replicasPerSite= */ 2,
-        /* gatewayWorkerCount= */ Math.clamp(coreCount / 8, 1, 16),
+        /* gatewayWorkerCount= */ Math.clamp(coreCount / 5, 1, 16),
         /* storeWorkerCount= */ Math.clamp(coreCount / 16, 1, 4),
         /* standInThreadCount= */ Math.clamp(coreCount / 8, 1, 8),
         heapMb,
