@@ -159,3 +159,14 @@ down refuses checks while it finishes payments. The guide now tells merchants to
 
 After two of the takeovers, and after a store's return, about 500 requests/s were refused for up to a
 minute at normal latency. The cause was not isolated; uneven connections are the likely one.
+
+## Run 5: 30 minutes without a fault
+
+Commit 73ea984, with resident heaps, on the machines of run 3. All 21,601,877 payments were served, with
+no refusal, no pending response and no takeover. Added latency was p50 149.9 ms, p99 233.9 ms, p99.9
+292.5 ms and at most 509.5 ms, against a floor of 120 ms. Each response was checked; the ledger was not.
+The p99 misses the 145 ms target. When sampled in run 3, three of these machines were losing 10 to 29%
+of their time to the host.
+
+A first attempt got only 401s. The script had imported the merchants before any gateway ran, because
+`jq -e` succeeds on empty input, and then used the keys of the failed import.
