@@ -91,6 +91,11 @@ to the shard was rejected too: a lookup cannot see an intent that is still on it
 | Tests that set one node's clock, which the cluster now corrects | They would have passed without testing anything. They now set every clock, as do half of the simulator's clock faults. |
 | The journal's recovery property no longer requires a damaged log to start at or below its commit index | Loosened by this review, for the finding under "Not fixed". Crashes without damage still require it. |
 
+The product and test changes that others landed during this review were read too, except the
+audit's JavaScript, which was skimmed. None had a safety bug or a loosened test. They include a new
+HTTP/2 layer for the acquirers, which got a fuzzer, a map that halts the node on a key out of order
+(each of its users has increasing keys), and reconciliation by digest.
+
 ### Fuzzing
 
 Only form decoding had a fuzzer. Each run took three minutes on one core of a virtual machine.

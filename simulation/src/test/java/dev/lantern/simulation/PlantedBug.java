@@ -55,7 +55,7 @@ enum PlantedBug {
       "only live approvals settle|every approval settles|an uncaptured authorization stays open",
       new Edit(
           "payments.client.PaymentClient",
-          "() -> refuse(Reason.SHARD_TIMEOUT));",
+          "() -> refuseSubmission(Reason.SHARD_TIMEOUT));",
           """
           () -> {
             var call = dev.lantern.payments.acquirer.proto.AcquirerCall.newBuilder();
@@ -63,7 +63,7 @@ enum PlantedBug {
                 .setOperation(Operations.toAcquirerOperation(intent))
                 .setTransactionId(result.getTransactionId());
             acquirerPort.send(call.build(), () -> result.getTransactionId() != 0, _ -> {});
-            refuse(Reason.SHARD_TIMEOUT);
+            refuseSubmission(Reason.SHARD_TIMEOUT);
           });
           """));
 

@@ -148,11 +148,11 @@ public final class PaymentClient implements OperationSubmitter {
     private void beginAttempt() {
       long epoch = lease.getValidEpoch();
       if (epoch == Lease.NO_EPOCH) {
-        refuse(Reason.NO_LEASE);
+        refuseSubmission(Reason.NO_LEASE);
         return;
       }
       if (shard < 1 || shard > paymentShardCount) {
-        answer(new Answer.Rejected(Rejection.PAYMENT_NOT_FOUND));
+        deliverAnswer(new Answer.Rejected(Rejection.PAYMENT_NOT_FOUND));
         return;
       }
       Operation.Builder operation =
@@ -179,7 +179,7 @@ public final class PaymentClient implements OperationSubmitter {
 
     @Override
     public void refuseRequest() {
-      refuse(Reason.SHARD_TIMEOUT);
+      refuseSubmission(Reason.SHARD_TIMEOUT);
     }
 
     @Override
@@ -203,15 +203,15 @@ public final class PaymentClient implements OperationSubmitter {
     private void handleBeginResponse(BeginIntentResponse response) {
       switch (response.getStatus()) {
         case GRANTED -> sendIntent(response);
-        case COMPLETED -> answer(new Answer.Completed(response.getView(), false, 0));
+        case COMPLETED -> deliverAnswer(new Answer.Completed(response.getView(), false, 0));
         case EXISTING -> handleExistingOperation(response.getView());
-        case REJECTED -> answer(new Answer.Rejected(response.getRejection()));
+        case REJECTED -> deliverAnswer(new Answer.Rejected(response.getRejection()));
         case CLAIM_KEY_FIRST -> claimKey();
         case ACQUIRER_DRAINING -> reroutePayment();
         case PAYMENT_BUSY -> waitForCapture();
-        case AT_CAPACITY -> refuse(Reason.AT_CAPACITY);
-        case RECOVERY_HOLD -> refuse(Reason.RECOVERY_HOLD);
-        case WRONG_EPOCH -> refuse(Reason.NO_LEASE);
+        case AT_CAPACITY -> refuseSubmission(Reason.AT_CAPACITY);
+        case RECOVERY_HOLD -> refuseSubmission(Reason.RECOVERY_HOLD);
+        case WRONG_EPOCH -> refuseSubmission(Reason.NO_LEASE);
         case UNRECOGNIZED -> abandonAttempt();
       }
     }
@@ -234,12 +234,12 @@ public final class PaymentClient implements OperationSubmitter {
     private void handleExistingOperation(OperationView view) {
       Operation operation = view.getOperation();
       if (operation.getOutcome() != Outcome.PENDING) {
-        answer(new Answer.Completed(view, true, 0));
+        deliverAnswer(new Answer.Completed(view, true, 0));
       } else if (operation.getAttemptId() == begin.getOperation().getAttemptId()) {
         // The intent is this attempt's own, and it was in doubt before any grant arrived.
         commitResult(operation, view, NOT_SENT);
       } else {
-        answer(new Answer.Pending(view));
+        deliverAnswer(new Answer.Pending(view));
       }
     }
 
@@ -249,7 +249,7 @@ public final class PaymentClient implements OperationSubmitter {
           intent.getReference(),
           result,
           response -> answerOutcome(intent, intentView, response, result.getDurationMicros()),
-          () -> refuse(Reason.SHARD_TIMEOUT));
+          () -> refuseSubmission(Reason.SHARD_TIMEOUT));
     }
 
     private void answerOutcome(
@@ -264,7 +264,7 @@ public final class PaymentClient implements OperationSubmitter {
       if (intentView.hasPayment()) {
         view = view.toBuilder().setPayment(intentView.getPayment()).build();
       }
-      answer(
+      deliverAnswer(
           isPending ? new Answer.Pending(view) : new Answer.Completed(view, false, acquirerMicros));
     }
 
@@ -286,14 +286,14 @@ public final class PaymentClient implements OperationSubmitter {
               isKeyClaimed = true;
               beginAttempt();
             } else {
-              answer(claimAnswer);
+              deliverAnswer(claimAnswer);
             }
           });
     }
 
     private void reroutePayment() {
       if (reservedAcquirer == null) {
-        refuse(Reason.NO_ACQUIRER);
+        refuseSubmission(Reason.NO_ACQUIRER);
         return;
       }
       drainingUntilNanos.put(
@@ -306,20 +306,20 @@ public final class PaymentClient implements OperationSubmitter {
       if (scheduler.getMonotonicNanos() - submittedNanos < BUSY_TIMEOUT_NANOS) {
         scheduler.schedule(BUSY_RETRY_DELAY_NANOS, this::beginAttempt);
       } else {
-        refuse(Reason.PAYMENT_BUSY);
+        refuseSubmission(Reason.PAYMENT_BUSY);
       }
     }
 
     private void abandonAttempt() {
       reporter.reportAbandonment(shard, begin);
-      refuse(Reason.SHARD_TIMEOUT);
+      refuseSubmission(Reason.SHARD_TIMEOUT);
     }
 
-    private void refuse(Reason reason) {
-      answer(new Answer.Unavailable(reason));
+    private void refuseSubmission(Reason reason) {
+      deliverAnswer(new Answer.Unavailable(reason));
     }
 
-    private void answer(Answer answer) {
+    private void deliverAnswer(Answer answer) {
       releaseAcquirer();
       unansweredCount--;
       boolean hasLease = lease.getValidEpoch() != Lease.NO_EPOCH;

@@ -114,17 +114,17 @@ final class BatchSubmission {
   private void awaitVoids(BatchProgress progress) {
     boolean hasVoids = progress.getSum(BatchStatus::getBatchVoidCount) > 0;
     if (!hasVoids && progress.getIdleMs() >= schedule.getRequiredIdleMs()) {
-      reconcile(progress);
+      reconcileBatch(progress);
     } else if (!isOverdue()) {
       pollProgress(this::awaitVoids);
     } else if (hasVoids) {
-      raiseException(ExceptionKind.VOIDS_OVERDUE, () -> reconcile(progress));
+      raiseException(ExceptionKind.VOIDS_OVERDUE, () -> reconcileBatch(progress));
     } else {
-      reconcile(progress);
+      reconcileBatch(progress);
     }
   }
 
-  private void reconcile(BatchProgress progress) {
+  private void reconcileBatch(BatchProgress progress) {
     if (session.getProfile().settlement().reportKind() == ReportKind.NONE) {
       closeBatch();
       return;

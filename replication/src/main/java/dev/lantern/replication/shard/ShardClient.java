@@ -60,7 +60,7 @@ public final class ShardClient {
     for (OpenRequest<?> request : openRequests.values()) {
       if (request.sentTerm != leaderTerms[request.shard]) {
         request.retryDelayNanos = FIRST_RETRY_DELAY_NANOS;
-        request.transmit(scheduler.getMonotonicNanos());
+        request.transmitRequest(scheduler.getMonotonicNanos());
       }
     }
   }
@@ -81,7 +81,7 @@ public final class ShardClient {
         new OpenRequest<>(
             shard, request, responsePrototype, nowNanos + timeoutNanos, onResponse, onTimeout);
     openRequests.add(openRequest.number, openRequest);
-    openRequest.transmit(nowNanos);
+    openRequest.transmitRequest(nowNanos);
   }
 
   /** Times out the open requests of {@code type} now, oldest first. Their results are unknown. */
@@ -103,7 +103,7 @@ public final class ShardClient {
       } else if (nowNanos - request.sentNanos >= request.retryDelayNanos
           && !isQueuedAtLeader(request, nowNanos)) {
         request.retryDelayNanos = Math.min(2 * request.retryDelayNanos, MAX_RETRY_DELAY_NANOS);
-        request.transmit(nowNanos);
+        request.transmitRequest(nowNanos);
       }
     }
     timeOutRequests(expiredRequests);
@@ -164,7 +164,7 @@ public final class ShardClient {
               });
     }
 
-    private void transmit(long nowNanos) {
+    private void transmitRequest(long nowNanos) {
       sentNanos = nowNanos;
       sentTerm = leaderTerms[shard];
       Address leaderAddress = leaderAddresses[shard];

@@ -74,11 +74,6 @@ public final class LoadReport {
     return timeline.getTakeoverGap(faultAtMs);
   }
 
-  /** Returns the number of responses that contradict the API contract or an earlier response. */
-  public long getInvalidCount() {
-    return invalidCount;
-  }
-
   /** Returns the number of operations that had no final response when the run ended. */
   public long getUnresolvedCount() {
     return timeline.getOpenOperationCount();
