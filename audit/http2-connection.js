@@ -104,7 +104,7 @@ export class Http2Connection {
    * @param {number} timeoutMs after which a request fails and the connection gets no new ones
    */
   constructor(url, secureContext, timeoutMs) {
-    const options = { host: url.hostname, port: Number(url.port), secureContext };
+    const options = { host: url.hostname, port: Number(url.port || 443), secureContext };
     this.#socket = connect({ ...options, ALPNProtocols: ["h2"] }).setNoDelay(true);
     const timer = setInterval(() => this.#expireStreams(Date.now() - timeoutMs), 500);
     this.#socket.on("data", (chunk) => this.#readFrames(chunk));

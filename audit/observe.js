@@ -30,6 +30,11 @@ if (!directory || !config || !url || !gatewayUrls || !caCertificate || !merchant
 mkdirSync(directory);
 const target = { url, gatewayUrls, caCertificate, merchantsFile };
 const recorder = new Recorder(directory, new Cluster(config, "--config"), target);
+// A wrong URL or certificate fails here, before any payment.
+await recorder.client.fetchDocument({
+  merchant: recorder.client.merchants[0],
+  path: "/v1/balance",
+});
 recorder.startTraffic(options);
 await sleep(1000 * Number(options.duration));
 await recorder.stopTraffic();
