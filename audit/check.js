@@ -3,7 +3,13 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { findAccountDifferences } from "./accounts.js";
 import { MUTATION_COUNT, findUndetectedMutations } from "./mutations.js";
-import { PAYMENT_CHECKS, getExchanges, getOutcome } from "./payment-checks.js";
+import {
+  PAYMENT_CHECKS,
+  countApprovedKeys,
+  getEvents,
+  getExchanges,
+  getOutcome,
+} from "./payment-checks.js";
 import { readRecord } from "./record.js";
 import { TIMELINE_CHECKS } from "./timeline-checks.js";
 
@@ -83,10 +89,22 @@ printSendRate(
   payments.flatMap((payment) => payment.exchanges.slice(0, 1)),
 );
 printSendRate("Requests", exchanges);
+printCounts(
+  "reversals of strays",
+  payments.flatMap((payment) =>
+    countApprovedKeys(payment, "cancel") > 0
+      ? []
+      : getEvents(payment, "reversal").map((e) => e.acquirer),
+  ),
+);
 const pendingMs = payments.reduce((longest, p) => Math.max(longest, getPendingDurationMs(p)), 0);
 console.log(`Longest pending payment: ${pendingMs} ms`);
 
 for (const [name, check] of Object.entries(PAYMENT_CHECKS)) {
+  if (name === "webhooks-match-responses" && !payments.some((payment) => payment.deliveries)) {
+    console.log(`skip ${name}: no merchant has an endpoint`);
+    continue;
+  }
   const violations = payments.flatMap((payment) => {
     const violation = check(payment, timeline);
     return violation ? [{ violation, ...payment }] : [];

@@ -86,6 +86,16 @@ const TIMELINE_MUTATIONS = [
     }),
   ],
   [
+    "service-within-30-seconds",
+    (e) => ({
+      exchanges: [{ ...e, first: true, status: 503, id: undefined }],
+      timeline: [
+        { type: "outage", name: "", startedAt: 0, endedAt: e.sentAt - 30_500 },
+        { type: "outage", name: "", startedAt: e.sentAt + 3500, endedAt: e.sentAt + 5000 },
+      ],
+    }),
+  ],
+  [
     "epoch-moves-as-documented",
     (e) => ({
       exchanges: [e, { ...e, epoch: Number(e.epoch) + 1 }],

@@ -11,6 +11,8 @@ const MAX_FENCING_MS = 3000;
 const MAX_REFUSAL_MS = 30_000;
 const MAX_INQUIRIES_PER_SECOND = 500;
 const MAX_ADDED_LATENCY_MS = 500;
+const MAX_ACQUIRER_LATENCY_MS = 2000;
+const MAX_PAYMENT_DURATION_MS = MAX_ACQUIRER_LATENCY_MS + MAX_ADDED_LATENCY_MS;
 
 /** @param {Exchange} exchange */
 const isAnswer = (exchange) => exchange.id !== undefined;
@@ -64,11 +66,18 @@ const selectEpisodes = (timeline) => timeline.filter((e) => ["episode", "outage"
 function getServiceIntervals(timeline) {
   const trafficEnd = timeline.find((entry) => entry.type === "drain");
   return selectEpisodes(timeline).flatMap((episode, index, episodes) => {
-    const endedAt = (episodes[index + 1] ?? trafficEnd)?.startedAt ?? episode.endedAt;
+    const next = episodes[index + 1];
+    // The payments that are in flight when the next fault starts are that fault's.
+    const endedAt = next
+      ? next.startedAt - MAX_PAYMENT_DURATION_MS
+      : (trafficEnd?.startedAt ?? episode.endedAt);
     const name = `after ${episode.name}`;
-    /** @type {TimelineEntry} */
-    const repair = { type: "recovery", name, startedAt: episode.endedAt, endedAt };
-    return [episode, repair].filter((e) => e.type !== "outage" && e.endedAt - e.startedAt >= 1000);
+    /** @type {TimelineEntry[]} */
+    const intervals = [
+      { ...episode, endedAt: Math.min(episode.endedAt, endedAt) },
+      { type: "recovery", name, startedAt: episode.endedAt, endedAt },
+    ];
+    return intervals.filter((e) => e.type !== "outage" && e.endedAt - e.startedAt >= 1000);
   });
 }
 

@@ -59,3 +59,44 @@ check misses one.
 | The Stripe SDKs, request limits, key revocation within 5 s, mutual TLS | `StripeSdkIT`, `PaymentApiIT`, `MerchantIT`, unit tests |
 
 ## Runs
+
+Every run had 30 ms one way between the sites, and ended with the loss of the active site. *One
+machine* is the sandbox on a 32-core virtual machine, with the acquirers' lags scaled by 0.2 and
+their rate limits unchanged. *Separate machines* are 19 virtual machines joined by tunnels, laid out as
+in [separate-machines.md](separate-machines.md), with HAProxy and unscaled acquirers. Runs at 12,000/s
+had 40,000 merchants, and the client held that rate.
+
+| Run | Commit | Where | Rate | Payments | Requests | Takeovers | Longest pending | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | `b6765e4` | Sandbox on 8 cores | 1,500/s | 1,050,845 | 2.3 million | 12 | 80 s | Safe. Refusals for 78 s under a storm (finding 2). |
+| 2 | `b519e46` | One machine | 12,000/s | 1,913,162 | 4.0 million | 6 | 81 s | Every check passed. |
+| 3 | `b519e46` | Separate machines | 12,000/s | 5,156,970 | 10.8 million | 5 | 302 s | Safe. One connection stalled (finding 1). |
+
+*Safe* means that every check passed except `service-within-30-seconds`.
+
+| Run | Faults |
+| --- | --- |
+| 1 | The 12 `combined` episodes of `episodes.js`, with a storm at the first takeover |
+| 2 | Database cut with a storm; witnesses cut; a dead site's held requests delivered; switchover; site paused |
+| 3 | Database cut with a storm; witnesses cut; power loss on a store and a witness; silent power loss on the active site; sites cut; power loss everywhere; site paused; power loss on the only remaining site |
+
+## Findings
+
+1. **One connection stalled during a storm (run 3, cause not proven).** 22 s into the storm, one of
+   24 HTTP/2 connections delivered no response for 15 s and then closed with 28,116 requests
+   unanswered. That was 4% of the new payments, until 39 s after the fault. The gateway had gone on
+   authorizing them, and every retry got the right outcome. The tunnel is the likely cause: one of the
+   two serving gateways' machines counted 1,725 fast retransmits against the other's 3, and its health
+   checks timed out at the TCP level. The same storm in run 2 left no request unanswered.
+2. **An undersized cluster refuses for longer than 30 s (run 1).** The whole sandbox ran on 8 cores
+   without the optimizing compiler. A storm of 4,500 retries/s saturated it, and the client's own
+   backlog of retries kept it so for another 40 s. It went on serving 2,000 to 6,000 requests/s, and
+   answered the rest with 429. The 30 s limit holds only with capacity for four times the normal rate.
+3. **In-doubt backlogs add up (run 3).** Acquirer `f` allows 25 inquiries/s. After two takeovers and two
+   power losses within 130 s, its last payment was decided after 302 s, which is half of the limit.
+4. **`dev acquirer-log` prints `batch_closed` lines, which have no `reference`.** They are documented;
+   `contract.js` had not expected them.
+
+The audit had two errors of its own. The client took a URL without a port for port 0, which wasted
+a run. And the 30 s check blamed an interval for the payments that were in flight when the next fault
+began, which raised two false alarms in run 3; an interval now ends 2.5 s before the next fault.
