@@ -170,3 +170,15 @@ of their time to the host.
 
 A first attempt got only 401s. The script had imported the merchants before any gateway ran, because
 `jq -e` succeeds on empty input, and then used the keys of the failed import.
+
+## Run 6: rolling upgrade
+
+Run 5's cluster, with its 22 million payments, went from 73ea984 to f54443f one node at a time, in under
+5 minutes. All 3,600,503 payments were served, with no refusal, no pending response and no takeover.
+Added latency was p50 155 ms, p99 505 ms and at most 1,137 ms; each restart of an active store cost one
+slow second. Each response was checked; the ledger was not.
+
+Run 3's refusals did not return, although one gateway again ended with 63 of the 64 connections. The two
+builds differ in more than the resident heap, so this does not isolate the cause. A saturated gateway now
+also closes connections so that they move, but this one was not saturated, and that remains untested on
+separate machines.
