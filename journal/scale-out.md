@@ -44,3 +44,94 @@ were never touched. Each page fault went to the host. In the worst run the gatew
 
 A standby would have met the same stall in its first minute after a takeover. The launcher now makes
 the whole heap resident, which also stops Shenandoah from returning idle memory.
+
+## Scaling
+
+Commit feabf65, 24 shards. The active site had 4-core stores (2 workers) and gateways (3 workers); the standby
+had 2-core stores (1 worker) and half as many 2-core gateways. Each generator sent to one gateway. A step is
+15 s of warm-up and 30 s of measurement; the first step of each cluster, which met the growing heap, is left out.
+CPU is the mean use of the machines, tunnels included.
+
+| Stores | Rate | p50, p99 ms | Refusals | CPU %: gateways, active stores, standby stores, generators, simulators |
+| --- | --- | --- | --- | --- |
+| 3 | 35,000 | 240, 675 | 0 | 69, 53, 70, 33, 23 |
+| 3 | 40,000 | 269, 898 | 0 | 72, 54, 71, 31, 24 |
+| 3 | **45,000** | 311, 764 | 0 | 75, 53, 71, 38, 22 |
+| 3 | 50,000 | 568, 1,644 | 92,268 | 76, 52, 77, 43, 20 |
+| 3 | 55,000 | 3,285, 18,797 | 1,298,493 | 78, 49, 71, 58, 20 |
+| 6 | 70,000 | 282, 3,068 | 576,800 | 73, 60, 75, 45, 27 |
+| 6 | **80,000** | 300, 864 | 0 | 74, 61, 76, 37, 28 |
+| 6 | 90,000 | 325, 898 | 424,941 | 77, 59, 76, 44, 27 |
+| 6 | 100,000 | 366, 1,102 | 3,006 | 77, 64, 78, 42, 26 |
+| 6 | 110,000 | 1,621, 5,636 | 807,643 | 78, 61, 78, 54, 22 |
+| 12 | 120,000 | 299, 4,448 | 169,056, and 6,355 failed payments | 73, 61, 60, 38, 36 |
+| 12 | 140,000 | 237, 515 | 0 | 72, 63, 70, 38, 41 |
+| 12 | **160,000** | 256, 573 | 0 | 75, 62, 69, 39, 41 |
+| 12 | 180,000 | 342, 913 | 534,467, at two gateways | 77, 62, 73, 41, 39 |
+| 12 | 200,000 | 505, 3,696 | 1,596,708 | 79, 60, 73, 51, 37 |
+
+The limit is not sharp. The second step of the two larger clusters was worse than their third; the stores'
+heaps may still have been growing, but that was not checked. At 200,000/s the merchants' retries still got
+198,776 payments a second served. The generators' scheduling lag at p99 was 27, 37 and 208 ms at the three clean rates,
+for the worst generator, and is included in the latencies.
+
+## A large ledger
+
+The 12-store cluster then took 140,000/s in runs of 280 s. The last two rows follow a restart of the stores
+with only the compaction options changed. Compaction and collector are percentages of one core, for each store.
+
+| Million stored | p50, p99 ms | Refusals | Compaction | Standby's collector |
+| --- | --- | --- | --- | --- |
+| 36 to 76 | 245, 668 | 152,421 | 9 | 5 |
+| to 116 | 266, 765 | 194,906 | 17 | 5 |
+| to 157 | 275, 834 | 0 | 22 | 8 |
+| to 197 | 272, 849 | 46,448 | 21 | 9 |
+| to 237 | 310, 1,028 | 119,129 | 26 | 19 |
+| to 277 | 302, 942 | 9,275,824 | 29 | 16 |
+| to 317 | 290, 1,054 | 1,267,179 | 23 | 14 |
+| 336 to 376, small `records` files | 275, 884 | 248,012 | 22 | 12 |
+| 387 to 427, small `entries` files too | 283, 845 | 0 | 20 | 14 |
+
+The 9 million refusals were all at one gateway, whose host stole the most CPU time. It never recovered within
+that run, and 548,657 payments were unresolved when its generator stopped. That build predates the throttling of
+saturated gateways, and no load balancer moved traffic away. The 6,030 pending responses of the last run came with
+a second in which one simulator did not answer. A standby gateway and a witness were also lost with their
+machines during the fill.
+
+The worker loops' CPU time stayed flat, so the lookup of a new key, which the microbenchmark showed to double,
+does not matter here. Compaction did. Table files that one store wrote in 150 s, for 3.5 million payments:
+
+| Options | Million stored | `records` | `entries` | `index` |
+| --- | --- | --- | --- | --- |
+| 128 MiB files, a compaction each 4 flushes | 130 | 3.7 GB | 1.2 GB | 0.2 GB |
+| `records`: 16 MiB, 16 flushes | 360 | 0.8 GB | 3.1 GB | 0.2 GB |
+| Also `entries`: 16 MiB, 8 flushes | 410 | 0.8 GB | 2.4 GB | 0.4 GB |
+
+[storage-engine.md](storage-engine.md) explains the first change. The second gained less than expected, and
+`entries` is now the cost that grows: 700 bytes written for each payment. Listing pages are keyed by merchant, so
+each flush spans the whole table, and accounts of about 1 KB are rewritten at each checkpoint. Not tried: a column
+family of its own for the pages, with tiered compaction, which changes the storage format.
+
+A histogram of a standby store at about 280 million payments had 265 MB live, mostly the accounts of 40,000
+merchants in four shards. That is bounded by the merchants and not by the ledger. The standby's 2 GiB heap was
+nevertheless too small: promoted garbage filled it several times, with allocation failures. An active store's resident
+memory rose from 4.7 to 5.3 GB, which includes the block cache filling.
+
+The ledger of this run was not exported or settled, so only the responses were checked.
+
+## Faults and changes
+
+| Test | Commit | Result |
+| --- | --- | --- |
+| Site loss at 62,000/s, real limits and lags | 4b7d704 with resident heaps | Gap 6.3 s, 4,634 failed payments, the 10 exercised checks passed. Settlement of 7.2 million payments took 136 s. |
+| 32 stores a site on five 8-core machines, one gateway | fefc515 | Gap 6.6 s; the 10 exercised checks passed |
+| The same with a 3-core machine for each of site b's stores, and two gateways there | b519e46 | Gap 3.1 s; only the responses were checked |
+| Add and retire stores at 24,000/s, with 2% captures and refunds | fefc515 | No miss; the 11 exercised checks passed |
+
+In both 32-store runs the witnesses activated site b after 1.6 s, and all 65 shards had leaders by 2.0 s, so the
+store count does not slow the decision. In the first, seven stores on each machine then compiled their leader code
+at once, which took 2.8 of its 8 cores and saturated it. The second run changed the build and the gateways too, so
+the gain is not attributable to the machines alone.
+
+62,000/s is where the slowest acquirer's share reaches its in-flight cap. Higher rates are admitted by routing more
+to the faster acquirers, up to about 250,000/s by arithmetic, and were not tested. No store was moved with a large ledger.

@@ -51,6 +51,9 @@ side, on an 8-core virtual machine.
 
 32 MiB and 8 flushes gave 566 bytes at 10,000. The price is more files: about 60 for each GB of records.
 
+The `entries` table got the same file size, and 8 flushes, after a [large ledger](scale-out.md#a-large-ledger)
+showed it to be the next largest writer.
+
 The index was the suspect, and did not respond to tuning. At 10,000 a checkpoint it wrote 107 to 130
 bytes a payment in 2.3 to 3.2 µs, with 10 or 16 runs, size ratios of 1, 20 or 100, and merge widths of
 2 to 4.

@@ -27,7 +27,8 @@ final class DatabaseOptions {
   private static final int FILTER_BITS_PER_KEY = 12;
   private static final int INDEX_RUN_COUNT = 10;
   private static final int RECORD_FLUSH_COUNT = 16;
-  private static final long RECORD_FILE_BYTES = 16 * MIB;
+  private static final int ENTRY_FLUSH_COUNT = 8;
+  private static final long SMALL_FILE_BYTES = 16 * MIB;
 
   private final Cache blockCache = new LRUCache(BLOCK_CACHE_BYTES);
   private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
@@ -83,7 +84,7 @@ final class DatabaseOptions {
         // Late records make each flush overlap the newest file, which every compaction therefore
         // rewrites. Small files and infrequent compactions bound that cost.
         setLevel0FileCount(options, RECORD_FLUSH_COUNT)
-            .setTargetFileSizeBase(RECORD_FILE_BYTES)
+            .setTargetFileSizeBase(SMALL_FILE_BYTES)
             .setMergeOperator(concatenation);
       }
       case INDEX -> {
@@ -96,7 +97,11 @@ final class DatabaseOptions {
       }
       case ENTRIES -> {
         format.setFilterPolicy(filter);
-        options.setMaxBytesForLevelBase(16 * MIB);
+        // Each checkpoint changes the accounts. Small files keep them apart from the listing pages,
+        // which never change.
+        setLevel0FileCount(options, ENTRY_FLUSH_COUNT)
+            .setTargetFileSizeBase(SMALL_FILE_BYTES)
+            .setMaxBytesForLevelBase(16 * MIB);
       }
     }
     return options.setTableFormatConfig(format);
