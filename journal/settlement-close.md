@@ -53,6 +53,9 @@ calls, but a gateway that is upgraded during a close must produce the same parts
 After the last 8-core run, the simulators had 9,783,751 settlement records with no transaction twice,
 which is the ledger's count, and no close found a difference.
 
+One more close ran with heaps of 384 MB at the gateway and 512 MB at the stores, and took 133 s. The
+gateway's live objects were 37 MB before it, 39 MB in the middle and 37 MB afterwards.
+
 ## Export and audit
 
 | On 8 cores | Live rate | Takes | p99 without | p99 | Worst |
@@ -109,7 +112,12 @@ Simulated runs use the real cluster code and a model acquirer; the others use re
 | Held requests arrive before, during and after reconciliation | The same two, all six; the second also without age limits | |
 | Duplicated requests at `e` and `f` | The same two | |
 | The site stops during a close, and submits later | `BatchCloseTest`, every 45 ms of a close, at `b` and `e`; once at all six | Three kills and three pauses during closes at 500/s: 198,556 approvals, each settled once |
-| 10,000 in doubt when the drain margin starts | `BatchCloseTest`, all at `d`, `e` or `f`; once at all six | |
+| 10,000 in doubt when the drain margin starts | `BatchCloseTest`, all at `d`, `e` or `f`; once at all six | Over 14,790 in doubt at 900/s, and site a killed 6 s later: every batch closed at least 180 s before the cutoff, and 375,921 approvals each settled once |
 | Inquiries and voids refused for over 10 minutes | `ResolutionTest`, all six | 11 minutes at 200/s: 844 payments failed, the last after 486 s, and all 796 strays were voided |
 
 Acquirer `f` cannot answer 10,000 inquiries within its margin, so it meets the cutoff by voiding.
+The real closes were interrupted only in their draining stage; the simulation covers the later steps.
+
+A first attempt at the drain margin injected its faults too late, so about 16,000 payments fell into doubt
+after the margin had begun. It shared its machine with another cluster. `lantern verify` passed, but 1.6
+million requests were refused and the longest outage was "at most 31 s", at the edge of the promise.
