@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * Stops new payments to an acquirer whose link works but whose answers do not.
  *
  * <p>It opens when 8 of the last 16 authorizations got no decision. While it is open, one payment a
- * second is let through as a probe, and three decisions in a row close it.
+ * second is let through as a probe, and three decisions in a row close it. Only one decision counts
+ * for each probe: a slow acquirer has hundreds of earlier payments in flight, which would close it
+ * at once.
  */
 final class CircuitBreaker {
   private static final int WINDOW_MASK = 0xffff;
@@ -19,6 +21,7 @@ final class CircuitBreaker {
 
   private boolean isOpen;
   private long nextProbeNanos;
+  private int uncountedProbeCount;
 
   boolean isOpen() {
     return isOpen;
@@ -30,9 +33,15 @@ final class CircuitBreaker {
 
   void recordPayment(long nowNanos) {
     nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
+    uncountedProbeCount = isOpen ? uncountedProbeCount + 1 : 0;
   }
 
   void recordResult(boolean isFailure) {
+    if (isOpen && uncountedProbeCount > 0) {
+      uncountedProbeCount--;
+    } else if (isOpen && !isFailure) {
+      return;
+    }
     failureBits = ((failureBits << 1) | (isFailure ? 1 : 0)) & WINDOW_MASK;
     if (!isOpen) {
       isOpen = Integer.bitCount(failureBits) >= OPENING_FAILURE_COUNT;

@@ -97,6 +97,16 @@ final class WeightedRouterTest {
   }
 
   @Test
+  void keepsACircuitOpenAlthoughEarlierPaymentsAreStillAnswered() {
+    recordResults("x", Status.UNKNOWN, 8);
+    world.runFor(SECONDS.toNanos(1));
+    assertThat(reserveAcquirers(100)).containsOnlyOnce("x");
+    recordResults("x", Status.APPROVED, 50);
+
+    assertThat(router.isCircuitOpen("x")).isTrue();
+  }
+
+  @Test
   void ignoresCircuitsWhenAllAreOpen() {
     recordResults("x", Status.UNKNOWN, 8);
     recordResults("y", Status.UNKNOWN, 8);

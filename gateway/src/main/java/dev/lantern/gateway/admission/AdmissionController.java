@@ -49,6 +49,7 @@ public final class AdmissionController implements OverloadControl {
 
   private static final double MIN_CORRECTION_FACTOR = 0.5;
   private static final double COMPLETION_SMOOTHING = 0.25;
+  private static final double LONG_TERM_COMPLETION_SMOOTHING = 0.02;
 
   /**
    * The share of requests that is admitted while input waits in the sockets. A refusal costs a
@@ -71,6 +72,7 @@ public final class AdmissionController implements OverloadControl {
   private boolean areAcquirersFull;
   private double readBacklogMillis;
   private double completionsPerNano;
+  private double longTermCompletionsPerNano;
   private long tickStartNanos;
   private long lastCompletionTickNanos;
   private long lastUncongestedNanos;
@@ -164,6 +166,8 @@ public final class AdmissionController implements OverloadControl {
       // Completions that arrive in bursts are spread over the ticks between the bursts.
       double sample = (double) tickCompletionCount / (nowNanos - lastCompletionTickNanos);
       completionsPerNano += COMPLETION_SMOOTHING * (sample - completionsPerNano);
+      longTermCompletionsPerNano +=
+          LONG_TERM_COMPLETION_SMOOTHING * (sample - longTermCompletionsPerNano);
       lastCompletionTickNanos = nowNanos;
     }
     updateOverloadState(delayMillis, nowNanos, loopLagNanos);
@@ -227,6 +231,10 @@ public final class AdmissionController implements OverloadControl {
       double backlogCount = READ_BACKLOG_ADMITTED_SHARE * rates.getMeanRequestCount();
       return rates.findRateLimit(
           factor >= 1 ? backlogCount : Math.min(backlogCount, factor * completionCount));
+    }
+    if (delayMillis < MIN_TARGET_DELAY_MILLIS) {
+      // A pause of the store drives the limit to nearly 0, from where it would climb for seconds.
+      completionCount = Math.max(completionCount, longTermCompletionsPerNano * elapsedNanos);
     }
     if (delayMillis < EMPTY_QUEUE_DELAY_MILLIS) {
       factor = EMPTY_QUEUE_FACTOR;

@@ -177,6 +177,19 @@ final class AdmissionControllerTest {
   }
 
   @Test
+  void returnsToCapacityAtOnceAfterATransientDelayDuringAnOverload() {
+    offerTraffic(0.5 * CAPACITY, 0, 2);
+    offerTraffic(0.1 * CAPACITY, 2 * CAPACITY, 15);
+    addFixedDelay(900, 1);
+    offerTraffic(0.1 * CAPACITY, 2 * CAPACITY, 4);
+    addFixedDelay(0, 0);
+    offerTraffic(0.1 * CAPACITY, 2 * CAPACITY, 1);
+    offerTraffic(0.1 * CAPACITY, 2 * CAPACITY, 2);
+
+    assertThat(latencyMillis.getTotalCount() / 2.0).isGreaterThan(0.9 * CAPACITY);
+  }
+
+  @Test
   void refusesAFifthOfTheRequestsFromTheHeaviestMerchantWhileInputWaitsInTheSockets() {
     AdmissionController loop = loops.getFirst();
     loop.recordReadBacklog(MILLISECONDS.toNanos(900));
