@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 
 /** A {@link Disk} on the file system. */
 public final class FileDisk implements Disk {
+  private static final int PAGE_BYTES = 4096;
+
   private final Path directory;
 
   /** Holds at most one channel: the journal writes one file at a time. */
@@ -57,7 +59,13 @@ public final class FileDisk implements Disk {
   @Override
   public void writeZeros(String name, long offset, int length) throws IOException {
     try (FileChannel channel = openForWriting(name)) {
-      writeFully(channel, offset, ByteBuffer.allocate(length));
+      // Linux caches a large write in large folios, and would then count a whole one as written for
+      // each frame that overwrites a part of it.
+      ByteBuffer page = ByteBuffer.allocate(PAGE_BYTES);
+      for (int start = 0; start < length; start += PAGE_BYTES) {
+        writeFully(
+            channel, offset + start, page.clear().limit(Math.min(PAGE_BYTES, length - start)));
+      }
       channel.force(false);
     }
   }
