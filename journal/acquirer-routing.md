@@ -28,6 +28,24 @@ choices were reasoned and then tested; the alternatives were not built.
 a second. The other three take over the load, the failed ones get only probes, no payment at a healthy
 acquirer fails, the epoch stays, and traffic returns after the repair. It does not assert latency.
 
+## Under load
+
+At 9,000/s, acquirer `f` (8% of the traffic) took 1.5 to 4 s for 18 s. 40% of its answers then miss the
+3 s timeout, which predicts 3.2% "pending", as a soak had shown. Joined with the simulator's records,
+the fastest answer of any pending payment took 3,002 ms.
+
+The breaker should have cut that share, but `f` kept 610 of its 700 payments a second. It opened, and
+three of the hundreds of payments still in flight closed it again within milliseconds. The test at 200
+payments a second had faults in which no call succeeds. Now one decision counts for each probe:
+
+| | Payments to `f` during the fault | Pending |
+| --- | --- | --- |
+| Any three decisions close it | 11,339 | 4,259 |
+| One decision for each probe | 2,093, nearly all before the first timeout | 794 |
+
+Traffic returned 3 s after the repair. The others' p99 was 173 ms in the first run, against 168 ms before
+the fault. In the second it was 266 ms against 184 ms, on a gateway with one loop in place of two.
+
 ## Known weaknesses
 
 - A merchant's retry reserves an acquirer before the shard recognises its key, and can use up that

@@ -120,3 +120,40 @@ limit in force after a detection was tried, and made two simulated cases worse.
 
 A trace showed the limit jumping between 0 and 5,000/s from tick to tick, because it was solved from
 one tick's arrivals and completions. Both are now averaged over three to four ticks.
+
+After a pause of the store the limit fell to 0.2/s, and took 25 ticks to climb back with the store
+idle. It now returns to the mean of the last 5 s as soon as the queue is short. In simulation that
+restores goodput from 88% to above 90% in the following seconds. On real processes the gain was within
+the noise: at 2 x, goodput was 86% of that run's capacity without it and 95% with it, and small merchants'
+first attempts were refused in 9% and 14% of cases.
+
+## The disk as the bottleneck
+
+All nodes shared one capped disk. At 15 MiB/s the cluster served about 15,000/s, and at 16,000/s only the
+heaviest merchant was limited. At 7 MiB/s, which suggests 7,000/s, an offered 14,000/s gave 4,900/s, in
+seconds between 800 and 13,900. The leaders dropped the standby for the log replicas, which write to the
+same disk. There was no takeover and no failed payment.
+
+## 30 minutes at twice the capacity
+
+| Bottleneck | Version | Result |
+| --- | --- | --- |
+| Gateway on half a core, 16,000/s | Time slices, rebalancing | No takeover. 8,100/s; the worst minute 5,800/s. 100/s of small merchants on their own connections: p50 188 ms, p99 573 ms, 0.3% refused |
+| Store on a third of a core, 18,000/s | Fixed window | No takeover. 5,800/s, with the collapse above in minutes 3 and 4: 23,281 failed payments, 24,247 pending responses |
+| The same for 4 minutes | Shrinking window | No takeover, no failed or pending payment. 11,200/s on another machine; small merchants p50 476 ms, p99 5.3 s |
+
+## Still open
+
+- The 30-minute runs, and the gateway rows of docs/performance.md, were not repeated on the final version.
+- With a starved store, the limit oscillates and small merchants are refused. A store is more efficient
+  with a long queue, and a target of 30 to 90 ms is below such a store's delay at half its capacity. An
+  intent window that serves the lightest merchants first would protect them without any estimate.
+- With the stores as the bottleneck, nothing bounds the CPU that refusals take: up to 106,000/s here.
+- A cheaper HTTP/2 codec would let a saturated gateway refuse more, and so protect small merchants on
+  shared connections.
+- Rebalancing has a unit test only; no run restarted a gateway beside a saturated one. In a 60 s backlog
+  its 30 s grace reset up to 2,200 unread requests a second, and 27 retries met "pending" for a reason
+  that was not established.
+- A cold sandbox that reaches 9,000/s within 12 s still refuses for several seconds.
+- The hot path's cost was not compared. An admitted request gained a set entry and three counters, and
+  each socket read two clock readings.
