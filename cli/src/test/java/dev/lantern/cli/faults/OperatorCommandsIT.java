@@ -67,7 +67,9 @@ final class OperatorCommandsIT extends FaultTestBase {
                 health.nodes().stream()
                     .allMatch(n -> n.name().startsWith("a-") || n.fault() == null));
     Thread.sleep(FAULT_DURATION);
-    assertThat(getStatus().epoch()).isEqualTo(1);
+    // Asked in this process: the start of another JVM would count toward the outage.
+    assertThat(cluster.getSandbox().waitForHealth("a witness answers", FAULT_DURATION, _ -> true).epoch())
+        .isEqualTo(1);
 
     runAudited("adopt-survivors").requireSuccess();
     releaseHoldAndVerify("b");
