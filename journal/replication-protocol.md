@@ -50,9 +50,10 @@ without an fsync for the same reason.
 | 132968, 141906 | A shard without a leader | A store that was being replaced became its site's last member, and the witness did not consider it later. Any store that holds the base is now a candidate. |
 | 17422 | A log replica halted | It had trimmed to a base above its own commit index. |
 | 658971, 907825 | An election that never ended and never looked stalled | The source's disk was rolled back after it was sealed. The candidate fetched the same entries again and again, and counted that as progress. The same loop would have followed any conflict more than one fetch beyond the commit index. A fetch now continues after the previous one. |
+| 659446 | A shard without a leader | The best sealed log was on a store with a corrupt database, which had trimmed its journal past the base. The log replica had the missing entries, but was two entries shorter, so no candidate asked it. A candidate now bridges a gap from any sealed log that ends in the same term. |
 
-The first two appeared once in 20,000 schedules, the next three rows in two runs of 100,000, and the
-last twice in a million. The 12,000 or so schedules before them, which had no store retirement, found
+The first two appeared once in 20,000 schedules, the next three rows in two runs of 100,000, and each
+of the last two in a run of a million. The 12,000 or so schedules before them, which had no store retirement, found
 none.
 
 ## What was wrong in the simulator

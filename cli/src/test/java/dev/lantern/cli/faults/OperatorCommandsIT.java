@@ -68,7 +68,11 @@ final class OperatorCommandsIT extends FaultTestBase {
                     .allMatch(n -> n.name().startsWith("a-") || n.fault() == null));
     Thread.sleep(FAULT_DURATION);
     // Asked in this process: the start of another JVM would count toward the outage.
-    assertThat(cluster.getSandbox().waitForHealth("a witness answers", FAULT_DURATION, _ -> true).epoch())
+    assertThat(
+            cluster
+                .getSandbox()
+                .waitForHealth("a witness answers", FAULT_DURATION, _ -> true)
+                .epoch())
         .isEqualTo(1);
 
     runAudited("adopt-survivors").requireSuccess();

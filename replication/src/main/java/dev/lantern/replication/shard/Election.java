@@ -8,9 +8,11 @@ import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.ShardMessage;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The first steps of R5: seal the old in-sync set, then adopt the best sealed log. */
 final class Election {
@@ -31,6 +33,7 @@ final class Election {
   private final Fetcher fetcher;
   private final Runnable onAdopted;
   private final Map<Member, LogSummary> sealedLogs = new LinkedHashMap<>();
+  private final Set<Member> triedBridges = new HashSet<>();
   private ShardConfiguration configuration;
   private Phase phase = Phase.SEALING;
   private int graceTicks;
@@ -125,14 +128,41 @@ final class Election {
           Collections.max(
               sealedLogs.entrySet(),
               Comparator.comparing(sealed -> sealed.getValue().getLast(), LOG_ORDER));
-      copyLog(best.getKey().getNode(), best.getValue().getLast());
+      LogPosition target = best.getValue().getLast();
+      String sourceNode = best.getKey().getNode();
+      copyLog(sourceNode, target, this::finishAdoption, () -> bridgeGap(sourceNode, target));
     }
   }
 
+  /**
+   * The source has trimmed entries that this log lacks. A sealed log that ends in the term of
+   * {@code target} is a prefix of the source's, and may still have them.
+   */
+  private void bridgeGap(String sourceNode, LogPosition target) {
+    Map.Entry<Member, LogSummary> bridge =
+        sealedLogs.entrySet().stream()
+            .filter(sealed -> !sealed.getKey().getNode().equals(sourceNode))
+            .filter(sealed -> !triedBridges.contains(sealed.getKey()))
+            .filter(sealed -> sealed.getValue().getLast().getTerm() == target.getTerm())
+            .findFirst()
+            .orElse(null);
+    if (bridge == null) {
+      phase = Phase.FAILED;
+      return;
+    }
+    triedBridges.add(bridge.getKey());
+    Runnable tryNextBridge = () -> bridgeGap(sourceNode, target);
+    copyLog(
+        bridge.getKey().getNode(),
+        bridge.getValue().getLast(),
+        () -> copyLog(sourceNode, target, this::finishAdoption, tryNextBridge),
+        tryNextBridge);
+  }
+
   /** Copies until this log holds {@code target}, the last position that the source had sealed. */
-  private void copyLog(String sourceNode, LogPosition target) {
+  private void copyLog(String sourceNode, LogPosition target, Runnable onCopied, Runnable onGap) {
     if (context.replicatedLog().includesPosition(target)) {
-      finishAdoption();
+      onCopied.run();
       return;
     }
     fetcher.fetchEntries(
@@ -142,10 +172,11 @@ final class Election {
           switch (outcome) {
             case COPIED_ENTRIES -> {
               stallTicks = 0;
-              copyLog(sourceNode, target);
+              copyLog(sourceNode, target, onCopied, onGap);
             }
-            case TIMEOUT -> copyLog(sourceNode, target);
-            case UP_TO_DATE, GAP -> phase = Phase.FAILED;
+            case TIMEOUT -> copyLog(sourceNode, target, onCopied, onGap);
+            case GAP -> onGap.run();
+            case UP_TO_DATE -> phase = Phase.FAILED;
           }
         });
   }
