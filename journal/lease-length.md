@@ -34,8 +34,10 @@ for 0.6 to 1 s during start-up, which is too close. 1.5 s is about the longest l
 slowest fault under 3 s, so it is the default.
 
 Overload at the default: 8,000/s (the machine's capacity was about 8,200/s) and 20,000/s offered, 45 s
-each, caused no takeover and no leader appointment. That is far short of the 30 minutes that the
-target names.
+each, caused no takeover and no leader appointment. A later run of 30 minutes at 6,000/s saturated an 8-core
+machine (1.4 million refusals, p99 3.5 s). It had no takeover, and the standby's gateway never saw one pending.
+The other two lease lengths were not run at peak, where the default's new leaders serve 1.8 s after `kill`
+(takeover-gap.md).
 
 ## Other defences against false takeovers
 
