@@ -90,12 +90,18 @@ to the shard was rejected too: a lookup cannot see an intent that is still on it
 | The transport's handshake test, rewritten when first probes were slowed to one a second | Less strict. It no longer reached the limit of open probes, at which the oldest is spared. `abandonsAllButTheOldestProbeOfAPeerThatFroze`* restores that. |
 | Tests that set one node's clock, which the cluster now corrects | They would have passed without testing anything. They now set every clock, as do half of the simulator's clock faults. |
 | The audit's 30 s check ends each interval 2.5 s before the next fault | Slightly looser, and accepted. A payment in flight when a fault starts fails because of that fault, and 2.5 s is the longest normal payment. Those 2.5 s now count for no interval, so a refusal there goes unseen, and a recovery that the next fault follows within 33.5 s cannot fail the check (31 s before). The limit and the safety checks are unchanged, and a new planted violation covers the boundary. Excusing only the responses that arrived after the fault began would be exact. |
+| The adoption test reads the epoch in process, after a 34 s outage on an overloaded machine | Accepted. The assertion, the wait before it and the 30 s limit are unchanged. The epoch is read one JVM start earlier, and that time was the test's own. |
 | The journal's recovery property no longer requires a damaged log to start at or below its commit index | Loosened by this review, for the finding under "Not fixed". Crashes without damage still require it. |
 
 The product and test changes that others landed during this review were read too, except the audit's
 JavaScript, which was skimmed. None had a safety bug, and only the audit's check above was loosened.
 They include a new HTTP/2 layer for the acquirers, which got a fuzzer, a map that halts the node on
 a key out of order (each of its users has increasing keys), and reconciliation by digest.
+
+`Election.bridgeGap` is safe by reading. A sealed log that ends in the best log's last term is a
+prefix of it, so copying from it replaces nothing that copying from the best log would keep. Adoption
+still requires the best log's last position, and each log is tried once. Its only test is one
+simulator seed, which will stop reaching that code, unnoticed, when the schedules change.
 
 ### Fuzzing
 
