@@ -40,6 +40,9 @@ the clients, in order, and a new payment waited behind all of them.
 | One optimizing compiler thread a process | | | 5.6 s |
 | 6 gateway workers in place of 4 | 1.8 to 2.3 s, ten runs | 3.4 s, 4.4 s | 2.5 s, 3.8 s |
 
+The published runs of `kill`, and the 3.4 s of `cut-database`, are of 8b3d506. The 2.5 s of `cut-acquirers` is of
+6bda60c's change with the last two rows as options, and the others are of f54443f with `--gateway-workers 6`.
+
 Only the early hold ran alone, on 8 cores at 3,000/s: 8.1 s before and 6.3 s after.
 
 **Holding earlier.** A gateway can prefer new payments only after it has read the backlog. So the witnesses
@@ -52,8 +55,8 @@ the flag is withdrawn and the held requests are forwarded to the active site. A 
 
 **Warm-ups.** The JIT's log showed why 30,000 requests were too few: the warm-up ended while the compiler's
 queue was long, and the gateway compiled about 40 methods a second for 8 s after the takeover. A store had no
-warm-up, and loaded the leader's classes under load. Both now run until the JIT is idle, which takes about
-25 to 45 s. Still cold are the real connectors and routing, the leader's side of replication, and the
+warm-up, and loaded the leader's classes under load. Both now run until the JIT is idle, which in the benchmark is
+20 to 45 s before the fault. Still cold are the real connectors and routing, the leader's side of replication, and the
 log replicas: a gateway and a store each still compile about 150 methods in the first 4.5 s.
 
 **Spare time.** Once reads were limited to 3 ms an iteration, a batch of held requests got as much of a busy
@@ -65,7 +68,8 @@ cluster's latency. Its p99 lag fell from 55 ms to 6 ms in two otherwise similar 
 
 **Uneven connections.** In the 7.5 s run one gateway loop stayed at 90% while the mean was 60%, and refused
 requests. The edge gave all held connections to the gateway that it saw ready first, in random order, so the
-generator's 60 busy connections were dealt at random among 120 short ones. The fix is in a stand-in: **a real
+generator's 60 busy connections were dealt at random among about 120 short ones. That cause was inferred from the edge's
+code; the eleven runs of `kill` after the fix had no refusal, where recorded. The fix is in a stand-in: **a real
 load balancer can do the same, and gateways do not rebalance established connections.**
 
 ## Rejected, and wrong guesses
@@ -88,8 +92,8 @@ the load. The next step would be to move the merchants to the standby while the 
 these payments are held too. It would make a withdrawn takeover cost more.
 
 **The storm's p99.** The held requests drain for about 2 s after the gap, and new payments take 200 to 400 ms
-meanwhile. That is 7% of the storm, so it decides the p99. From the fourth second on, p99 is about 100 to 130 ms
-in the runs with evenly spread connections.
+meanwhile. That is 7% of the storm, so it decides the p99. From the fourth second on, p99 is about 100 to 130 ms,
+with single seconds near 200 ms, in the runs with evenly spread connections.
 
 **`cut-witness` needs inquiries.** The failure model said that the old gateways report their results, as after
 `cut-database`. They cannot: without the witnesses they never learn the new leaders. Of the 6,779 payments in
