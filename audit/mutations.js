@@ -88,10 +88,10 @@ const TIMELINE_MUTATIONS = [
   [
     "service-within-30-seconds",
     (e) => ({
-      exchanges: [{ ...e, first: true, status: 503, id: undefined }],
+      exchanges: [{ ...e, first: true, status: 503, id: undefined, receivedAt: e.sentAt }],
       timeline: [
         { type: "outage", name: "", startedAt: 0, endedAt: e.sentAt - 30_500 },
-        { type: "outage", name: "", startedAt: e.sentAt + 3500, endedAt: e.sentAt + 5000 },
+        { type: "outage", name: "", startedAt: e.sentAt + 600, endedAt: e.sentAt + 5000 },
       ],
     }),
   ],

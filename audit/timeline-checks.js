@@ -66,18 +66,11 @@ const selectEpisodes = (timeline) => timeline.filter((e) => ["episode", "outage"
 function getServiceIntervals(timeline) {
   const trafficEnd = timeline.find((entry) => entry.type === "drain");
   return selectEpisodes(timeline).flatMap((episode, index, episodes) => {
-    const next = episodes[index + 1];
-    // The payments that are in flight when the next fault starts are that fault's.
-    const endedAt = next
-      ? next.startedAt - MAX_PAYMENT_DURATION_MS
-      : (trafficEnd?.startedAt ?? episode.endedAt);
+    const endedAt = (episodes[index + 1] ?? trafficEnd)?.startedAt ?? episode.endedAt;
     const name = `after ${episode.name}`;
-    /** @type {TimelineEntry[]} */
-    const intervals = [
-      { ...episode, endedAt: Math.min(episode.endedAt, endedAt) },
-      { type: "recovery", name, startedAt: episode.endedAt, endedAt },
-    ];
-    return intervals.filter((e) => e.type !== "outage" && e.endedAt - e.startedAt >= 1000);
+    /** @type {TimelineEntry} */
+    const repair = { type: "recovery", name, startedAt: episode.endedAt, endedAt };
+    return [episode, repair].filter((e) => e.type !== "outage" && e.endedAt - e.startedAt >= 1000);
   });
 }
 
@@ -137,7 +130,17 @@ export const TIMELINE_CHECKS = {
   },
 
   "service-within-30-seconds"({ exchanges, timeline }) {
-    const firstRequests = exchanges.filter((exchange) => exchange.first);
+    const faultTimes = selectEpisodes(timeline).map((episode) => episode.startedAt);
+    // A payment that is in flight when a fault starts says nothing about the time before it.
+    /** @param {Exchange} e */
+    const isInterrupted = (e) =>
+      faultTimes.some(
+        (time) =>
+          e.sentAt < time && time <= Math.min(e.receivedAt, e.sentAt + MAX_PAYMENT_DURATION_MS),
+      );
+    const firstRequests = exchanges.filter(
+      (exchange) => exchange.first && !isInterrupted(exchange),
+    );
     /** @type {Result} */
     const result = { violations: [], measurements: [] };
     for (const episode of getServiceIntervals(timeline)) {

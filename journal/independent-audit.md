@@ -10,7 +10,7 @@ left no results; a second one extended it and made the runs below.
 
 | Promise | Check |
 | --- | --- |
-| An approval is in the ledger, and survives the loss of either site | `ledger-matches-responses`. Every run ends with the permanent loss of the active site, just after a cut between the sites, and the ledger is exported from the survivor. |
+| An approval is in the ledger, and survives the loss of either site | `ledger-matches-responses`. A run ends with the permanent loss of the active site, just after a cut between the sites, and the ledger is exported from the survivor. |
 | It appears in settlement exactly once; at most one charge settles for each key | `settled-exactly-once`, from the acquirers' records |
 | A duplicate authorization is voided before the cutoff | `strays-voided-by-close` |
 | A retry returns the original outcome or "pending" | `retry-returns-original` |
@@ -60,7 +60,7 @@ check misses one.
 
 ## Runs
 
-Every run had 30 ms one way between the sites, and ended with the loss of the active site. *One
+Every run had 30 ms one way between the sites, and all but run 6 ended with the loss of the active site. *One
 machine* is the sandbox on a 32-core virtual machine, with the acquirers' lags scaled by 0.2 and
 their rate limits unchanged. *Separate machines* are 19 virtual machines joined by tunnels, laid out as
 in [separate-machines.md](separate-machines.md), with HAProxy and unscaled acquirers. Runs at 12,000/s
@@ -71,32 +71,53 @@ had 40,000 merchants, and the client held that rate.
 | 1 | `b6765e4` | Sandbox on 8 cores | 1,500/s | 1,050,845 | 2.3 million | 12 | 80 s | Safe. Refusals for 78 s under a storm (finding 2). |
 | 2 | `b519e46` | One machine | 12,000/s | 1,913,162 | 4.0 million | 6 | 81 s | Every check passed. |
 | 3 | `b519e46` | Separate machines | 12,000/s | 5,156,970 | 10.8 million | 5 | 302 s | Safe. One connection stalled (finding 1). |
+| 4 | `fcec244` | Sandbox on 8 cores | 800/s | 397,703 | 0.5 million | 10 | 21 s | Every check passed, and so did `contract.js`. |
+| 5 | `8de8672` | Separate machines | 12,000/s | 3,897,046 | 8.4 million | 5 | 282 s | Safe. Findings 1, 3 and 4. |
+| 6 | `8de8672` | Separate machines | 12,000/s | 895,836 | 2.4 million | 1 | 4 s | Every check passed. |
 
-*Safe* means that every check passed except `service-within-30-seconds`.
+*Safe* means that no check failed except `service-within-30-seconds` and, in run 5,
+`inquiries-within-limit`. At 12,000/s a site that was cut off from the witnesses gave its last answer
+1.1 to 1.3 s after the command that cut it had returned. Run 3 produced no stray authorization, so run 5
+added a cut of the acquirer links; its 139 strays were all voided.
 
 | Run | Faults |
 | --- | --- |
 | 1 | The 12 `combined` episodes of `episodes.js`, with a storm at the first takeover |
 | 2 | Database cut with a storm; witnesses cut; a dead site's held requests delivered; switchover; site paused |
 | 3 | Database cut with a storm; witnesses cut; power loss on a store and a witness; silent power loss on the active site; sites cut; power loss everywhere; site paused; power loss on the only remaining site |
+| 4 | The 16 `single` episodes |
+| 5 | Database cut with a storm; acquirer links cut; witnesses cut; silent power loss on the active site; power loss everywhere |
+| 6 | Database cut with a storm, behind a larger load balancer. The deposed site was destroyed after the traffic. |
 
 ## Findings
 
-1. **One connection stalled during a storm (run 3, cause not proven).** 22 s into the storm, one of
-   24 HTTP/2 connections delivered no response for 15 s and then closed with 28,116 requests
-   unanswered. That was 4% of the new payments, until 39 s after the fault. The gateway had gone on
-   authorizing them, and every retry got the right outcome. The tunnel is the likely cause: one of the
-   two serving gateways' machines counted 1,725 fast retransmits against the other's 3, and its health
-   checks timed out at the TCP level. The same storm in run 2 left no request unanswered.
+No run lost an approval, charged a customer twice or gave a wrong answer.
+
+1. **A retry storm can saturate the site's load balancer (runs 3 and 5).** Connections stalled, and in
+   each run one closed with about 28,000 requests unanswered, so over 1% of the new payments were missed
+   until 39 and 37 s after the fault. The gateway had authorized many of them, and their retries got
+   the right outcomes. The first guess, a lossy tunnel at one gateway, was wrong: it recurred on new
+   machines. Socket samples showed megabytes of responses queued in the kernels, up to the site's
+   HAProxy machine. The audit had given that machine 2 cores, and it was 76% busy. With 8 cores and a
+   new client machine (run 6), no request went unanswered and the median added latency was about 100 ms.
 2. **An undersized cluster refuses for longer than 30 s (run 1).** The whole sandbox ran on 8 cores
    without the optimizing compiler. A storm of 4,500 retries/s saturated it, and the client's own
    backlog of retries kept it so for another 40 s. It went on serving 2,000 to 6,000 requests/s, and
    answered the rest with 429. The 30 s limit holds only with capacity for four times the normal rate.
-3. **In-doubt backlogs add up (run 3).** Acquirer `f` allows 25 inquiries/s. After two takeovers and two
-   power losses within 130 s, its last payment was decided after 302 s, which is half of the limit.
-4. **`dev acquirer-log` prints `batch_closed` lines, which have no `reference`.** They are documented;
+3. **Recovery from a power loss everywhere can take over 30 s (run 5, not fixed).** Approvals resumed about 10 s
+   after the restart, but the backlog of retries met cold JVMs, and over 1% of the new payments were
+   refused until 41 s, at the end with 429. Run 3 took 25 s. The brief's limit is for takeovers, which
+   this is not.
+4. **The acquirers once received 615 inquiries in a second (run 5, not fixed).** That was 2 s after
+   the deposed site's acquirer links had healed. About 140 arrived at once on top of the new site's 475/s,
+   probably ones that TCP had held since the cut. The acquirers rate-limited 124, and no outcome was affected.
+5. **In-doubt backlogs add up (runs 3 and 5).** Acquirer `f` allows 25 inquiries/s. After several
+   takeovers and power losses within a few minutes, a payment was pending for 302 s, half of the limit.
+6. **`dev acquirer-log` prints `batch_closed` lines, which have no `reference`.** They are documented;
    `contract.js` had not expected them.
 
 The audit had two errors of its own. The client took a URL without a port for port 0, which wasted
 a run. And the 30 s check blamed an interval for the payments that were in flight when the next fault
-began, which raised two false alarms in run 3; an interval now ends 2.5 s before the next fault.
+began, which raised two false alarms in run 3. The first correction ignored the 2.5 s before each
+fault. The [code review](code-review.md) found that looser than necessary, so since run 5 the check
+excuses only a request from those 2.5 s that was still unanswered when the fault began.
