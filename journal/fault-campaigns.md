@@ -29,3 +29,11 @@ without its database.
 The shorter soaks before it had run at a few hundred payments a second, and the guess was that peak
 load would turn some repair into a takeover loop. It did not. What it showed was cost: with every
 fsync appending, on one shared disk, p50 was 20 ms above the floor ([throughput.md](throughput.md)).
+
+## An adoption that took too long
+
+`OperatorCommandsIT` failed twice with outages of 34 and 32 s, against the checker's 30 s. Ten of
+those seconds are the test's own waits, and about five were a `lantern status` that waited for shards
+without a leader. The test now reads the epoch in process, with the same waits and limit. The product's
+share was 3 s: after `adopt-survivors` the witness still wanted the standby to have been eligible for
+that long. It now counts from the command.

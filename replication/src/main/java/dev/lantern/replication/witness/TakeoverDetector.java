@@ -34,6 +34,7 @@ final class TakeoverDetector {
   private long epoch;
   private long nextStallTakeoverMillis;
   private boolean hasActiveSiteStarted;
+  private boolean wasAdopting;
   private Optional<String> reason = Optional.empty();
   private long reasonStartMillis;
 
@@ -58,6 +59,13 @@ final class TakeoverDetector {
     } else if (nowMillis - standbySamples.getLast().timeMillis() < SAMPLE_PERIOD_MILLIS) {
       return;
     }
+    // An adoption makes the standby eligible by command, so there is no recovery to wait out.
+    boolean isAdopting =
+        view.getShardsList().stream().anyMatch(ShardConfiguration::getAdoptSurvivors);
+    if (isAdopting && !wasAdopting) {
+      standbySamples.clear();
+    }
+    wasAdopting = isAdopting;
     Location activeSite = Location.parseLabel(view.getActiveSite());
     SiteAssessment active = assessSite(view, activeSite);
     standbySamples.add(new Sample(assessSite(view, activeSite.getOtherSite()), nowMillis));

@@ -104,7 +104,7 @@ class OperatorCommandsTest {
 
     assertCommitted(OPERATOR_ACTION_ADOPT_SURVIVORS, "");
     assertRefused(OPERATOR_ACTION_RELEASE_HOLD, "", "have not yet adopted");
-    cluster.waitUntilServing("b", 6000);
+    cluster.waitUntilServing("b", 3000);
     assertThat(cluster.getView().getRecoveryHold()).isTrue();
     assertCommitted(OPERATOR_ACTION_RELEASE_HOLD, "");
     assertThat(cluster.getView().getRecoveryHold()).isFalse();
