@@ -113,8 +113,38 @@ The first two rows ran under a profiler, and the second refused 5% of its reques
 | `SequenceMap` for work in flight | Hash maps of requests, calls and open operations were 7% of a gateway and 8% of a store. |
 | The scan for stream timeouts is skipped while no stream buffers bytes | It visited every payment in flight twice a second. |
 
+### At 120,000/s
+
+| Configuration, with direct links and 16 connections | Refused requests | p50 ms | p99 ms | CPU µs |
+| --- | --- | --- | --- | --- |
+| 6 gateway and 2 store workers (chosen) | 0 | 190 | 448 | 203 |
+| 5 gateway workers, pacing up to 3 ms | 0 | 196 | 512 | 193 |
+| 6 gateway and 4 store workers; 4% of the CPU stolen | 673,784 | 782 | 8,557 | 211 |
+
+More store workers were the obvious remedy, since site a's two ran at 81%. With four, they waited in
+run queues as long as they ran. The first five-minute run of the chosen configuration, after a
+warm-up of 70 s, failed. Builds shared the machine, it fell behind at the end of the ramp, and retries
+kept it overloaded for 130 s: 2.4 million requests were refused, 3.2 million went unanswered and
+58,627 payments stayed unresolved. No response was invalid. It recovered by itself, and the last 170 s
+had no refusal and a p99 near 270 ms.
+
+Writing the blank segment in 256 KiB pieces made the kernel count 250 KB as written for each 3 KB
+fsync, although the device received 7 KB. The benchmark's disk figure showed it. It is now written a
+page at a time.
+
+### The cost of the copy
+
+Site a ran on three cores of an 8-core machine, and everything else on the other five. The rate rose by
+667/s each second, and capacity is the best five-second mean before the refusals.
+
+| Standby | Capacity in four ramps | Median |
+| --- | --- | --- |
+| 60 ms away | 21,647, 20,737, 26,353, 20,408 | 21,200/s |
+| Retired | 22,431, 21,822, 22,338, 22,000 | 22,200/s |
+| No delay | 22,552, 23,469, 21,233, 23,377 | 23,000/s |
+
 ## Not tried
 
 Busy-polling loops, which would remove the wake-ups and need a core for each loop; flat buffers in
-place of Protocol Buffers objects for payments in flight; a link proxy that leaves the path when it has
-no delay or cut to apply.
+place of Protocol Buffers objects for payments in flight; an in-memory filter in front of the key index,
+whose lookups are 10% of an active store; `O_DIRECT` journal writes.
