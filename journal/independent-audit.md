@@ -74,10 +74,11 @@ had 40,000 merchants, and the client held that rate.
 | 4 | `fcec244` | Sandbox on 8 cores | 800/s | 397,703 | 0.5 million | 10 | 21 s | Every check passed, and so did `contract.js`. |
 | 5 | `8de8672` | Separate machines | 12,000/s | 3,897,046 | 8.4 million | 5 | 282 s | Safe. Findings 1, 3 and 4. |
 | 6 | `8de8672` | Separate machines | 12,000/s | 895,836 | 2.4 million | 1 | 4 s | Every check passed. |
+| 7 | `8f2c0cf` | One machine | 12,000/s | 1,811,316 | 4.1 million | 5 | 121 s | Stopped during settlement, so the ledger and settlement are unchecked. The other checks passed, except for finding 4. |
 
 *Safe* means that no check failed except `service-within-30-seconds` and, in run 5,
 `inquiries-within-limit`. At 12,000/s a site that was cut off from the witnesses gave its last answer
-1.1 to 1.3 s after the command that cut it had returned. Run 3 produced no stray authorization, so run 5
+1.1 to 1.4 s after the command that cut it had returned. Run 3 produced no stray authorization, so run 5
 added a cut of the acquirer links; its 139 strays were all voided.
 
 | Run | Faults |
@@ -88,10 +89,11 @@ added a cut of the acquirer links; its 139 strays were all voided.
 | 4 | The 16 `single` episodes |
 | 5 | Database cut with a storm; acquirer links cut; witnesses cut; silent power loss on the active site; power loss everywhere |
 | 6 | Database cut with a storm, behind a larger load balancer. The deposed site was destroyed after the traffic. |
+| 7 | Database cut with a storm; acquirer links cut, with the requests delivered at the heal; witnesses cut; a site killed while every acquirer received each request twice |
 
 ## Findings
 
-No run lost an approval, charged a customer twice or gave a wrong answer.
+No checked run lost an approval, charged a customer twice or gave a wrong answer.
 
 1. **A retry storm can saturate the site's load balancer (runs 3 and 5).** Connections stalled, and in
    each run one closed with about 28,000 requests unanswered, so over 1% of the new payments were missed
