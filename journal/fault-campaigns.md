@@ -1,4 +1,4 @@
-# Long fault runs on one machine
+# Long fault runs
 
 [separate-machines.md](separate-machines.md) has the runs on real networks and with real power loss.
 
@@ -29,6 +29,18 @@ without its database.
 The shorter soaks before it had run at a few hundred payments a second, and the guess was that peak
 load would turn some repair into a takeover loop. It did not. What it showed was cost: with every
 fsync appending, on one shared disk, p50 was 20 ms above the floor ([throughput.md](throughput.md)).
+
+## A million simulated schedules
+
+| Commit | Seeds | Result |
+| --- | --- | --- |
+| d9a90ea | 1,000,000 | Two elections that never ended |
+| 444a609 | 1 to 1,000,000, of which 990,000 were read | One shard without a leader, at seed 659446 |
+| 9903c08 | 1 to 1,000,000 | All passed |
+| 8f2c0cf | 1 to 1,000,000 | All passed: 1.02 million takeovers and 135 million operations |
+
+None of the three failures broke a safety rule; [replication-protocol.md](replication-protocol.md) has
+their causes. Each later run took about 16 minutes on 160 cores.
 
 ## An adoption that took too long
 

@@ -128,6 +128,10 @@ kept it overloaded for 130 s: 2.4 million requests were refused, 3.2 million wen
 58,627 payments stayed unresolved. No response was invalid. It recovered by itself, and the last 170 s
 had no refusal and a p99 near 270 ms.
 
+With a warm-up of 150 s, commit 8f2c0cf served all 36 million payments, and refused 0.8% of the requests
+first. A single 20-second sample had shown a p99 of 144 ms at 40,000/s; three 60-second runs on another
+host gave 156 to 165 ms, so that rate is not the headline.
+
 Writing the blank segment in 256 KiB pieces made the kernel count 250 KB as written for each 3 KB
 fsync, although the device received 7 KB. The benchmark's disk figure showed it. It is now written a
 page at a time.
