@@ -136,6 +136,19 @@ Writing the blank segment in 256 KiB pieces made the kernel count 250 KB as writ
 fsync, although the device received 7 KB. The benchmark's disk figure showed it. It is now written a
 page at a time.
 
+### Against the baseline
+
+`bin/lantern bench throughput --duration 30` at 12,000/s, alternating on a 32-core machine that ran
+nothing else. No run refused a request, and the ledger checks passed.
+
+| Commit | p50 ms | p99 ms | p99.9 ms | CPU µs a payment |
+| --- | --- | --- | --- | --- |
+| `baseline` | 143.6, 134.7, 135.2 | 179.3, 182.7, 211.7 | 195.7, 209.9, 263.7 | 1,405, 1,451, 1,460 |
+| 8f2c0cf | 128.3, 127.8, 128.0 | 152.3, 134.3, 135.8 | 168.1, 137.9, 142.5 | 1,336, 1,330, 1,335 |
+
+The stores' directories grew by 430 bytes a payment a replica in place of about 340, probably by the
+preallocated segment, which is a fixed size. Over five minutes at 120,000/s they grew by 130.
+
 ### The cost of the copy
 
 Site a ran on three cores of an 8-core machine, and everything else on the other five. The rate rose by
