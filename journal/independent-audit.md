@@ -74,10 +74,10 @@ had 40,000 merchants, and the client held that rate.
 | 4 | `fcec244` | Sandbox on 8 cores | 800/s | 397,703 | 0.5 million | 10 | 21 s | Every check passed, and so did `contract.js`. |
 | 5 | `8de8672` | Separate machines | 12,000/s | 3,897,046 | 8.4 million | 5 | 282 s | Safe. Findings 1, 3 and 4. |
 | 6 | `8de8672` | Separate machines | 12,000/s | 895,836 | 2.4 million | 1 | 4 s | Every check passed. |
-| 7 | `8f2c0cf` | One machine | 12,000/s | 1,811,316 | 4.1 million | 5 | 121 s | Stopped during settlement, so the ledger and settlement are unchecked. The other checks passed, except for finding 4. |
+| 7 | `8f2c0cf` | One machine | 12,000/s | 1,811,316 | 4.1 million | 5 | 121 s | Safe. Findings 4 and 7. |
 
-*Safe* means that no check failed except `service-within-30-seconds` and, in run 5,
-`inquiries-within-limit`. At 12,000/s a site that was cut off from the witnesses gave its last answer
+*Safe* means that no check failed except `service-within-30-seconds` (runs 1, 3 and 5) or
+`inquiries-within-limit` (runs 5 and 7). At 12,000/s a site that was cut off from the witnesses gave its last answer
 1.1 to 1.4 s after the command that cut it had returned. Run 3 produced no stray authorization, so run 5
 added a cut of the acquirer links; its 139 strays were all voided.
 
@@ -93,7 +93,7 @@ added a cut of the acquirer links; its 139 strays were all voided.
 
 ## Findings
 
-No checked run lost an approval, charged a customer twice or gave a wrong answer.
+No run lost an approval, charged a customer twice or gave a wrong answer.
 
 1. **A retry storm can saturate the site's load balancer (runs 3 and 5).** Connections stalled, and in
    each run one closed with about 28,000 requests unanswered, so over 1% of the new payments were missed
@@ -110,13 +110,18 @@ No checked run lost an approval, charged a customer twice or gave a wrong answer
    after the restart, but the backlog of retries met cold JVMs, and over 1% of the new payments were
    refused until 41 s, at the end with 429. Run 3 took 25 s. The brief's limit is for takeovers, which
    this is not.
-4. **The acquirers once received 615 inquiries in a second (run 5, not fixed).** That was 2 s after
+4. **The acquirers received 615 inquiries in one second (run 5, not fixed).** That was 2 s after
    the deposed site's acquirer links had healed. About 140 arrived at once on top of the new site's 475/s,
    probably ones that TCP had held since the cut. The acquirers rate-limited 124, and no outcome was affected.
+   Run 7 repeated it, with 626 in the second in which the link proxy delivered the held requests.
 5. **In-doubt backlogs add up (runs 3 and 5).** Acquirer `f` allows 25 inquiries/s. After several
    takeovers and power losses within a few minutes, a payment was pending for 302 s, half of the limit.
 6. **`dev acquirer-log` prints `batch_closed` lines, which have no `reference`.** They are documented;
    `contract.js` had not expected them.
+7. **Mass duplicates make a close slow (run 7).** A few seconds of duplicated requests left 52,000
+   strays at `e` and `f`, which allow 60 and 40 reversals/s. The close outlasted the time allotted on
+   the machine, so the cluster was stopped and restarted 8 minutes later, and the lost site was killed and
+   erased again. The close then took another 390 s. Every stray was voided, and none settled.
 
 The audit had two errors of its own. The client took a URL without a port for port 0, which wasted
 a run. And the 30 s check blamed an interval for the payments that were in flight when the next fault
