@@ -1,6 +1,6 @@
 package dev.lantern.acquirer.json;
 
-import java.io.ByteArrayOutputStream;
+import dev.lantern.common.JsonDocuments;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tools.jackson.core.JacksonException;
@@ -8,7 +8,6 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
 
@@ -21,13 +20,11 @@ public final class JsonText {
 
   /** Returns an object with the properties that {@code propertyWriter} writes. */
   public static byte[] writeDocument(Consumer<JsonGenerator> propertyWriter) {
-    ByteArrayOutputStream output = new ByteArrayOutputStream(256);
-    try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
+    return JsonDocuments.renderDocument(json -> {
       json.writeStartObject();
       propertyWriter.accept(json);
       json.writeEndObject();
-    }
-    return output.toByteArray();
+    });
   }
 
   /** Calls {@code propertyReader} with each name, and with the parser at the value's start. */

@@ -100,13 +100,7 @@ final class HttpLinkTest {
 
   @Test
   void asksForReplacementAfterGoAway() {
-    server.handler.goAway(
-        server.getContext(),
-        streamId,
-        Http2Error.NO_ERROR.code(),
-        Unpooled.EMPTY_BUFFER,
-        serverChannel.newPromise());
-    exchangeBytes();
+    sendGoAway();
 
     assertThat(link.isExpiring()).isTrue();
     assertThat(link.hasCapacity()).isFalse();
@@ -115,13 +109,7 @@ final class HttpLinkTest {
   @Test
   void reportsOnlyTheCallsAboveTheLastStreamOfGoAway() {
     long laterCallId = link.writeCall(SALE);
-    server.handler.goAway(
-        server.getContext(),
-        streamId,
-        Http2Error.NO_ERROR.code(),
-        Unpooled.EMPTY_BUFFER,
-        serverChannel.newPromise());
-    exchangeBytes();
+    sendGoAway();
 
     assertThat(listener.getEvents()).containsExactly("ready", laterCallId + ":UNKNOWN");
   }
@@ -207,6 +195,16 @@ final class HttpLinkTest {
         .handler
         .encoder()
         .writeSettings(server.getContext(), settings, serverChannel.newPromise());
+    exchangeBytes();
+  }
+
+  private void sendGoAway() {
+    server.handler.goAway(
+        server.getContext(),
+        streamId,
+        Http2Error.NO_ERROR.code(),
+        Unpooled.EMPTY_BUFFER,
+        serverChannel.newPromise());
     exchangeBytes();
   }
 

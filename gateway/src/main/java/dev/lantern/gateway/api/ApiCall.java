@@ -1,10 +1,10 @@
 package dev.lantern.gateway.api;
 
+import dev.lantern.common.JsonDocuments;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
-import dev.lantern.gateway.json.JsonDocuments;
 import dev.lantern.gateway.parameters.ParameterTree;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.payments.merchants.Merchant;

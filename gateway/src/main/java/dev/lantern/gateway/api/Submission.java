@@ -1,10 +1,10 @@
 package dev.lantern.gateway.api;
 
+import dev.lantern.common.JsonDocuments;
 import dev.lantern.gateway.api.OperationStore.ObjectId;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.http.MerchantResponse;
-import dev.lantern.gateway.json.JsonDocuments;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.OperationErrors;
 import dev.lantern.payments.client.Answer;

@@ -2,12 +2,12 @@ package dev.lantern.gateway.api;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.lantern.common.JsonDocuments;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.http.MerchantResponse;
-import dev.lantern.gateway.json.JsonDocuments;
 import dev.lantern.gateway.objects.WebhookEndpointWriter;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.parameters.RequestFingerprinter;

@@ -1,7 +1,7 @@
 package dev.lantern.gateway.errors;
 
+import dev.lantern.common.JsonDocuments;
 import dev.lantern.gateway.http.MerchantResponse;
-import dev.lantern.gateway.json.JsonDocuments;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

@@ -1,8 +1,8 @@
 package dev.lantern.gateway.webhook;
 
+import dev.lantern.common.JsonDocuments;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.runtime.Scheduler;
-import dev.lantern.gateway.json.JsonDocuments;
 import dev.lantern.gateway.objects.EventWriter;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.webhook.WebhookSender;

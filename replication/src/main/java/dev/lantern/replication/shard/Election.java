@@ -8,11 +8,10 @@ import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.ShardMessage;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** The first steps of R5: seal the old in-sync set, then adopt the best sealed log. */
 final class Election {
@@ -33,7 +32,6 @@ final class Election {
   private final Fetcher fetcher;
   private final Runnable onAdopted;
   private final Map<Member, LogSummary> sealedLogs = new LinkedHashMap<>();
-  private final Set<Member> triedBridges = new HashSet<>();
   private ShardConfiguration configuration;
   private Phase phase = Phase.SEALING;
   private int graceTicks;
@@ -128,35 +126,37 @@ final class Election {
           Collections.max(
               sealedLogs.entrySet(),
               Comparator.comparing(sealed -> sealed.getValue().getLast(), LOG_ORDER));
-      LogPosition target = best.getValue().getLast();
-      String sourceNode = best.getKey().getNode();
-      copyLog(sourceNode, target, this::finishAdoption, () -> bridgeGap(sourceNode, target));
+      adoptLog(
+          best.getKey().getNode(), best.getValue().getLast(), sealedLogs.entrySet().iterator());
     }
+  }
+
+  private void adoptLog(
+      String sourceNode, LogPosition target, Iterator<Map.Entry<Member, LogSummary>> untriedLogs) {
+    copyLog(
+        sourceNode, target, this::finishAdoption, () -> bridgeGap(sourceNode, target, untriedLogs));
   }
 
   /**
    * The source has trimmed entries that this log lacks. A sealed log that ends in the term of
    * {@code target} is a prefix of the source's, and may still have them.
    */
-  private void bridgeGap(String sourceNode, LogPosition target) {
-    Map.Entry<Member, LogSummary> bridge =
-        sealedLogs.entrySet().stream()
-            .filter(sealed -> !sealed.getKey().getNode().equals(sourceNode))
-            .filter(sealed -> !triedBridges.contains(sealed.getKey()))
-            .filter(sealed -> sealed.getValue().getLast().getTerm() == target.getTerm())
-            .findFirst()
-            .orElse(null);
-    if (bridge == null) {
-      phase = Phase.FAILED;
-      return;
+  private void bridgeGap(
+      String sourceNode, LogPosition target, Iterator<Map.Entry<Member, LogSummary>> untriedLogs) {
+    while (untriedLogs.hasNext()) {
+      Map.Entry<Member, LogSummary> sealed = untriedLogs.next();
+      String node = sealed.getKey().getNode();
+      LogPosition last = sealed.getValue().getLast();
+      if (!node.equals(sourceNode) && last.getTerm() == target.getTerm()) {
+        copyLog(
+            node,
+            last,
+            () -> adoptLog(sourceNode, target, untriedLogs),
+            () -> bridgeGap(sourceNode, target, untriedLogs));
+        return;
+      }
     }
-    triedBridges.add(bridge.getKey());
-    Runnable tryNextBridge = () -> bridgeGap(sourceNode, target);
-    copyLog(
-        bridge.getKey().getNode(),
-        bridge.getValue().getLast(),
-        () -> copyLog(sourceNode, target, this::finishAdoption, tryNextBridge),
-        tryNextBridge);
+    phase = Phase.FAILED;
   }
 
   /** Copies until this log holds {@code target}, the last position that the source had sealed. */

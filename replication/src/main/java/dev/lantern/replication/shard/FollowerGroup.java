@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -115,11 +116,11 @@ final class FollowerGroup {
   /** Starts a round at the other locations. {@link #continueRoundLocally} must follow. */
   void startRoundRemotely() {
     round++;
-    sendRound(false);
+    sendRoundTo(stream -> !stream.isLocal());
   }
 
   void continueRoundLocally() {
-    sendRound(true);
+    sendRoundTo(FollowerStream::isLocal);
   }
 
   void updateView(ClusterView view) {
@@ -185,9 +186,9 @@ final class FollowerGroup {
     streamsByNode.values().forEach(FollowerStream::close);
   }
 
-  private void sendRound(boolean isLocal) {
+  private void sendRoundTo(Predicate<FollowerStream> isRecipient) {
     for (FollowerStream stream : streamsByNode.values()) {
-      if (stream.isLocal() == isLocal) {
+      if (isRecipient.test(stream)) {
         stream.sendRound(round, false);
       }
     }

@@ -1,4 +1,4 @@
-package dev.lantern.gateway.json;
+package dev.lantern.common;
 
 import java.io.ByteArrayOutputStream;
 import java.util.function.Consumer;
