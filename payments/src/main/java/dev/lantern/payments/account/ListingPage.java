@@ -5,35 +5,21 @@ import com.google.protobuf.CodedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
- * Consecutive entries of one merchant's listing. An entry is two zigzag varints, the differences of
- * its time and sequence number from the previous entry's, and usually takes three or four bytes.
+ * The encoding of consecutive entries of one merchant's listing. An entry is two zigzag varints,
+ * the differences of its time and sequence number from the previous entry's, and usually takes
+ * three or four bytes.
  */
 final class ListingPage {
-  private static final int TARGET_ENTRY_COUNT = 64;
-  private static final int MAX_ENTRY_BYTES = 20;
-
   record Entry(long timeMs, long sequence) {}
 
-  private byte[] bytes = new byte[2 * MAX_ENTRY_BYTES];
-  private int length;
-  private int entryCount;
-  private long firstTimeMs;
-  private long lastTimeMs;
-  private long lastSequence;
+  private ListingPage() {}
 
-  static ListingPage decodePage(byte[] encoded) {
-    ListingPage page = new ListingPage();
-    decodeEntries(encoded).forEach(entry -> page.appendEntry(entry.timeMs(), entry.sequence()));
-    return page;
-  }
-
-  static List<Entry> decodeEntries(byte[] encoded) {
+  static List<Entry> decodeEntries(byte[] page) {
     List<Entry> entries = new ArrayList<>();
-    CodedInputStream input = CodedInputStream.newInstance(encoded);
+    CodedInputStream input = CodedInputStream.newInstance(page);
     try {
       for (long timeMs = 0, sequence = 0; !input.isAtEnd(); ) {
         timeMs += input.readSInt64();
@@ -46,37 +32,27 @@ final class ListingPage {
     return entries;
   }
 
-  /** Entries with equal times share a page, so that sorting each page sorts the listing. */
-  boolean isFullBefore(long timeMs) {
-    return entryCount >= TARGET_ENTRY_COUNT && timeMs > lastTimeMs;
-  }
-
-  void appendEntry(long timeMs, long sequence) {
-    if (length + MAX_ENTRY_BYTES > bytes.length) {
-      bytes = Arrays.copyOf(bytes, 2 * bytes.length);
+  /** Returns the time of the first entry of {@code page}, which is not empty. */
+  static long readFirstTimeMs(byte[] page) {
+    try {
+      return CodedInputStream.newInstance(page).readSInt64();
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot decode a listing page's first time", e);
     }
-    appendDifference(timeMs - lastTimeMs);
-    appendDifference(sequence - lastSequence);
-    if (entryCount++ == 0) {
-      firstTimeMs = timeMs;
-    }
-    lastTimeMs = timeMs;
-    lastSequence = sequence;
   }
 
-  long getFirstTimeMs() {
-    return firstTimeMs;
+  static int computeDifferenceSize(long difference) {
+    return CodedOutputStream.computeSInt64SizeNoTag(difference);
   }
 
-  byte[] encodePage() {
-    return Arrays.copyOf(bytes, length);
-  }
-
-  private void appendDifference(long difference) {
+  /** Writes {@code difference} at {@code offset}, and returns the offset that follows it. */
+  static int writeDifference(byte[] target, int offset, long difference) {
+    int position = offset;
     long remainder = CodedOutputStream.encodeZigZag64(difference);
     for (; (remainder & ~0x7FL) != 0; remainder >>>= 7) {
-      bytes[length++] = (byte) (remainder | 0x80);
+      target[position++] = (byte) (remainder | 0x80);
     }
-    bytes[length++] = (byte) remainder;
+    target[position] = (byte) remainder;
+    return position + 1;
   }
 }

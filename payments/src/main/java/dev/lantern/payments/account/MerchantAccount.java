@@ -1,120 +1,151 @@
 package dev.lantern.payments.account;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
+import static dev.lantern.payments.account.AccountBuffer.FUNDS_SECTION;
+
+import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.StoredAccount;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
-/** One merchant's funds and newest listing entries in one shard. */
+/** A view of one merchant's funds and newest listing entries in one shard. */
 public final class MerchantAccount {
-  private static final int LISTING_COUNT = Listing.getDescriptor().getValues().size();
+  private static final int LISTING_COUNT =
+      AccountBuffer.SECTION_COUNT - AccountBuffer.FIRST_TAIL_SECTION;
 
-  /** Funds in one currency that one batch brings in. */
-  public record Source(String currency, String acquirer, long batchId) {
-    /** Returns the source that stands for all settled batches. */
-    static Source ofAvailableFunds(String currency) {
-      return new Source(currency, "", 0);
-    }
+  /** The funds section has one row for each source: its id, then the amount. */
+  private static final int AMOUNT_OFFSET = Integer.BYTES;
 
-    public boolean isAvailable() {
-      return acquirer.isEmpty();
-    }
-  }
+  private static final int ROW_BYTES = AMOUNT_OFFSET + Long.BYTES;
 
-  private final int merchant;
-  private final @Nullable ListingPage[] listingTails = new ListingPage[LISTING_COUNT];
+  private final AccountBuffer buffer;
+  private final FundsSourceTable sources;
 
-  // Parallel arrays: a payment usually finds its account outside the CPU cache.
-  private Source[] sources;
-  private long[] amounts;
-  private boolean isDirty;
-
-  MerchantAccount(int merchant, StoredAccount stored) {
-    this.merchant = merchant;
-    this.sources = new Source[stored.getFundsCount()];
-    this.amounts = new long[sources.length];
-    for (int index = 0; index < sources.length; index++) {
-      StoredAccount.Funds funds = stored.getFunds(index);
-      // Interned, because every cached account repeats the same few names.
-      sources[index] =
-          new Source(
-              funds.getCurrency().intern(), funds.getAcquirer().intern(), funds.getBatchId());
-      amounts[index] = funds.getAmount();
-    }
-    for (int index = 0; index < stored.getListingTailsCount(); index++) {
-      ByteString tail = stored.getListingTails(index);
-      listingTails[index] = tail.isEmpty() ? null : ListingPage.decodePage(tail.toByteArray());
-    }
+  MerchantAccount(AccountBuffer buffer, FundsSourceTable sources) {
+    this.buffer = buffer;
+    this.sources = sources;
   }
 
   /**
    * Credits the merchant, or debits it if {@code amount} is negative. A new source first merges
    * those that have settled, so that settling a batch needs no write for each merchant.
+   *
+   * @param sourceId from {@link MerchantAccounts#getSourceId}
    */
-  public void addFunds(Source source, long amount, Predicate<Source> isSettled) {
-    for (int index = 0; index < sources.length; index++) {
-      if (source.equals(sources[index])) {
-        amounts[index] = Math.addExact(amounts[index], amount);
-        return;
+  public void addFunds(int sourceId, long amount, Predicate<FundsSource> isSettled) {
+    if (!addToRow(sourceId, amount)) {
+      mergeSettledRows(isSettled);
+      appendRow(sourceId, amount);
+    }
+  }
+
+  public void forEachSource(ObjLongConsumer<FundsSource> visitor) {
+    for (int row = getFirstRow(); row < getEndRow(); row += ROW_BYTES) {
+      visitor.accept(sources.getSource(buffer.getInt(row)), getAmount(row));
+    }
+  }
+
+  ListingTail getTail(Listing listing) {
+    return new ListingTail(buffer, listing.getNumber());
+  }
+
+  /** Fills this empty account. */
+  void loadAccount(StoredAccount stored) {
+    for (StoredAccount.Funds funds : stored.getFundsList()) {
+      FundsSource source =
+          new FundsSource(funds.getCurrency(), funds.getAcquirer(), funds.getBatchId());
+      appendRow(sources.getId(source), funds.getAmount());
+    }
+    for (int number = 0; number < stored.getListingTailsCount(); number++) {
+      new ListingTail(buffer, number).loadPage(stored.getListingTails(number).toByteArray());
+    }
+  }
+
+  /** Returns the encoded {@link StoredAccount}, without building a message for each source. */
+  byte[] encodeAccount() {
+    byte[] encoded = new byte[computeEncodedSize()];
+    CodedOutputStream output = CodedOutputStream.newInstance(encoded);
+    try {
+      for (int row = getFirstRow(); row < getEndRow(); row += ROW_BYTES) {
+        output.writeTag(StoredAccount.FUNDS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        output.writeUInt32NoTag(computeFundsSize(row));
+        output.writeRawBytes(sources.getEncodedFields(buffer.getInt(row)));
+        output.writeSInt64(StoredAccount.Funds.AMOUNT_FIELD_NUMBER, getAmount(row));
+      }
+      for (int number = 0; number < LISTING_COUNT; number++) {
+        new ListingTail(buffer, number).writeField(output);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot encode an account of size=" + encoded.length, e);
+    }
+    output.checkNoSpaceLeft();
+    return encoded;
+  }
+
+  private int computeEncodedSize() {
+    int size = 0;
+    for (int row = getFirstRow(); row < getEndRow(); row += ROW_BYTES) {
+      int fundsSize = computeFundsSize(row);
+      size +=
+          CodedOutputStream.computeUInt32Size(StoredAccount.FUNDS_FIELD_NUMBER, fundsSize)
+              + fundsSize;
+    }
+    for (int number = 0; number < LISTING_COUNT; number++) {
+      size += new ListingTail(buffer, number).computeFieldSize();
+    }
+    return size;
+  }
+
+  private int computeFundsSize(int row) {
+    return sources.getEncodedFields(buffer.getInt(row)).length
+        + CodedOutputStream.computeSInt64Size(
+            StoredAccount.Funds.AMOUNT_FIELD_NUMBER, getAmount(row));
+  }
+
+  /** Returns false, and changes nothing, if {@code sourceId} has no row. */
+  private boolean addToRow(int sourceId, long amount) {
+    for (int row = getFirstRow(), endRow = getEndRow(); row < endRow; row += ROW_BYTES) {
+      if (buffer.getInt(row) == sourceId) {
+        buffer.putLong(row + AMOUNT_OFFSET, Math.addExact(getAmount(row), amount));
+        return true;
       }
     }
-    Map<Source, Long> funds = new LinkedHashMap<>();
-    forEachSource((held, heldAmount) ->
-        funds.merge(
-            isSettled.test(held) ? Source.ofAvailableFunds(held.currency()) : held,
-            heldAmount,
-            Math::addExact));
-    funds.put(source, amount);
-    sources = funds.keySet().toArray(Source[]::new);
-    amounts = funds.values().stream().mapToLong(Long::longValue).toArray();
+    return false;
   }
 
-  public void forEachSource(ObjLongConsumer<Source> visitor) {
-    for (int index = 0; index < sources.length; index++) {
-      visitor.accept(sources[index], amounts[index]);
+  private void appendRow(int sourceId, long amount) {
+    int row = buffer.insertBytes(FUNDS_SECTION, ROW_BYTES);
+    buffer.putInt(row, sourceId);
+    buffer.putLong(row + AMOUNT_OFFSET, amount);
+  }
+
+  /** Goes backward, so that removing and appending rows does not move the remaining ones. */
+  private void mergeSettledRows(Predicate<FundsSource> isSettled) {
+    for (int row = getEndRow() - ROW_BYTES; row >= getFirstRow(); row -= ROW_BYTES) {
+      FundsSource source = sources.getSource(buffer.getInt(row));
+      if (isSettled.test(source)) {
+        long amount = getAmount(row);
+        buffer.removeBytes(FUNDS_SECTION, row, ROW_BYTES);
+        int availableId = sources.getId(FundsSource.ofAvailableFunds(source.currency()));
+        if (!addToRow(availableId, amount)) {
+          appendRow(availableId, amount);
+        }
+      }
     }
   }
 
-  int getMerchant() {
-    return merchant;
+  private int getFirstRow() {
+    return buffer.getStart(FUNDS_SECTION);
   }
 
-  @Nullable ListingPage findTail(Listing listing) {
-    return listingTails[listing.getNumber()];
+  private int getEndRow() {
+    return buffer.getEnd(FUNDS_SECTION);
   }
 
-  ListingPage startTail(Listing listing) {
-    ListingPage tail = new ListingPage();
-    listingTails[listing.getNumber()] = tail;
-    return tail;
-  }
-
-  boolean isDirty() {
-    return isDirty;
-  }
-
-  void setDirty(boolean isDirty) {
-    this.isDirty = isDirty;
-  }
-
-  byte[] encodeAccount() {
-    StoredAccount.Builder stored = StoredAccount.newBuilder();
-    forEachSource((source, amount) ->
-        stored.addFunds(
-            StoredAccount.Funds.newBuilder()
-                .setCurrency(source.currency())
-                .setAcquirer(source.acquirer())
-                .setBatchId(source.batchId())
-                .setAmount(amount)));
-    for (ListingPage tail : listingTails) {
-      stored.addListingTails(
-          tail == null ? ByteString.EMPTY : UnsafeByteOperations.unsafeWrap(tail.encodePage()));
-    }
-    return stored.build().toByteArray();
+  private long getAmount(int row) {
+    return buffer.getLong(row + AMOUNT_OFFSET);
   }
 }

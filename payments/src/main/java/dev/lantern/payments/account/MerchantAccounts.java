@@ -4,65 +4,95 @@ import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.TableKeys;
 import dev.lantern.payments.proto.StoredAccount;
 import dev.lantern.replication.storage.ShardStorage;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import org.agrona.collections.Int2ObjectCache;
+import java.util.BitSet;
 
 /**
  * A write-back cache of one shard's merchant accounts. An account is written about once for each
  * checkpoint, however many payments changed it. A returned account is valid until the next call.
+ *
+ * <p>The cache is direct-mapped. Merchant numbers are consecutive, so they rarely share a slot.
  */
 public final class MerchantAccounts {
-  private static final int CACHE_SET_COUNT = 16_384;
-  private static final int CACHE_SET_SIZE = 8;
+  static final int SLOT_COUNT = 1 << 17;
 
   private final ShardStorage storage;
-  private final Int2ObjectCache<MerchantAccount> cache =
-      new Int2ObjectCache<>(CACHE_SET_COUNT, CACHE_SET_SIZE, this::writeAccount);
-  private final Queue<MerchantAccount> dirtyAccounts = new ArrayDeque<>();
+  private final FundsSourceTable sources = new FundsSourceTable();
+
+  /** The arrays of {@link AccountBuffer}s, or null. */
+  private final byte[][] slots = new byte[SLOT_COUNT][];
+
+  private final BitSet dirtySlots = new BitSet(SLOT_COUNT);
+  private int nextFlushedSlot;
 
   public MerchantAccounts(ShardStorage storage) {
     this.storage = storage;
   }
 
+  /** Returns the number by which this cache's accounts know {@code source}. */
+  public int getSourceId(FundsSource source) {
+    return sources.getId(source);
+  }
+
   /** Returns the account for reading, without caching it. */
   public MerchantAccount readAccount(int merchant) {
-    MerchantAccount account = cache.get(merchant);
-    return account != null ? account : loadAccount(merchant);
+    return isCached(merchant)
+        ? getCachedAccount(getSlot(merchant))
+        : loadAccount(merchant, new byte[1][], 0);
   }
 
   /** Returns the account for a change, which a later flush writes. */
   public MerchantAccount getAccountForUpdate(int merchant) {
-    MerchantAccount account = cache.get(merchant);
-    if (account == null) {
-      account = loadAccount(merchant);
-      cache.put(merchant, account);
+    int slot = getSlot(merchant);
+    if (!isCached(merchant)) {
+      if (dirtySlots.get(slot)) {
+        writeAccount(slot);
+      }
+      loadAccount(merchant, slots, slot);
     }
-    if (!account.isDirty()) {
-      account.setDirty(true);
-      dirtyAccounts.add(account);
+    dirtySlots.set(slot);
+    return getCachedAccount(slot);
+  }
+
+  /**
+   * Writes up to {@code maxCount} changed accounts, and returns whether none remains. Calls
+   * continue in the order of the keys, in which the storage inserts them fastest.
+   */
+  public boolean flushAccounts(int maxCount) {
+    for (int count = 0; count < maxCount && !dirtySlots.isEmpty(); count++) {
+      int slot = dirtySlots.nextSetBit(nextFlushedSlot);
+      nextFlushedSlot = slot >= 0 ? slot : dirtySlots.nextSetBit(0);
+      writeAccount(nextFlushedSlot++);
+    }
+    return dirtySlots.isEmpty();
+  }
+
+  private static int getSlot(int merchant) {
+    return merchant & (SLOT_COUNT - 1);
+  }
+
+  private boolean isCached(int merchant) {
+    byte[] bytes = slots[getSlot(merchant)];
+    return bytes != null && AccountBuffer.readMerchant(bytes) == merchant;
+  }
+
+  private MerchantAccount getCachedAccount(int slot) {
+    return new MerchantAccount(new AccountBuffer(slots, slot), sources);
+  }
+
+  private MerchantAccount loadAccount(int merchant, byte[][] targetSlots, int slot) {
+    targetSlots[slot] = AccountBuffer.createArray(merchant);
+    MerchantAccount account = new MerchantAccount(new AccountBuffer(targetSlots, slot), sources);
+    byte[] value = storage.findEntry(TableKeys.ACCOUNT.createKey(merchant));
+    if (value != null) {
+      account.loadAccount(Records.parseValue(StoredAccount.getDefaultInstance(), value));
     }
     return account;
   }
 
-  /** Writes up to {@code maxCount} changed accounts, and returns whether none remains. */
-  public boolean flushAccounts(int maxCount) {
-    for (int count = 0; count < maxCount && !dirtyAccounts.isEmpty(); count++) {
-      writeAccount(dirtyAccounts.remove());
-    }
-    return dirtyAccounts.isEmpty();
-  }
-
-  private MerchantAccount loadAccount(int merchant) {
-    byte[] value = storage.findEntry(TableKeys.ACCOUNT.createKey(merchant));
-    StoredAccount empty = StoredAccount.getDefaultInstance();
-    return new MerchantAccount(merchant, value == null ? empty : Records.parseValue(empty, value));
-  }
-
-  private void writeAccount(MerchantAccount account) {
-    if (account.isDirty()) {
-      account.setDirty(false);
-      storage.putEntry(TableKeys.ACCOUNT.createKey(account.getMerchant()), account.encodeAccount());
-    }
+  private void writeAccount(int slot) {
+    dirtySlots.clear(slot);
+    storage.putEntry(
+        TableKeys.ACCOUNT.createKey(AccountBuffer.readMerchant(slots[slot])),
+        getCachedAccount(slot).encodeAccount());
   }
 }

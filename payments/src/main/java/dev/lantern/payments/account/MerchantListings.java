@@ -45,15 +45,12 @@ public final class MerchantListings {
 
   /** Adds an entry. {@code timeMs} is never below that of the listing's previous entry. */
   public void appendEntry(int merchant, Listing listing, long timeMs, long reference) {
-    MerchantAccount account = accounts.getAccountForUpdate(merchant);
-    ListingPage tail = account.findTail(listing);
-    if (tail != null && tail.isFullBefore(timeMs)) {
+    ListingTail tail = accounts.getAccountForUpdate(merchant).getTail(listing);
+    if (tail.isFullBefore(timeMs)) {
+      byte[] page = tail.copyPage();
       storage.putEntry(
-          TableKeys.createListingKey(merchant, listing, tail.getFirstTimeMs()), tail.encodePage());
-      tail = null;
-    }
-    if (tail == null) {
-      tail = account.startTail(listing);
+          TableKeys.createListingKey(merchant, listing, ListingPage.readFirstTimeMs(page)), page);
+      tail.clearEntries();
     }
     tail.appendEntry(timeMs, References.getSequence(reference));
   }
@@ -64,9 +61,9 @@ public final class MerchantListings {
     MerchantAccount account = accounts.readAccount(query.getMerchant());
     List<ListCursor> entries = new ArrayList<>();
     for (Listing listing : query.getListingsList()) {
-      ListingPage tail = account.findTail(listing);
-      if (tail != null) {
-        collectEntries(query, tail.encodePage(), entries);
+      ListingTail tail = account.getTail(listing);
+      if (!tail.isEmpty()) {
+        collectEntries(query, tail.copyPage(), entries);
         entries.addAll(findStoredEntries(query, listing, count));
       }
     }

@@ -1,6 +1,6 @@
 package dev.lantern.payments.ledger;
 
-import dev.lantern.payments.account.MerchantAccount.Source;
+import dev.lantern.payments.account.FundsSource;
 import dev.lantern.payments.account.MerchantAccounts;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.operation.Operations;
@@ -49,13 +49,13 @@ public final class Ledger implements SettlementPostings {
 
   private record BookKey(String acquirer, String currency) {}
 
-  private record Batch(Source source, Book book, BatchTotal.Builder total) {}
+  private record Batch(FundsSource source, int sourceId, Book book, BatchTotal.Builder total) {}
 
   private final MerchantAccounts accounts;
   private final Map<BookKey, Book> books = new LinkedHashMap<>();
-  private final Map<Source, Batch> openBatches = new LinkedHashMap<>();
+  private final Map<FundsSource, Batch> openBatches = new LinkedHashMap<>();
   private final Map<String, Long> lastSettledBatchIds = new TreeMap<>();
-  private final Predicate<Source> isSettled = this::isSettled;
+  private final Predicate<FundsSource> isSettled = this::isSettled;
   private int highestMerchant;
 
   public Ledger(MerchantAccounts accounts, LedgerImage image) {
@@ -70,7 +70,7 @@ public final class Ledger implements SettlementPostings {
     }
     for (OpenBatch stored : image.getOpenBatchesList()) {
       BatchTotal total = stored.getTotal();
-      getBatch(new Source(total.getCurrency(), stored.getAcquirer(), stored.getBatchId()))
+      getBatch(new FundsSource(total.getCurrency(), stored.getAcquirer(), stored.getBatchId()))
           .total()
           .mergeFrom(total);
     }
@@ -105,7 +105,7 @@ public final class Ledger implements SettlementPostings {
       batch.book().postTransfer(Account.RECEIVABLE, Account.MERCHANT_PAYABLE, amount);
       accounts
           .getAccountForUpdate(operation.getMerchant())
-          .addFunds(batch.source(), amount, isSettled);
+          .addFunds(batch.sourceId(), amount, isSettled);
       highestMerchant = Math.max(highestMerchant, operation.getMerchant());
     }
   }
@@ -176,20 +176,26 @@ public final class Ledger implements SettlementPostings {
     return image.build();
   }
 
-  private static Source getSource(Operation operation) {
-    return new Source(operation.getCurrency(), operation.getAcquirer(), operation.getBatchId());
+  private static FundsSource getSource(Operation operation) {
+    return new FundsSource(
+        operation.getCurrency(), operation.getAcquirer(), operation.getBatchId());
   }
 
-  private boolean isSettled(Source source) {
+  private boolean isSettled(FundsSource source) {
     Long lastBatchId = lastSettledBatchIds.get(source.acquirer());
     return lastBatchId != null && source.batchId() <= lastBatchId;
   }
 
-  private Batch getBatch(Source source) {
+  private Batch getBatch(FundsSource source) {
     Batch batch = openBatches.get(source);
     if (batch == null) {
       Book book = getBook(source.acquirer(), source.currency());
-      batch = new Batch(source, book, BatchTotal.newBuilder().setCurrency(source.currency()));
+      batch =
+          new Batch(
+              source,
+              accounts.getSourceId(source),
+              book,
+              BatchTotal.newBuilder().setCurrency(source.currency()));
       openBatches.put(source, batch);
     }
     return batch;
