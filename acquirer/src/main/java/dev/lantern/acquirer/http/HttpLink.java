@@ -2,6 +2,7 @@ package dev.lantern.acquirer.http;
 
 import dev.lantern.acquirer.json.JsonCodec;
 import dev.lantern.acquirer.link.AcquirerLink;
+import dev.lantern.common.http2.Http2Client;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
@@ -18,13 +19,12 @@ import java.util.EnumMap;
 import java.util.Map;
 
 /** JSON over one HTTP/2 connection. A call's id is its stream id. */
-public final class HttpLink extends Http2Endpoint implements AcquirerLink {
+public final class HttpLink extends Http2Client implements AcquirerLink {
   private final AsciiString authority;
   private final Listener listener;
   private final Map<KindCase, Http2Headers> headersByKind = new EnumMap<>(KindCase.class);
 
   public HttpLink(String serverName, Listener listener) {
-    super(false);
     this.authority = AsciiString.cached(serverName);
     this.listener = listener;
   }
@@ -62,7 +62,7 @@ public final class HttpLink extends Http2Endpoint implements AcquirerLink {
   }
 
   @Override
-  protected void handleMessage(int streamId, Http2Headers headers, byte[] body) {
+  protected void handleResponse(int streamId, Http2Headers headers, byte[] body) {
     CharSequence status = headers.status();
     if (HttpResponseStatus.OK.codeAsText().contentEquals(status)) {
       handleResultBody(streamId, body);

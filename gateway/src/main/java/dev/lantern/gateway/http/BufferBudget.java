@@ -15,11 +15,11 @@ final class BufferBudget {
     this.parent = parent;
   }
 
-  boolean isUnused() {
-    return usedBytes == 0;
+  long getUsedBytes() {
+    return usedBytes;
   }
 
-  void addBytes(int byteCount) {
+  void addBytes(long byteCount) {
     usedBytes += byteCount;
     if (parent != null) {
       parent.addBytes(byteCount);

@@ -164,10 +164,9 @@ public final class ConnectionGroup {
       MerchantConnection connection;
       if (protocol.equals(ApplicationProtocolNames.HTTP_2)) {
         ReadScheduler.ConnectionReader reader = readScheduler.createReader();
-        Http2MerchantConnection http2Connection =
-            Http2MerchantConnection.create(ConnectionGroup.this, reader::isThrottled);
-        channel.pipeline().addFirst(reader).addLast(http2Connection);
-        connection = http2Connection;
+        channel.pipeline().addFirst(reader);
+        connection =
+            Http2MerchantConnection.install(ConnectionGroup.this, channel, reader::isThrottled);
       } else {
         connection = Http1MerchantConnection.install(ConnectionGroup.this, channel);
       }

@@ -1,12 +1,11 @@
 package dev.lantern.gateway.http;
 
+import dev.lantern.common.http2.BodyBuffer;
 import io.netty.buffer.ByteBuf;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The progress of one request and its response, and the memory charged for them. */
 final class Exchange {
-  private static final byte[] EMPTY_BODY = new byte[0];
   private static final int OVERHEAD_BYTES = 512;
 
   enum Phase {
@@ -18,10 +17,9 @@ final class Exchange {
 
   private final MerchantRequest.Head head;
   private final BufferBudget budget;
+  private final BodyBuffer body = new BodyBuffer();
   private Phase phase = Phase.RECEIVING;
   private long phaseStartNanos;
-  private byte[] body = EMPTY_BODY;
-  private int bodyLength;
   private int chargedBytes;
 
   Exchange(MerchantRequest.Head head, BufferBudget budget, long nowNanos) {
@@ -41,23 +39,18 @@ final class Exchange {
 
   /** Copies {@code content} into the body, or returns the limit that this would exceed. */
   @Nullable Refusal appendBody(ByteBuf content, boolean isLast) {
-    int newLength = bodyLength + content.readableBytes();
-    if (newLength > HttpLimits.MAX_BODY_BYTES) {
+    if (body.getLength() + content.readableBytes() > HttpLimits.MAX_BODY_BYTES) {
       return Refusal.BODY_TOO_LARGE;
     }
-    if (newLength > body.length) {
-      body = Arrays.copyOf(body, isLast ? newLength : Math.max(newLength, 2 * body.length));
-    }
-    content.getBytes(content.readerIndex(), body, bodyLength, content.readableBytes());
-    bodyLength = newLength;
-    chargeBytes(OVERHEAD_BYTES + head.getSizeBytes() + body.length);
+    body.appendData(content);
+    chargeBytes(OVERHEAD_BYTES + head.getSizeBytes() + body.getCapacity());
     // A complete request is about to release its memory, so slow clients cannot block it.
     return !isLast && budget.isExceeded() ? Refusal.BUFFERS_FULL : null;
   }
 
   /** Ends the receiving phase. Admission control bounds the requests that are being processed. */
   MerchantRequest startProcessing() {
-    byte[] completeBody = body.length == bodyLength ? body : Arrays.copyOf(body, bodyLength);
+    byte[] completeBody = body.takeBody();
     enterPhase(Phase.PROCESSING, 0);
     return new MerchantRequest(head, completeBody);
   }
@@ -91,7 +84,7 @@ final class Exchange {
 
   private void enterPhase(Phase newPhase, int bufferedBytes) {
     phase = newPhase;
-    body = EMPTY_BODY;
+    body.clear();
     chargeBytes(bufferedBytes);
   }
 

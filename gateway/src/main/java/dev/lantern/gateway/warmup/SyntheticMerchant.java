@@ -1,6 +1,6 @@
 package dev.lantern.gateway.warmup;
 
-import dev.lantern.acquirer.http.Http2Endpoint;
+import dev.lantern.common.http2.Http2Client;
 import dev.lantern.gateway.http.MerchantResponse;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -63,7 +63,7 @@ final class SyntheticMerchant {
   }
 
   void startHttp2() {
-    new Http2Client().installHandlers(channel.pipeline());
+    new Http2Merchant().installHandlers(channel.pipeline());
   }
 
   /** Returns whether another request should follow the response with {@code status}. */
@@ -121,11 +121,7 @@ final class SyntheticMerchant {
   }
 
   /** The codec flushes after each read, which sends the requests that the read caused. */
-  private final class Http2Client extends Http2Endpoint {
-    private Http2Client() {
-      super(false);
-    }
-
+  private final class Http2Merchant extends Http2Client {
     @Override
     protected void handleHandshake() {
       for (int count = 0; count < STREAM_COUNT && unsentCount > 0; count++) {
@@ -134,7 +130,7 @@ final class SyntheticMerchant {
     }
 
     @Override
-    protected void handleMessage(int streamId, Http2Headers headers, byte[] body) {
+    protected void handleResponse(int streamId, Http2Headers headers, byte[] body) {
       if (recordResponse(Integer.parseInt(headers.status().toString()))) {
         sendRequest();
       }

@@ -2,35 +2,35 @@ package dev.lantern.sandbox.acquirer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.lantern.acquirer.http.Http2Endpoint;
 import dev.lantern.acquirer.http.HttpPaths;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 
 /** The acquirer's side of one JSON connection. */
-final class HttpServerConnection extends Http2Endpoint {
+final class HttpServerConnection extends BufferingHttp2Server {
   private static final byte[] INVALID_REQUEST_BODY = "{\"status\":\"rejected\"}".getBytes(UTF_8);
 
   private final AcquirerSimulator simulator;
   private final Session session;
 
   HttpServerConnection(AcquirerSimulator simulator, Session session) {
-    super(true);
+    super(Http2HeadersEncoder.NEVER_SENSITIVE);
     this.simulator = simulator;
     this.session = session;
   }
 
   @Override
-  protected void handleMessage(int streamId, Http2Headers headers, byte[] body) {
+  protected void handleRequest(RequestStream stream, Http2Headers headers, byte[] body) {
     Request request;
     try {
       request = JsonProtocol.decodeRequest(HttpPaths.findKind(headers.path()), body);
     } catch (IllegalArgumentException e) {
-      writeDocument(streamId, HttpResponseStatus.BAD_REQUEST, INVALID_REQUEST_BODY);
+      writeDocument(stream, HttpResponseStatus.BAD_REQUEST, INVALID_REQUEST_BODY);
       return;
     }
     simulator.handleRequest(
@@ -39,18 +39,18 @@ final class HttpServerConnection extends Http2Endpoint {
         result -> {
           HttpResponseStatus status = getStatus(request, result);
           byte[] responseBody = JsonProtocol.encodeResult(request, result);
-          return () -> writeDocument(streamId, status, responseBody);
+          return () -> writeDocument(stream, status, responseBody);
         });
   }
 
-  private void writeDocument(int streamId, HttpResponseStatus status, byte[] body) {
+  private void writeDocument(RequestStream stream, HttpResponseStatus status, byte[] body) {
     Http2Headers headers =
         ReadOnlyHttp2Headers.serverHeaders(
             false,
             status.codeAsText(),
             HttpHeaderNames.CONTENT_TYPE,
             HttpHeaderValues.APPLICATION_JSON);
-    writeResponse(streamId, headers, body);
+    writeResponse(stream, headers, body);
   }
 
   private static HttpResponseStatus getStatus(Request request, AcquirerResult result) {

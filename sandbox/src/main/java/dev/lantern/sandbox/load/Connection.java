@@ -1,6 +1,6 @@
 package dev.lantern.sandbox.load;
 
-import dev.lantern.acquirer.http.Http2Endpoint;
+import dev.lantern.common.http2.Http2Client;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * One HTTP/2 connection over TLS, used on one event loop. It never resends: every request ends in
  * exactly one call of the listener, so the history shows all that the server may have received.
  */
-final class Connection extends Http2Endpoint {
+final class Connection extends Http2Client {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
   private static final long REQUEST_TIMEOUT_US = 80 * RunClock.MICROS_PER_SECOND;
   private static final long PING_INTERVAL_US = 500_000;
@@ -53,11 +53,8 @@ final class Connection extends Http2Endpoint {
   Connection(
       URI url, Bootstrap bootstrap, SslContext tls, RunClock clock, Request.Listener listener) {
     // Indexing values that rarely repeat would only churn the HPACK table.
-    super(
-        false,
-        (name, _) ->
-            IDEMPOTENCY_KEY.contentEquals(name)
-                || HttpHeaderNames.AUTHORIZATION.contentEquals(name));
+    super((name, _) ->
+        IDEMPOTENCY_KEY.contentEquals(name) || HttpHeaderNames.AUTHORIZATION.contentEquals(name));
     this.authority = new AsciiString(url.getAuthority());
     this.clock = clock;
     this.listener = listener;
@@ -213,7 +210,7 @@ final class Connection extends Http2Endpoint {
   }
 
   @Override
-  protected void handleMessage(int streamId, Http2Headers headers, byte[] body) {
+  protected void handleResponse(int streamId, Http2Headers headers, byte[] body) {
     lastReadAtUs = clock.getNowUs();
     Request request = requestsByStreamId.remove(streamId);
     if (request != null) {

@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.lantern.acquirer.http.Http2Endpoint;
 import dev.lantern.common.DurableFiles;
 import dev.lantern.common.security.CertificateAuthority;
 import dev.lantern.common.security.Secrets;
 import dev.lantern.common.security.SecretsInitializer;
 import dev.lantern.common.security.TlsContexts;
 import dev.lantern.common.security.TlsIdentity;
+import dev.lantern.sandbox.acquirer.BufferingHttp2Server;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
@@ -40,7 +40,7 @@ import java.util.stream.IntStream;
  *
  * <p>Arguments: the {@code lantern} executable, then options of {@code lantern load}.
  */
-final class LoadBenchmark extends Http2Endpoint {
+final class LoadBenchmark extends BufferingHttp2Server {
   private static final int LOOP_COUNT = 3;
   private static final long DELAY_NANOS = MILLISECONDS.toNanos(400);
   private static final LongAdder RESPONSE_COUNT = new LongAdder();
@@ -57,12 +57,12 @@ final class LoadBenchmark extends Http2Endpoint {
       "statement_descriptor_suffix":null,"shipping":null,"metadata":{}\
       """;
 
-  private record Payment(int streamId, long receivedAtNanos, String key, String form) {}
+  private record Payment(RequestStream stream, long receivedAtNanos, String key, String form) {}
 
   private final Queue<Payment> payments = new ArrayDeque<>();
 
   private LoadBenchmark() {
-    super(true, (name, _) -> !name.toString().startsWith("lantern-"));
+    super((name, _) -> !name.toString().startsWith("lantern-"));
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -96,9 +96,9 @@ final class LoadBenchmark extends Http2Endpoint {
   }
 
   @Override
-  protected void handleMessage(int streamId, Http2Headers headers, byte[] body) {
+  protected void handleRequest(RequestStream stream, Http2Headers headers, byte[] body) {
     String key = Objects.toString(headers.get("idempotency-key"));
-    payments.add(new Payment(streamId, System.nanoTime(), key, new String(body, ISO_8859_1)));
+    payments.add(new Payment(stream, System.nanoTime(), key, new String(body, ISO_8859_1)));
   }
 
   private void sendDueResponses(Channel channel) {
@@ -118,7 +118,7 @@ final class LoadBenchmark extends Http2Endpoint {
           ("{\"id\":\"pi_" + payment.key() + "\",\"amount\":" + getParameter(payment, "amount="))
               + (",\"currency\":\"" + getParameter(payment, "currency=") + "\",")
               + (CONSTANT_PROPERTIES + "}");
-      writeResponse(payment.streamId(), headers, body.getBytes(ISO_8859_1));
+      writeResponse(payment.stream(), headers, body.getBytes(ISO_8859_1));
       RESPONSE_COUNT.increment();
     }
     channel.flush();

@@ -1,30 +1,39 @@
-package dev.lantern.acquirer.http;
+package dev.lantern.common.http2;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http2.DefaultHttp2FrameReader;
+import io.netty.handler.codec.http2.DefaultHttp2HeadersDecoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameListener;
 import java.util.List;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the frames of an HTTP/2 connection to a listener, and flushes what that writes. */
 final class Http2Input extends ByteToMessageDecoder {
-  private final DefaultHttp2FrameReader reader = new DefaultHttp2FrameReader();
+  private final DefaultHttp2FrameReader reader;
   private final Http2FrameListener listener;
-  private final Consumer<Http2Exception> errorHandler;
-  private final Http2Output output;
+  private final ErrorHandler errorHandler;
+  private final Http2Output<?> output;
   private boolean expectsClientPreface;
+  private boolean hasFailed;
 
-  /** A connection error closes the channel after {@code errorHandler} has seen it. */
+  /** Reacts to a protocol error. */
+  interface ErrorHandler {
+    /** Returns the error with which the channel must close, or null if it stays open. */
+    @Nullable Http2Exception handleError(Http2Exception error);
+  }
+
   Http2Input(
       boolean isServer,
+      long maxHeaderBytes,
       Http2FrameListener listener,
-      Consumer<Http2Exception> errorHandler,
-      Http2Output output) {
+      ErrorHandler errorHandler,
+      Http2Output<?> output) {
+    this.reader = new DefaultHttp2FrameReader(new DefaultHttp2HeadersDecoder(true, maxHeaderBytes));
     this.expectsClientPreface = isServer;
     this.listener = listener;
     this.errorHandler = errorHandler;
@@ -55,17 +64,18 @@ final class Http2Input extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unusedMessages) {
     try {
-      if (expectsClientPreface) {
+      if (hasFailed) {
+        input.skipBytes(input.readableBytes());
+      } else if (expectsClientPreface) {
         readClientPreface(input);
       } else {
         reader.readFrame(context, input, listener);
       }
     } catch (Http2Exception e) {
-      errorHandler.accept(e);
-      if (!Http2Exception.isStreamError(e)) {
-        input.skipBytes(input.readableBytes());
+      if (errorHandler.handleError(e) instanceof Http2Exception connectionError) {
+        hasFailed = true;
         context.flush();
-        context.fireExceptionCaught(e);
+        context.fireExceptionCaught(connectionError);
         context.close();
       }
     }

@@ -1,4 +1,4 @@
-package dev.lantern.acquirer.http;
+package dev.lantern.common.http2;
 
 import static io.netty.handler.codec.http2.Http2CodecUtil.CONNECTION_STREAM_ID;
 import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE;
@@ -19,35 +19,50 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersEncoder.SensitivityDetector;
 import io.netty.handler.codec.http2.Http2Settings;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Consumer;
 
 /**
  * The outbound half of an HTTP/2 connection (RFC 9113): frames, HPACK state and flow control. All
  * frames between two flushes of the channel share one buffer.
  */
-final class Http2Output extends ChannelOutboundHandlerAdapter {
+final class Http2Output<S extends Http2Stream> extends ChannelOutboundHandlerAdapter {
   private static final int MAX_RETAINED_BUFFER_BYTES = 128 << 10;
+
+  /** Follows the progress of the output. */
+  interface Listener<S> {
+    /** Called after the last frame of a message has been queued. */
+    void handleMessageWritten(S stream);
+
+    void handleWriteCompletion();
+  }
 
   private final ByteBuf frames = Unpooled.buffer();
   private final DefaultHttp2HeadersEncoder headersEncoder;
-  private final Consumer<OpenStream> onMessageWritten;
-  private final Set<OpenStream> blockedStreams = new LinkedHashSet<>();
+  private final Listener<S> listener;
+
+  // Two sets, so that a WINDOW_UPDATE visits only the streams that it can resume.
+  private final Set<S> streamsAwaitingConnectionWindow = new LinkedHashSet<>();
+  private final Set<S> streamsAwaitingOwnWindow = new LinkedHashSet<>();
+
+  private long flushedByteCount;
   private long connectionWindow = DEFAULT_WINDOW_SIZE;
   private int initialStreamWindow = DEFAULT_WINDOW_SIZE;
 
-  /** Creates an output that calls {@code onMessageWritten} after the last frame of each message. */
-  Http2Output(SensitivityDetector unindexedHeaders, Consumer<OpenStream> onMessageWritten) {
-    this.onMessageWritten = onMessageWritten;
+  Http2Output(SensitivityDetector unindexedHeaders, Listener<S> listener) {
+    this.listener = listener;
     // SETTINGS_MAX_HEADER_LIST_SIZE is advisory, and checking it costs a pass over the headers.
     headersEncoder = new DefaultHttp2HeadersEncoder(unindexedHeaders, true);
   }
 
   boolean hasUnflushedFrames() {
     return frames.isReadable();
+  }
+
+  long getUnsentByteCount() {
+    return frames.readableBytes() + flushedByteCount;
   }
 
   @Override
@@ -62,7 +77,13 @@ final class Http2Output extends ChannelOutboundHandlerAdapter {
     if (frames.capacity() > MAX_RETAINED_BUFFER_BYTES) {
       frames.capacity(MAX_RETAINED_BUFFER_BYTES);
     }
-    context.writeAndFlush(message);
+    flushedByteCount += length;
+    context
+        .writeAndFlush(message)
+        .addListener(_ -> {
+          flushedByteCount -= length;
+          listener.handleWriteCompletion();
+        });
   }
 
   void writeClientPreface() {
@@ -86,42 +107,49 @@ final class Http2Output extends ChannelOutboundHandlerAdapter {
     }
     initialStreamWindow =
         Objects.requireNonNullElse(settings.initialWindowSize(), initialStreamWindow);
-    resumeBlockedStreams();
+    List.copyOf(streamsAwaitingOwnWindow).forEach(this::resumeStream);
   }
 
   /** Writes a whole message. Its headers must fit one frame of 16 KiB. */
-  void writeMessage(OpenStream stream, Http2Headers headers, byte[] body) {
+  void writeMessage(S stream, Http2Headers headers, byte[] body) {
+    writeHeaders(stream.id, headers, body.length == 0);
+    if (body.length == 0) {
+      listener.handleMessageWritten(stream);
+    } else {
+      writeData(stream, body);
+    }
+  }
+
+  void writeHeaders(int streamId, Http2Headers headers, boolean isLastFrame) {
     int frameIndex = frames.writerIndex();
-    writeFrameHeader(0, Http2FrameTypes.HEADERS, Http2Flags.END_HEADERS, stream.id);
+    int flags = Http2Flags.END_HEADERS | (isLastFrame ? Http2Flags.END_STREAM : 0);
+    writeFrameHeader(0, Http2FrameTypes.HEADERS, flags, streamId);
     try {
-      headersEncoder.encodeHeaders(stream.id, headers, frames);
+      headersEncoder.encodeHeaders(streamId, headers, frames);
     } catch (Http2Exception e) {
-      throw new IllegalStateException("Cannot encode the headers of stream=" + stream.id, e);
+      throw new IllegalStateException("Cannot encode the headers of stream=" + streamId, e);
     }
     frames.setMedium(frameIndex, frames.writerIndex() - frameIndex - FRAME_HEADER_LENGTH);
-    if (!writeData(stream, body)) {
-      stream.blockedBody = body;
-      blockedStreams.add(stream);
-    }
   }
 
   void extendConnectionWindow(int increment) {
     connectionWindow += increment;
-    resumeBlockedStreams();
-  }
-
-  void extendStreamWindow(OpenStream stream, int increment) {
-    stream.sendWindowOffset += increment;
-    if (resumeStream(stream)) {
-      blockedStreams.remove(stream);
+    while (connectionWindow > 0 && !streamsAwaitingConnectionWindow.isEmpty()) {
+      resumeStream(streamsAwaitingConnectionWindow.iterator().next());
     }
   }
 
+  void extendStreamWindow(S stream, int increment) {
+    stream.sendWindowOffset += increment;
+    resumeStream(stream);
+  }
+
   /** Drops what flow control holds back on {@code stream}. */
-  void discardBlockedBody(OpenStream stream) {
+  void discardBlockedBody(S stream) {
     if (stream.blockedBody != null) {
       stream.blockedBody = null;
-      blockedStreams.remove(stream);
+      streamsAwaitingConnectionWindow.remove(stream);
+      streamsAwaitingOwnWindow.remove(stream);
     }
   }
 
@@ -146,33 +174,25 @@ final class Http2Output extends ChannelOutboundHandlerAdapter {
     frames.writeInt(lastStreamId).writeInt((int) error.code());
   }
 
-  private void resumeBlockedStreams() {
-    Iterator<OpenStream> streams = blockedStreams.iterator();
-    while (connectionWindow > 0 && streams.hasNext()) {
-      if (resumeStream(streams.next())) {
-        streams.remove();
-      }
+  private void resumeStream(S stream) {
+    if (stream.blockedBody instanceof byte[] body) {
+      discardBlockedBody(stream);
+      writeData(stream, body);
     }
   }
 
-  /** Returns whether this call has written the end of a blocked body. */
-  private boolean resumeStream(OpenStream stream) {
-    if (stream.blockedBody == null || !writeData(stream, stream.blockedBody)) {
-      return false;
-    }
-    stream.blockedBody = null;
-    return true;
-  }
-
-  /** Writes as much of {@code body} as the windows allow, and returns whether that was the rest. */
-  private boolean writeData(OpenStream stream, byte[] body) {
+  /** Writes as much of {@code body} as the windows allow, and holds back the rest. */
+  private void writeData(S stream, byte[] body) {
     while (true) {
       int remainingCount = body.length - stream.sentByteCount;
       long window = Math.min(connectionWindow, initialStreamWindow + stream.sendWindowOffset);
       int length = Math.clamp(window, 0, Math.min(remainingCount, DEFAULT_MAX_FRAME_SIZE));
       boolean isLast = length == remainingCount;
-      if (length == 0 && !isLast) {
-        return false;
+      if (length == 0) {
+        stream.blockedBody = body;
+        (connectionWindow > 0 ? streamsAwaitingOwnWindow : streamsAwaitingConnectionWindow)
+            .add(stream);
+        return;
       }
       writeFrameHeader(length, Http2FrameTypes.DATA, isLast ? Http2Flags.END_STREAM : 0, stream.id);
       frames.writeBytes(body, stream.sentByteCount, length);
@@ -180,8 +200,8 @@ final class Http2Output extends ChannelOutboundHandlerAdapter {
       stream.sendWindowOffset -= length;
       connectionWindow -= length;
       if (isLast) {
-        onMessageWritten.accept(stream);
-        return true;
+        listener.handleMessageWritten(stream);
+        return;
       }
     }
   }
