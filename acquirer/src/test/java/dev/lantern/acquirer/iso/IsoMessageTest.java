@@ -1,5 +1,6 @@
 package dev.lantern.acquirer.iso;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
@@ -57,6 +58,19 @@ final class IsoMessageTest {
       assertThat(encodeFrame(decoded)).isEqualTo(frame);
     }
     assertThat(acceptedCount).isBetween(10_000, 190_000);
+  }
+
+  @Example
+  void readsPastStandardFieldsThatLanternNeverSends() {
+    // Fields 12, 13, 32, 39, 42, 44 and 59.
+    ByteBuf frame = Unpooled.copiedBuffer("0210", US_ASCII).writeLong(0x0018_0001_0250_0020L);
+    frame.writeCharSequence(
+        "134501" + "0108" + "06123456" + "00" + "MERCHANT 000042" + "01M" + "0017", US_ASCII);
+
+    IsoMessage message = IsoMessage.decode(frame);
+
+    assertThat(message.getField(IsoField.RESPONSE_CODE)).isEqualTo("00");
+    assertThat(message.getNumber(IsoField.ECHO_DATA)).isEqualTo(7);
   }
 
   @Example
