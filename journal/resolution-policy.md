@@ -80,7 +80,26 @@ queues many seconds of calls, which a late report (P4) can no longer cancel. The
 pulls at most 200 ms of calls at a time.
 
 The pacer started at 97% of the limit. The simulators count exact one-second windows, where 97% plus a
-20 ms burst leaves no room for jitter, so it runs at 95%.
+20 ms burst leaves no room for jitter, so it ran at 95%.
+
+## Inquiries that the network holds
+
+The [audit](independent-audit.md) saw 615 and 626 inquiries in one second when a deposed site's acquirer
+links healed. That site's calls had timed out, its lanes had written inquiries into connections that were
+already silent, and all of them arrived at once, on top of the new site's 475/s. The new site cannot know
+when that will happen, so the burst needs a bound, and the bound needs permanent room.
+
+| Option | Result |
+| --- | --- |
+| Abort a silent connection | Not enough alone: a proxy or the acquirer's own kernel can hold requests too, and the connection is kept for late approvals. Connections now do close with a reset, so that the kernel stops retransmitting. |
+| Stop when the connection counts as unreachable | Reasoned: that takes 0.7 s, which is 330 inquiries. |
+| A fixed window of unanswered inquiries | Reasoned: about 96 are unanswered in normal operation, four times the room. |
+| A fixed window of unanswered echoes | Reasoned: it caps the rate at a distant acquirer, and P7 counts on the whole rate. |
+| **Stop while an echo is overdue** | The network holds one round trip and the margin: 15 inquiries over the six lanes, at a 25 ms margin and no distance. |
+
+The first version had a 40 ms margin and ran at 90%. `BatchCloseTest` rejected it: with 10,000 in doubt at `e`
+when the drain margin starts, the slower lane made the close void approved sales. At 94% the six lanes send at
+most 480 in any second, so the worst case is 495.
 
 ## Check with real processes
 

@@ -47,6 +47,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   private final LateResultHandler lateResultHandler;
   private final Channel channel = new EpollSocketChannel();
   private final AcquirerLink link;
+  private final EchoMonitor echoMonitor = new EchoMonitor();
 
   /** In the order of sending, so that the calls that time out first come first. */
   private final SequenceMap<OpenCall> openCalls = new SequenceMap<>();
@@ -72,6 +73,8 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   /** Starts to connect. A failure closes the connection. */
   void connect(SslContext tlsContext, InetSocketAddress remoteAddress) {
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    // After an orderly close the kernel would keep retransmitting the calls that were given up.
+    channel.config().setOption(ChannelOption.SO_LINGER, 0);
     channel.config().setWriteBufferWaterMark(WRITE_BUFFER_LIMITS);
     String serverName = profile.connection().serverName();
     channel
@@ -112,8 +115,11 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     return link.isExpiring();
   }
 
-  boolean canWrite() {
-    return isReady() && channel.isWritable() && link.hasCapacity();
+  boolean canWrite(AcquirerCall call) {
+    return isReady()
+        && channel.isWritable()
+        && link.hasCapacity()
+        && !(call.getPaced() && echoMonitor.isOverdue(scheduler.getMonotonicNanos()));
   }
 
   /**
@@ -129,17 +135,22 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     long callId = link.writeCall(call);
     openCalls.add(
         callId, new OpenCall(callId, scheduler.getMonotonicNanos(), isBatchCall(call), onResult));
+    if (call.getPaced() && !echoMonitor.isAwaitingResponse()) {
+      writeEcho();
+    }
   }
 
   void flush() {
     channel.flush();
   }
 
-  /** Times out overdue calls, and sends an echo if the acquirer was silent for a whole tick. */
+  /** Times out overdue calls, and sends an echo after a silent tick or an overdue echo. */
   void handleTick() {
     expireCalls();
-    if (silentTickCount++ > 0 && isReady() && channel.isWritable()) {
-      link.writeEcho();
+    boolean needsEcho =
+        silentTickCount++ > 0 || echoMonitor.isOverdue(scheduler.getMonotonicNanos());
+    if (needsEcho && isReady() && channel.isWritable()) {
+      writeEcho();
     }
     channel.flush();
   }
@@ -158,6 +169,11 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   }
 
   @Override
+  public void handleEchoResponse() {
+    echoMonitor.recordResponse(scheduler.getMonotonicNanos());
+  }
+
+  @Override
   public void handleResponse(long callId, long reference, AcquirerResult.Builder result) {
     OpenCall call = openCalls.remove(callId);
     if (call != null) {
@@ -168,6 +184,11 @@ final class AcquirerConnection implements AcquirerLink.Listener {
       scheduler.execute(
           () -> lateResultHandler.handleLateResult(profile.name(), reference, result.build()));
     }
+  }
+
+  private void writeEcho() {
+    link.writeEcho();
+    echoMonitor.recordEcho(scheduler.getMonotonicNanos());
   }
 
   private void expireCalls() {

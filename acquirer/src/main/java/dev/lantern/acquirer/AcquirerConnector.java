@@ -108,7 +108,7 @@ final class AcquirerConnector {
   }
 
   private boolean writeCall(QueuedCall queued) {
-    if (current == null || !current.canWrite() || !queued.sendGuard().getAsBoolean()) {
+    if (current == null || !current.canWrite(queued.call()) || !queued.sendGuard().getAsBoolean()) {
       return false;
     }
     try {

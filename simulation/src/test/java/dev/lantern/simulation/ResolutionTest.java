@@ -51,7 +51,10 @@ class ResolutionTest {
     long floorMs =
         Math.max(takeoverMs, contract.recovery.visibilityLagMs()) + 1_000L * count / rate;
     assertThat(fixture.getNowMs() - faultMs).isLessThan(floorMs * 12 / 10);
-    assertThat(countMostCallsInASecond(fixture.getSentCalls(INQUIRE))).isLessThanOrEqualTo(rate);
+    // The rest of the limit is for the calls that a healed network delivers late.
+    assertThat(countMostCallsInASecond(fixture.getSentCalls(INQUIRE)))
+        .isLessThanOrEqualTo(rate * 96 / 100);
+    assertThat(fixture.getSentCalls(INQUIRE)).allMatch(sent -> sent.call().getPaced());
     assertThat(fixture.readOutcomes()).containsOnly(Outcome.APPROVED, Outcome.DECLINED);
     fixture.closeBatch();
     fixture.checkSettlement();

@@ -62,6 +62,11 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
   }
 
   @Override
+  protected void handlePingAcknowledgement() {
+    listener.handleEchoResponse();
+  }
+
+  @Override
   protected void handleResponse(int streamId, Http2Headers headers, byte[] body) {
     CharSequence status = headers.status();
     if (HttpResponseStatus.OK.codeAsText().contentEquals(status)) {

@@ -114,6 +114,8 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
     }
     if (networkCode.equals(IsoCodes.NETWORK_SIGN_ON)) {
       listener.handleReady();
+    } else {
+      listener.handleEchoResponse();
     }
   }
 

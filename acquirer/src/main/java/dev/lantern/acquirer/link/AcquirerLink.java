@@ -17,6 +17,9 @@ public interface AcquirerLink {
     /** Reports that the acquirer has accepted the session, so that calls may be written. */
     void handleReady();
 
+    /** Reports the response to an echo. */
+    void handleEchoResponse();
+
     /**
      * Reports a response, whether or not its call is still open.
      *

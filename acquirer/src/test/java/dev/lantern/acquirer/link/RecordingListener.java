@@ -18,6 +18,9 @@ public final class RecordingListener implements AcquirerLink.Listener {
   }
 
   @Override
+  public void handleEchoResponse() {}
+
+  @Override
   public void handleResponse(long callId, long reference, AcquirerResult.Builder result) {
     events.add(callId + ":" + result.getStatus());
   }

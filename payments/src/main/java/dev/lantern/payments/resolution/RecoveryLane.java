@@ -2,6 +2,7 @@ package dev.lantern.payments.resolution;
 
 import com.google.protobuf.Empty;
 import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.resolution.proto.AwaitRecoveryCalls;
 import dev.lantern.payments.resolution.proto.FetchRecoveryCalls;
@@ -20,8 +21,11 @@ import java.util.concurrent.TimeUnit;
  * lane fetches from the shards in turn, and only as much as it can send in a fraction of a second.
  */
 public final class RecoveryLane {
-  /** Leaves room for clock drift, and for jitter that brings calls closer together. */
-  private static final double UTILIZATION = 0.95;
+  /**
+   * Leaves room for clock drift, for jitter that brings calls closer together, and for the calls of
+   * an earlier lane that a healed network delivers late (journal/resolution-policy.md).
+   */
+  private static final double UTILIZATION = 0.94;
 
   /** How far the lane may catch up after a late timer. It bounds the size of a burst. */
   private static final long MAX_CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -117,7 +121,8 @@ public final class RecoveryLane {
     while (!buffer.isEmpty() && nowNanos - nextSendNanos >= 0) {
       nextSendNanos += intervalNanos;
       FetchedCall fetched = buffer.remove();
-      session.callAcquirerOnce(fetched.call().getCall(), result -> reportResult(fetched, result));
+      AcquirerCall call = fetched.call().getCall().toBuilder().setPaced(true).build();
+      session.callAcquirerOnce(call, result -> reportResult(fetched, result));
     }
     if (!buffer.isEmpty() && !isTimerSet) {
       isTimerSet = true;

@@ -8,6 +8,7 @@ import static dev.lantern.sandbox.acquirer.Calls.createSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.payments.acquirer.AcquirerReferences;
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
@@ -97,6 +98,23 @@ final class ConnectorTest extends SharedFixtureTest {
     fixture.getRelay(acquirer).releaseBytes();
     assertThat(awaitLateResult(sale).getStatus()).isEqualTo(Status.APPROVED);
     assertThat(fixture.findEvents(Type.AUTHORIZATION, sale)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void stopsPacedCallsThatTheNetworkWouldHold(String acquirer) throws InterruptedException {
+    AcquirerCall.Builder inquiry = createInquiry(createOperation()).setPaced(true);
+    fixture.getRelay(acquirer).holdBytes();
+    CompletableFuture<AcquirerResult> heldResult = fixture.startCall(acquirer, inquiry);
+    // Calls are written in order, so the held one has been written when this one is refused.
+    fixture.startCall(acquirer, inquiry, () -> false).join();
+    Thread.sleep(100);
+
+    assertThat(fixture.getStatus(acquirer, inquiry)).isEqualTo(Status.NOT_SENT);
+
+    fixture.getRelay(acquirer).releaseBytes();
+    heldResult.join();
+    waitUntil("paced calls resume", () -> fixture.getStatus(acquirer, inquiry) == Status.NOT_FOUND);
   }
 
   @Test
