@@ -64,6 +64,12 @@ public final class Journal {
   private long removedBeforeSequence;
   private long spareRequestSequence;
 
+  /**
+   * The oldest segment that recovery needs if it loses the rewinds in the open segment. Damage can
+   * erase a journal's last frames unnoticed, but not the first frame of a segment or any before it.
+   */
+  private long rewoundSequence = Long.MAX_VALUE;
+
   /** Recovers the journal on {@code environment.disk()}, or creates an empty one. */
   public Journal(Environment environment, Settings settings) throws IOException {
     this.environment = environment;
@@ -121,6 +127,9 @@ public final class Journal {
   }
 
   synchronized void rewindLog(int shard, LogIndex index, LogPosition position) {
+    if (position.getIndex() != index.getLastIndex() || position.getTerm() != index.getLastTerm()) {
+      rewoundSequence = Math.min(rewoundSequence, index.getOldestSegment());
+    }
     index.rewindTo(position.getIndex(), position.getTerm());
     addLastPositionRecord(shard, index);
   }
@@ -190,15 +199,23 @@ public final class Journal {
     for (LogIndex index : indexesByShard.values()) {
       oldestSequence = Math.min(oldestSequence, index.getOldestSegment());
     }
+    if (openFrameOffset == SegmentHeader.BYTES) {
+      rewoundSequence = Long.MAX_VALUE;
+    }
     ClosedFrame closed =
-        new ClosedFrame(openSegment, openFrameOffset, openFrameCallbacks, oldestSequence);
+        new ClosedFrame(
+            openSegment,
+            openFrameOffset,
+            openFrameCallbacks,
+            Math.min(oldestSequence, rewoundSequence));
     Frame reusedFrame = writtenFrame;
     writtenFrame = openFrame;
     openFrame = reusedFrame;
     openFrame.clear();
     openFrameCallbacks = new ArrayList<>();
     openFrameOffset += writtenFrame.getLength();
-    if (openFrameOffset >= settings.segmentBytes()) {
+    // Ending the segment early frees the disk space of a log replica that has become idle.
+    if (openFrameOffset >= settings.segmentBytes() || rewoundSequence < oldestSequence) {
       startSegment();
     }
     return closed;

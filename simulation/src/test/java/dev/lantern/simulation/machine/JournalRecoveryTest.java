@@ -60,6 +60,30 @@ class JournalRecoveryTest {
     checkOverwrites(seed, ByteBuffer.wrap(damage));
   }
 
+  @Property(tries = 100, seed = "5")
+  void startsAtACommittedEntryAfterLosingARewindThatFreedSegments(@ForAll long seed)
+      throws IOException {
+    Fixture fixture = new Fixture(seed);
+    while (!fixture.disk.listFiles().contains("0000000000000003.segment")) {
+      fixture.shards.getFirst().appendRandomEntry();
+      fixture.syncAllChanges();
+    }
+    fixture.shards.getFirst().rewindTo(0);
+    fixture.syncAllChanges();
+    assertThat(fixture.disk.listFiles()).doesNotContain("0000000000000001.segment");
+    long diskId = fixture.journal.getDiskId();
+    String lastSegment =
+        fixture.disk.listFiles().stream()
+            .filter(name -> name.endsWith(".segment"))
+            .max(String::compareTo)
+            .orElseThrow();
+
+    fixture.disk.writeBytes(lastSegment, fixture.random.nextInt(512), ByteBuffer.allocate(4096));
+    fixture.openJournal();
+
+    fixture.checkEarlierStateOrNothing(diskId);
+  }
+
   /**
    * Each write in {@code damage} is a file index (1 byte), an offset (2), a length (1) and bytes.
    */
@@ -79,11 +103,7 @@ class JournalRecoveryTest {
 
     fixture.openJournal();
 
-    if (fixture.journal.getDiskId() == diskId) {
-      fixture.shards.forEach(ShardModel::adoptAnyEarlierState);
-    } else {
-      assertThat(fixture.journal.getStoredShards()).isEmpty();
-    }
+    fixture.checkEarlierStateOrNothing(diskId);
   }
 
   @Property(tries = 20, seed = "3")
@@ -155,6 +175,14 @@ class JournalRecoveryTest {
       }
     }
 
+    private void checkEarlierStateOrNothing(long diskId) {
+      if (journal.getDiskId() == diskId) {
+        shards.forEach(ShardModel::adoptAnyEarlierState);
+      } else {
+        assertThat(journal.getStoredShards()).isEmpty();
+      }
+    }
+
     /** Ends with a probe, so that damage to the last frame loses no change. */
     private void syncAllChanges() {
       shards.forEach(ShardModel::syncLog);
@@ -183,29 +211,40 @@ class JournalRecoveryTest {
 
     private void applyRandomChange() {
       RandomGenerator random = world.getRandom();
-      List<Entry> entries = new ArrayList<>(states.getLast().entries());
+      List<Entry> entries = states.getLast().entries();
       switch (random.nextInt(10)) {
-        case 0 -> {
-          int index = random.nextInt(commitIndex, entries.size() + 1);
-          log.rewindTo(log.getPositionAt(index));
-          entries.subList(index, entries.size()).clear();
-          term++;
+        case 0 -> rewindTo(random.nextInt(commitIndex, entries.size() + 1));
+        case 1 -> {
+          log.raisePromise(term, 0);
+          recordState(entries);
         }
-        case 1 -> log.raisePromise(term, 0);
         case 2 -> {
           commitIndex = random.nextInt(commitIndex, entries.size() + 1);
           log.releaseThrough(commitIndex);
           log.trimThrough(commitIndex);
         }
         case 3, 4 -> syncLog();
-        default -> {
-          byte[] command = new byte[random.nextInt(120)];
-          random.nextBytes(command);
-          entries.add(
-              Entry.newBuilder().setTerm(term).addCommands(ByteString.copyFrom(command)).build());
-          log.appendEntry(entries.getLast());
-        }
+        default -> appendRandomEntry();
       }
+    }
+
+    private void rewindTo(int index) {
+      log.rewindTo(log.getPositionAt(index));
+      term++;
+      recordState(states.getLast().entries().subList(0, index));
+    }
+
+    private void appendRandomEntry() {
+      byte[] command = new byte[world.getRandom().nextInt(120)];
+      world.getRandom().nextBytes(command);
+      List<Entry> entries = new ArrayList<>(states.getLast().entries());
+      entries.add(
+          Entry.newBuilder().setTerm(term).addCommands(ByteString.copyFrom(command)).build());
+      log.appendEntry(entries.getLast());
+      recordState(entries);
+    }
+
+    private void recordState(List<Entry> entries) {
       states.add(new State(entries, log.getPromisedTerm()));
     }
 
@@ -218,12 +257,8 @@ class JournalRecoveryTest {
       });
     }
 
-    /**
-     * Damage to the last frames looks like an old disk, which R6 tolerates. If it erases a rewind
-     * that freed a segment, the log can also start too late; see journal/code-review.md.
-     */
+    /** Damage to the last frames looks like an old disk, which R6 tolerates. */
     private void adoptAnyEarlierState() {
-      commitIndex = Integer.MAX_VALUE;
       states.addAll(0, supersededStates);
       adoptRecoveredState();
     }
