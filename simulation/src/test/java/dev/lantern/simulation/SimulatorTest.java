@@ -21,16 +21,6 @@ class SimulatorTest {
         .doesNotContain("takeovers=0", "voided=0", "needed_operator=0");
   }
 
-  /** In this schedule only a log replica has the entries before the start of the best log. */
-  @Test
-  void electsALeaderThatNeedsEntriesFromTwoSealedLogs() {
-    List<String> trace = new ArrayList<>();
-
-    Schedule.runSchedule(659_446, trace::add);
-
-    assertThat(trace).noneMatch(line -> line.contains("cannot obtain the adopted log"));
-  }
-
   @Test
   void reproducesARunFromItsSeed() {
     for (long seed = 0; seed < 10; seed++) {

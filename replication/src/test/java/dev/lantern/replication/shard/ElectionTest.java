@@ -1,0 +1,153 @@
+package dev.lantern.replication.shard;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.common.rpc.Rpc;
+import dev.lantern.common.runtime.Location;
+import dev.lantern.common.runtime.Network;
+import dev.lantern.common.runtime.Role;
+import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.journal.FileDisk;
+import dev.lantern.replication.journal.Journal;
+import dev.lantern.replication.journal.ShardLog;
+import dev.lantern.replication.proto.Entry;
+import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.proto.Member;
+import dev.lantern.replication.proto.ShardConfiguration;
+import dev.lantern.replication.proto.ShardMessage;
+import dev.lantern.testkit.SimulatedProcess;
+import dev.lantern.testkit.SimulatedWorld;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A candidate's log can end before the start of the best sealed log (R5). */
+final class ElectionTest {
+  private static final int SHARD = 1;
+  private static final Topology TOPOLOGY =
+      new Topology(
+          Stream.of("candidate", "best", "first", "second")
+              .map(name -> new Topology.Node(name, Role.STORE, Location.A, 1))
+              .toList(),
+          1);
+
+  private final SimulatedWorld world = new SimulatedWorld(1);
+  @TempDir private Path directory;
+  private boolean isAdopted;
+
+  @Test
+  void bridgesTheGapFromALogOfTheSameTerm() throws IOException {
+    Replica candidate = new Replica("candidate", 0, 2, 1);
+
+    runElection(candidate, new Replica("best", 6, 9, 1), new Replica("first", 0, 7, 1));
+
+    assertThat(isAdopted).isTrue();
+    assertThat(candidate.log.getLast()).isEqualTo(createPosition(9, 1));
+  }
+
+  @Test
+  void triesTheNextLogWhenOneHasAGapToo() throws IOException {
+    Replica candidate = new Replica("candidate", 0, 2, 1);
+
+    runElection(
+        candidate,
+        new Replica("best", 6, 9, 1),
+        new Replica("first", 4, 8, 1),
+        new Replica("second", 1, 6, 1));
+
+    assertThat(isAdopted).isTrue();
+    assertThat(candidate.log.getLast()).isEqualTo(createPosition(9, 1));
+  }
+
+  @Test
+  void failsWhenNoLogReachesTheStartOfTheBestOne() throws IOException {
+    Replica candidate = new Replica("candidate", 0, 2, 1);
+
+    Election election =
+        runElection(candidate, new Replica("best", 6, 9, 1), new Replica("first", 0, 5, 1));
+
+    assertThat(election.hasFailed()).isTrue();
+    assertThat(isAdopted).isFalse();
+  }
+
+  @Test
+  void copiesNothingFromALogOfAnEarlierTerm() throws IOException {
+    Replica candidate = new Replica("candidate", 0, 2, 1);
+
+    Election election =
+        runElection(candidate, new Replica("best", 6, 9, 2), new Replica("first", 0, 7, 1));
+
+    assertThat(election.hasFailed()).isTrue();
+    assertThat(candidate.log.getLastIndex()).isEqualTo(2);
+  }
+
+  /** Seals {@code members} in order. The candidate's own log comes last and ends the sealing. */
+  private Election runElection(Replica candidate, Replica... members) {
+    ShardConfiguration.Builder configuration = ShardConfiguration.newBuilder();
+    Stream.of(members).forEach(member -> configuration.addInSync(member.context.getSelf()));
+    Election election =
+        new Election(
+            candidate.context, configuration.build(), candidate.fetcher, () -> isAdopted = true);
+    for (Replica member : members) {
+      election.handleSealResult(
+          member.context.getSelf(), member.context.replicatedLog().getSummary());
+    }
+    election.start();
+    world.runFor(SECONDS.toNanos(1));
+    return election;
+  }
+
+  private static LogPosition createPosition(long index, long term) {
+    return LogPosition.newBuilder().setIndex(index).setTerm(term).build();
+  }
+
+  private final class Replica {
+    private final ShardLog log;
+    private final ShardContext context;
+    private final Fetcher fetcher;
+
+    /**
+     * Holds the entries after {@code startIndex} through {@code lastIndex}, all of {@code term}.
+     */
+    private Replica(String node, long startIndex, long lastIndex, long term) throws IOException {
+      SimulatedProcess process = world.startProcess(node);
+      Journal.Environment environment =
+          new Journal.Environment(
+              new FileDisk(directory.resolve(node)),
+              process,
+              process,
+              process::getMonotonicNanos,
+              world.getRandom());
+      log = new Journal(environment, Journal.Settings.DEFAULT).openShardLog(SHARD, process);
+      log.rewindTo(createPosition(startIndex, startIndex == 0 ? 0 : term));
+      while (log.getLastIndex() < lastIndex) {
+        log.appendEntry(Entry.newBuilder().setTerm(term).build());
+      }
+      Network network = process.getNetwork(1);
+      LoopContext loop =
+          new LoopContext(
+              Member.newBuilder().setNode(node).build(),
+              TOPOLOGY,
+              ReplicationSettings.DEFAULT,
+              process,
+              network,
+              new Rpc(process, network),
+              new SnapshotActivity(process),
+              _ -> {});
+      context = new ShardContext(SHARD, loop, log, new ReplicatedLog(SHARD, log, null));
+      fetcher = new Fetcher(context);
+      network.register(
+          ShardMessage.getDefaultInstance(),
+          (source, message) -> {
+            if (message.hasFetch()) {
+              fetcher.serveRequest(source.node(), message.getFetch());
+            } else if (message.hasFetchResult()) {
+              fetcher.handleResult(message.getFetchResult());
+            }
+          });
+    }
+  }
+}
