@@ -1,6 +1,7 @@
 package dev.lantern.cli.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -17,9 +18,12 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSocket;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,36 +32,58 @@ class GlobalLoadBalancerIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   @TempDir private Path directory;
+  private Path secretsDirectory = Path.of("");
   private volatile long siteDelayMillis;
 
   @Test
   void keepsConnectionsToSlowSiteAndClosesThoseToFrozenSite() throws Exception {
+    runWithConnection(
+        Map.of(),
+        socket -> {
+          siteDelayMillis = 600;
+          for (int index = 0; index < 6; index++) {
+            assertThat(requestStatusLine(socket)).contains("200");
+          }
+
+          siteDelayMillis = Long.MAX_VALUE;
+          assertThat(requestStatusLine(socket)).isEmpty();
+        });
+  }
+
+  @Test
+  void limitsTheConnectionsOfOneAddress() throws Exception {
+    runWithConnection(
+        Map.of("MAX_CLIENT_CONNECTIONS", "1"),
+        socket -> {
+          assertThatIOException()
+              .isThrownBy(() -> connect(socket.getPort(), "127.0.0.1").startHandshake());
+          try (SSLSocket other = connect(socket.getPort(), "127.0.0.2")) {
+            assertThat(requestStatusLine(other)).contains("200");
+          }
+        });
+  }
+
+  private void runWithConnection(Map<String, String> settings, ThrowingConsumer<Socket> test)
+      throws Exception {
     assumeTrue(Installation.findHaproxy().isPresent() || System.getenv("CI") != null, "No haproxy");
     try (Installation installation = new Installation(directory)) {
       installation.runOperatorCommand("init").requireSuccess();
-      Path secretsDirectory = installation.getSecretsDirectory();
+      secretsDirectory = installation.getSecretsDirectory();
       HttpsServer site = startSite(TlsIdentity.inDirectory(secretsDirectory, "merchant"));
       int port = Installation.findFreePort();
       String siteAddress = "127.0.0.1:" + site.getAddress().getPort();
-      installation.startHaproxy(
-          "haproxy-global",
-          "haproxy-global.cfg",
+      Map<String, String> environment = new HashMap<>(settings);
+      environment.putAll(
           Map.of(
               "GLOBAL_ADDRESS", "127.0.0.1:" + port, "SITE_A", siteAddress, "SITE_B", siteAddress));
+      installation.startHaproxy("haproxy-global", "haproxy-global.cfg", environment);
       try (Socket socket =
           await()
               .atMost(TIMEOUT)
               .ignoreExceptions()
-              .until(() -> connect(secretsDirectory, port), Socket::isConnected)) {
+              .until(() -> connect(port, "127.0.0.1"), Socket::isConnected)) {
         assertThat(requestStatusLine(socket)).contains("200");
-
-        siteDelayMillis = 600;
-        for (int index = 0; index < 6; index++) {
-          assertThat(requestStatusLine(socket)).contains("200");
-        }
-
-        siteDelayMillis = Long.MAX_VALUE;
-        assertThat(requestStatusLine(socket)).isEmpty();
+        test.accept(socket);
       } finally {
         site.stop(0);
       }
@@ -79,13 +105,14 @@ class GlobalLoadBalancerIT {
     return server;
   }
 
-  private static Socket connect(Path secretsDirectory, int port) throws IOException {
+  private SSLSocket connect(int port, String clientHost) throws IOException {
     Socket socket =
         TlsContexts.createJdkClientContext(secretsDirectory.resolve("ca.crt"))
             .getSocketFactory()
-            .createSocket(InetAddress.getLoopbackAddress(), port);
+            .createSocket(
+                InetAddress.getLoopbackAddress(), port, InetAddress.getByName(clientHost), 0);
     socket.setSoTimeout((int) TIMEOUT.toMillis());
-    return socket;
+    return (SSLSocket) socket;
   }
 
   /** Returns the status line of the response to one request, or "" if the connection is closed. */

@@ -10,14 +10,19 @@ import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Requests and responses for one event loop. Each loop has exactly one instance. */
 public final class Rpc {
+  private static final Logger LOG = LoggerFactory.getLogger(Rpc.class);
   private static final int MAX_DEFERRED_REQUEST_COUNT = 10_000;
 
   private record HandlerKey(int scope, int typeId) {}
@@ -54,8 +59,12 @@ public final class Rpc {
     }
     handlers.put(
         key,
-        (payload, responder) ->
-            handler.handleRequest(MessageTypes.parseMessage(prototype, payload), responder));
+        (payload, responder) -> {
+          M request = parsePayload(prototype, payload);
+          if (request != null) {
+            handler.handleRequest(request, responder);
+          }
+        });
     return () -> handlers.remove(key);
   }
 
@@ -127,9 +136,19 @@ public final class Rpc {
   }
 
   private void handleResponse(Address unusedSource, RpcResponse response) {
-    Call<?> call = openCalls.remove(response.getId());
+    Call<?> call = openCalls.get(response.getId());
     if (call != null) {
       call.complete(response.getPayload());
+    }
+  }
+
+  /** A malformed payload is the sender's defect, so it counts as a lost message. */
+  private static <M extends Message> @Nullable M parsePayload(M prototype, ByteString payload) {
+    try {
+      return MessageTypes.parseMessage(prototype, payload);
+    } catch (UncheckedIOException e) {
+      LOG.error("Dropped a malformed peer message: cause={}", e.getMessage());
+      return null;
     }
   }
 
@@ -157,8 +176,12 @@ public final class Rpc {
     }
 
     private void complete(ByteString payload) {
-      timeout.cancel();
-      onResponse.accept(MessageTypes.parseMessage(responsePrototype, payload));
+      R response = parsePayload(responsePrototype, payload);
+      if (response != null) {
+        cancel();
+        timeout.cancel();
+        onResponse.accept(response);
+      }
     }
   }
 }

@@ -32,6 +32,7 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
   private final PeerTransport transport;
   private final PeerDirectory peers;
   private final SslContext tlsContext;
+  private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
   private final AtomicLong nextLogNanos = new AtomicLong(System.nanoTime());
 
   PeerAcceptor(PeerTransport transport, PeerDirectory peers, SslContext tlsContext) {
@@ -42,7 +43,11 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
 
   @Override
   protected void initChannel(Channel channel) {
-    channel.pipeline().addLast(new PreambleHandler(channel));
+    if (unauthenticated.tryAdd(channel)) {
+      channel.pipeline().addLast(new PreambleHandler(channel));
+    } else {
+      Dialer.abortConnection(channel);
+    }
   }
 
   private Preamble checkPreamble(Preamble preamble) {
@@ -173,6 +178,7 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
         throws IOException {
       if (source == null) {
         source = authenticateSource(typeId, payload);
+        unauthenticated.remove(context.channel());
         // Responses take the link in the other direction, so open it before the first request.
         network.getLink(source);
         limitReadsFromGateway(context.channel(), source.node());

@@ -28,6 +28,8 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -162,6 +164,27 @@ class PeerTransportTest {
         assertThat(input.available()).isZero();
         spared.getOutputStream().write(0);
         assertThat(input.read()).isEqualTo(TLS_HANDSHAKE_RECORD_TYPE);
+      }
+    }
+  }
+
+  @Test
+  void limitsTheUnauthenticatedConnectionsOfOneClient() throws Exception {
+    InetSocketAddress port = startNode("a-gateway").getNode().peer().listen().toSocketAddress();
+    InetAddress client = InetAddress.getByName("127.0.0.99");
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      while (sockets.size() <= UnauthenticatedConnections.MAX_COUNT_PER_CLIENT) {
+        sockets.add(new Socket(port.getAddress(), port.getPort(), client, 0));
+      }
+
+      sockets.getLast().setSoTimeout(Dialer.HANDSHAKE_TIMEOUT_MILLIS / 2);
+      assertThat(sockets.getLast().getInputStream().read()).isEqualTo(-1);
+      NodeRuntime peer = startNode("b-store");
+      await().until(() -> isReachable(peer, "a-gateway"));
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
       }
     }
   }
