@@ -19,8 +19,8 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -38,37 +38,38 @@ import tools.jackson.core.exc.JacksonIOException;
     description = "A card payment processor that runs on two sites.",
     mixinStandardHelpOptions = true,
     versionProvider = Main.VersionProvider.class,
-    scope = ScopeType.INHERIT,
-    subcommands = {
-      DemoCommand.class,
-      InitCommand.class,
-      GatewayCommand.class,
-      StoreCommand.class,
-      WitnessCommand.class,
-      LogReplicaCommand.class,
-      StatusCommand.class,
-      SwitchoverCommand.class,
-      ClusterCommand.class,
-      MerchantCommand.class,
-      CardKeyCommand.class,
-      SettlementCommand.class,
-      LedgerCommand.class,
-      BackupCommand.class,
-      DevCommand.class,
-      LoadCommand.class,
-      VerifyCommand.class,
-      HistoryCommand.class,
-      BenchCommand.class,
-      HelpCommand.class,
-    })
+    scope = ScopeType.INHERIT)
 public final class Main {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          DemoCommand.class,
+          InitCommand.class,
+          GatewayCommand.class,
+          StoreCommand.class,
+          WitnessCommand.class,
+          LogReplicaCommand.class,
+          StatusCommand.class,
+          SwitchoverCommand.class,
+          ClusterCommand.class,
+          MerchantCommand.class,
+          CardKeyCommand.class,
+          SettlementCommand.class,
+          LedgerCommand.class,
+          BackupCommand.class,
+          DevCommand.class,
+          LoadCommand.class,
+          VerifyCommand.class,
+          HistoryCommand.class,
+          BenchCommand.class,
+          HelpCommand.class);
+
   private static final String REPLACEMENT_CHARACTER = "\uFFFD";
 
   private Main() {}
 
   public static void main(String[] arguments) {
     Logging.configureForCommand();
-    System.exit(executeCommand(createCommandLine(), System.out, arguments));
+    System.exit(executeCommand(createCommandLine(arguments), System.out, arguments));
   }
 
   /** Returns the exit status, which is a failure if a write to {@code output} has failed. */
@@ -84,9 +85,16 @@ public final class Main {
     return status;
   }
 
-  static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
-        .setCaseInsensitiveEnumValuesAllowed(true)
+  /** Builds only the subcommand that {@code arguments} name, if any: all of them take 0.3 s. */
+  static CommandLine createCommandLine(String... arguments) {
+    List<Class<?>> named =
+        SUBCOMMANDS.stream()
+            .filter(type -> arguments.length > 0 && type != HelpCommand.class)
+            .filter(type -> type.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    CommandLine root = new CommandLine(new Main());
+    (named.isEmpty() ? SUBCOMMANDS : named).forEach(root::addSubcommand);
+    return root.setCaseInsensitiveEnumValuesAllowed(true)
         .setUsageHelpAutoWidth(true)
         .setExpandAtFiles(false)
         .registerConverter(String.class, Main::requireDecodedText)
@@ -105,10 +113,11 @@ public final class Main {
   }
 
   private static Location parseSite(String argument) {
-    return Stream.of(Location.A, Location.B)
-        .filter(site -> site.getLabel().equalsIgnoreCase(argument))
-        .findFirst()
-        .orElseThrow(() -> new TypeConversionException("expected a or b, got '" + argument + "'"));
+    try {
+      return Location.parseSite(argument);
+    } catch (OperationException e) {
+      throw new TypeConversionException(e.getMessage());
+    }
   }
 
   /** Omits a command's list of options, which would scroll the cause off the screen. */

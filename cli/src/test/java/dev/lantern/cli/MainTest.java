@@ -51,18 +51,25 @@ class MainTest {
           store --config EXAMPLE                  | 2 | Missing required option
           merchant create --name Caf\uFFFD         | 2 | set LC_ALL=C.UTF-8
           store --node @EXAMPLE --config EXAMPLE  | 1 | '@src/dist/conf/lantern.yaml'
-          switchover --to third                   | 2 | expected a or b, got 'third'
+          switchover --to third                   | 2 | Unknown site 'third': expected a or b
           dev                                     | 2 | acquirer-log
           stor                                    | 2 | Did you mean
           """)
   void namesCauseWithoutStackTrace(String arguments, int expectedStatus, String expectedMessage) {
     StringWriter errorOutput = new StringWriter();
-    CommandLine command = Main.createCommandLine().setErr(new PrintWriter(errorOutput, true));
+    String[] words = arguments.replace("EXAMPLE", EXAMPLE_FILE).split(" ");
 
-    int status = command.execute(arguments.replace("EXAMPLE", EXAMPLE_FILE).split(" "));
+    int status =
+        Main.createCommandLine(words).setErr(new PrintWriter(errorOutput, true)).execute(words);
 
     assertThat(status).isEqualTo(expectedStatus);
     assertThat(errorOutput.toString()).contains(expectedMessage).doesNotContain("\tat ");
+  }
+
+  @Test
+  void buildsOnlyTheNamedSubcommand() {
+    assertThat(Main.createCommandLine("store", "--help").getSubcommands())
+        .containsOnlyKeys("store");
   }
 
   @Test
@@ -81,7 +88,10 @@ class MainTest {
   void printsUsageForHelpCommand() {
     StringWriter output = new StringWriter();
 
-    int status = Main.createCommandLine().setOut(new PrintWriter(output)).execute("help", "status");
+    int status =
+        Main.createCommandLine("help", "status")
+            .setOut(new PrintWriter(output))
+            .execute("help", "status");
 
     assertThat(status).isZero();
     assertThat(output.toString()).startsWith("Usage: lantern status");

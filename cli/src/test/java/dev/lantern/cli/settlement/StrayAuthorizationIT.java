@@ -127,7 +127,7 @@ class StrayAuthorizationIT extends SettlementTestBase {
             "?acquirer=z", "Unknown acquirer 'z'",
             "/report?batch=9", "Batch 9 has not settled",
             "/report?merchant=7", "'7' is not a merchant id",
-            "/report?merchant=acct_000999999", "There is no merchant",
+            "/report?merchant=acct_000999999", "Merchant acct_000999999 does not exist",
             "/batches?limit=0", "limit must be from 1",
             "/exceptions?cursor=1-00", "cursor must be")
         .forEach((route, message) ->

@@ -1,6 +1,8 @@
 package dev.lantern.common.runtime;
 
+import dev.lantern.common.OperationException;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** A failure domain: one of the two sites, or the third location. */
 public enum Location {
@@ -22,6 +24,14 @@ public enum Location {
       case B -> A;
       case THIRD -> throw new IllegalStateException("location=third is not a site");
     };
+  }
+
+  /** Returns the site named {@code label}, in any letter case. */
+  public static Location parseSite(String label) {
+    return Stream.of(A, B)
+        .filter(site -> site.label.equalsIgnoreCase(label))
+        .findFirst()
+        .orElseThrow(() -> new OperationException("Unknown site '" + label + "': expected a or b"));
   }
 
   /** Returns the location named {@code label}, in any letter case. */

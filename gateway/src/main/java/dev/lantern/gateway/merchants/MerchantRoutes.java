@@ -80,8 +80,19 @@ public final class MerchantRoutes {
         request -> updateMerchant(request, UpdateMerchant.newBuilder().setSetDisabled(false)));
   }
 
+  /** Returns the merchant with {@code id}, or throws the response that an admin route gives. */
+  public static Merchant requireMerchant(MerchantDirectory directory, String id) {
+    int number = MerchantAdminApi.parseMerchantId(id);
+    requireLoaded(directory);
+    Merchant merchant = directory.findByNumber(number);
+    if (merchant == null) {
+      throw createUnknownMerchantError(number);
+    }
+    return merchant;
+  }
+
   private MerchantList listMerchants(AdminRequest request) {
-    requireLoaded();
+    requireLoaded(directory);
     int afterNumber =
         request.findQueryParameter("after").map(MerchantAdminApi::parseMerchantId).orElse(0);
     int limit =
@@ -94,13 +105,8 @@ public final class MerchantRoutes {
   }
 
   private MerchantView getMerchant(AdminRequest request) {
-    requireLoaded();
-    int number = MerchantAdminApi.parseMerchantId(request.getPathParameter("id"));
-    Merchant merchant = directory.findByNumber(number);
-    if (merchant == null) {
-      throw createUnknownMerchantError(number);
-    }
-    return MerchantView.fromRecord(merchant.details());
+    return MerchantView.fromRecord(
+        requireMerchant(directory, request.getPathParameter("id")).details());
   }
 
   private MerchantList createMerchants(AdminRequest request) throws IOException {
@@ -190,7 +196,7 @@ public final class MerchantRoutes {
     };
   }
 
-  private void requireLoaded() {
+  private static void requireLoaded(MerchantDirectory directory) {
     if (!directory.isLoaded()) {
       throw new AdminException(HTTP_UNAVAILABLE, "This gateway has not yet loaded the merchants");
     }

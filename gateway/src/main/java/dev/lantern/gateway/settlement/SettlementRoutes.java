@@ -13,7 +13,7 @@ import dev.lantern.common.admin.AdminRequest;
 import dev.lantern.common.admin.AdminServer;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.node.NodeRuntime;
-import dev.lantern.gateway.merchants.MerchantAdminApi;
+import dev.lantern.gateway.merchants.MerchantRoutes;
 import dev.lantern.gateway.settlement.SettlementAdminApi.CloseRequest;
 import dev.lantern.gateway.settlement.SettlementAdminApi.CloseResponse;
 import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionList;
@@ -184,7 +184,10 @@ public final class SettlementRoutes {
           HTTP_NOT_FOUND,
           batchId.map(id -> "Batch " + id + " has not settled").orElse("No batch has settled"));
     }
-    Optional<Integer> merchant = request.findQueryParameter("merchant").map(this::parseMerchantId);
+    Optional<Integer> merchant =
+        request
+            .findQueryParameter("merchant")
+            .map(id -> MerchantRoutes.requireMerchant(merchants, id).details().getNumber());
     String grouping = request.findQueryParameter("by").orElse("acquirer");
     SettlementReport report = new SettlementReport(reader, batches, body);
     if (merchant.isPresent()) {
@@ -215,14 +218,6 @@ public final class SettlementRoutes {
                 HTTP_NOT_FOUND,
                 "Unknown acquirer '%s': expected one of %s"
                     .formatted(name, profiles.stream().map(AcquirerProfile::name).toList())));
-  }
-
-  private int parseMerchantId(String id) {
-    int merchant = MerchantAdminApi.parseMerchantId(id);
-    if (merchants.isLoaded() && merchants.findByNumber(merchant) == null) {
-      throw new AdminException(HTTP_NOT_FOUND, "There is no merchant " + id);
-    }
-    return merchant;
   }
 
   private static Optional<Long> findNumber(AdminRequest request, String name, long maximum) {

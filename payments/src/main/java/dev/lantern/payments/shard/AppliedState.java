@@ -44,6 +44,7 @@ final class AppliedState implements ShardState {
   AppliedState(
       int shard,
       Scheduler scheduler,
+      BulkReadQueue bulkReads,
       ShardStorage storage,
       ShardImage image,
       SettlementState.Loader settlementLoader) {
@@ -57,7 +58,7 @@ final class AppliedState implements ShardState {
     this.eventLog = new EventLog(storage, image.getEventLog());
     this.webhookOutbox = new WebhookOutbox(storage);
     this.ledger = new Ledger(accounts, image.getLedger());
-    this.auditor = new LedgerAuditor(scheduler, storage, operations, ledger);
+    this.auditor = new LedgerAuditor(bulkReads, storage, operations, ledger);
     this.settlement = settlementLoader.loadState(this, image.getSettlement());
   }
 

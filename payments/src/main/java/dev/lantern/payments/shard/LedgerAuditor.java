@@ -1,8 +1,6 @@
 package dev.lantern.payments.shard;
 
 import com.google.protobuf.ByteString;
-import dev.lantern.common.runtime.Cancellable;
-import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.ledger.Ledger;
 import dev.lantern.payments.ledger.LedgerAudit;
 import dev.lantern.payments.operation.References;
@@ -11,28 +9,26 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.HashSet;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Audits one replica as of one journal command, in short slices while later commands are applied.
- * It needs no snapshot: records never change, so those of that moment are the ones with a lower
+ * Audits one replica as of one journal command, in short steps while later commands are applied. It
+ * needs no snapshot: records never change, so those of that moment are the ones with a lower
  * sequence number that were not pending.
  */
 final class LedgerAuditor {
-  private static final int RECORD_BYTES_PER_SLICE = 32 * 1024;
-  private static final int MERCHANTS_PER_SLICE = 80;
-  private static final long SLICE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final int RECORD_BYTES_PER_STEP = 32 * 1024;
+  private static final int MERCHANTS_PER_STEP = 80;
 
-  private final Scheduler scheduler;
+  private final BulkReadQueue bulkReads;
   private final ShardStorage storage;
   private final OperationTable operations;
   private final Ledger ledger;
   private @Nullable Run run;
 
   LedgerAuditor(
-      Scheduler scheduler, ShardStorage storage, OperationTable operations, Ledger ledger) {
-    this.scheduler = scheduler;
+      BulkReadQueue bulkReads, ShardStorage storage, OperationTable operations, Ledger ledger) {
+    this.bulkReads = bulkReads;
     this.storage = storage;
     this.operations = operations;
     this.ledger = ledger;
@@ -41,9 +37,8 @@ final class LedgerAuditor {
   /** Starts an audit in place of the previous one. A repeated command changes nothing. */
   void startAudit(long auditId, long journalIndex) {
     if (run == null || run.auditId != auditId) {
-      cancelAudit();
       run = new Run(auditId, journalIndex);
-      run.scheduleSlice();
+      bulkReads.submitSteps(run::runStep);
     }
   }
 
@@ -60,10 +55,7 @@ final class LedgerAuditor {
   }
 
   void cancelAudit() {
-    if (run != null) {
-      run.timer.cancel();
-      run = null;
-    }
+    run = null;
   }
 
   private final class Run {
@@ -73,9 +65,8 @@ final class LedgerAuditor {
     private final AuditReport.Builder report = AuditReport.newBuilder();
     private final LedgerAudit audit = new LedgerAudit(ledger);
     private final long expectedRecordCount;
-    private Cancellable timer = () -> {};
     private long nextSequence = 1;
-    private int sliceBytes;
+    private int stepBytes;
 
     private Run(long auditId, long journalIndex) {
       this.auditId = auditId;
@@ -87,25 +78,24 @@ final class LedgerAuditor {
       this.expectedRecordCount = operations.getOperationCount() - openSequences.size();
     }
 
-    private void scheduleSlice() {
-      timer = scheduler.schedule(SLICE_INTERVAL_NANOS, this::runSlice);
-    }
-
-    private void runSlice() {
+    /** Returns whether a further step is needed. */
+    private boolean runStep() {
+      if (run != this) {
+        return false;
+      }
       if (nextSequence < endSequence) {
         scanRecords();
-        scheduleSlice();
-      } else if (!audit.scanMerchants(MERCHANTS_PER_SLICE)) {
-        scheduleSlice();
-      } else {
+      } else if (audit.scanMerchants(MERCHANTS_PER_STEP)) {
         finishAudit();
+        return false;
       }
+      return true;
     }
 
     private void scanRecords() {
-      sliceBytes = 0;
+      stepBytes = 0;
       storage.scanRecords(nextSequence, this::visitRecord);
-      if (sliceBytes < RECORD_BYTES_PER_SLICE) {
+      if (stepBytes < RECORD_BYTES_PER_STEP) {
         nextSequence = endSequence;
       }
     }
@@ -119,8 +109,8 @@ final class LedgerAuditor {
         report.setRecordCount(report.getRecordCount() + 1);
       }
       nextSequence = sequence + 1;
-      sliceBytes += record.length;
-      return sliceBytes < RECORD_BYTES_PER_SLICE;
+      stepBytes += record.length;
+      return stepBytes < RECORD_BYTES_PER_STEP;
     }
 
     private void finishAudit() {

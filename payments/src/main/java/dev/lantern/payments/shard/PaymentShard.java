@@ -43,6 +43,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
         new AppliedState(
             shard,
             environment.scheduler(),
+            environment.bulkReads(),
             storage,
             MessageTypes.parseMessage(ShardImage.getDefaultInstance(), image),
             environment.settlementLoader());

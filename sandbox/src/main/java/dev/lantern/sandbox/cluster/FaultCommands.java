@@ -1,6 +1,7 @@
 package dev.lantern.sandbox.cluster;
 
 import dev.lantern.common.OperationException;
+import dev.lantern.common.runtime.Location;
 import dev.lantern.sandbox.network.Cut;
 import dev.lantern.sandbox.network.Cut.Direction;
 import dev.lantern.sandbox.network.Cut.Retention;
@@ -158,7 +159,7 @@ public final class FaultCommands {
 
   @Command(name = "cut-database", description = "The site's stores reach nobody.")
   void cutDatabase(@Parameters(paramLabel = "SITE") String site) {
-    addCut(Cut.Type.DATABASE, parseSite(site), Direction.BOTH);
+    addCut(Cut.Type.DATABASE, Location.parseSite(site).getLabel(), Direction.BOTH);
   }
 
   @Command(
@@ -167,7 +168,10 @@ public final class FaultCommands {
   void cutWitness(
       @Parameters(paramLabel = "SITE") String site,
       @Option(names = "--inbound") boolean isInbound) {
-    addCut(Cut.Type.WITNESS, parseSite(site), isInbound ? Direction.INBOUND : Direction.BOTH);
+    addCut(
+        Cut.Type.WITNESS,
+        Location.parseSite(site).getLabel(),
+        isInbound ? Direction.INBOUND : Direction.BOTH);
   }
 
   @Command(
@@ -176,7 +180,7 @@ public final class FaultCommands {
   void cutSites(@Option(names = "--from", paramLabel = "SITE") @Nullable String sender) {
     Direction direction = Direction.BOTH;
     if (sender != null) {
-      direction = parseSite(sender).equals("a") ? Direction.OUTBOUND : Direction.INBOUND;
+      direction = Location.parseSite(sender) == Location.A ? Direction.OUTBOUND : Direction.INBOUND;
     }
     addCut(Cut.Type.SITES, "", direction);
   }
@@ -188,12 +192,14 @@ public final class FaultCommands {
       @Parameters(paramLabel = "SITE") String site,
       @Option(names = "--deliver-on-heal") boolean isHeld) {
     Retention retention = isHeld ? Retention.DELIVER_ON_HEAL : Retention.DISCARD;
-    addCut(new Cut(Cut.Type.ACQUIRERS, parseSite(site), Direction.BOTH, retention));
+    addCut(
+        new Cut(
+            Cut.Type.ACQUIRERS, Location.parseSite(site).getLabel(), Direction.BOTH, retention));
   }
 
   @Command(name = "cut-ingress", description = "Merchants cannot reach the site.")
   void cutIngress(@Parameters(paramLabel = "SITE") String site) {
-    addCut(Cut.Type.INGRESS, parseSite(site), Direction.BOTH);
+    addCut(Cut.Type.INGRESS, Location.parseSite(site).getLabel(), Direction.BOTH);
   }
 
   @Command(
@@ -242,7 +248,7 @@ public final class FaultCommands {
     for (PositionalParamSpec parameter : fault.matchedPositionals()) {
       switch (parameter.paramLabel()) {
         case "TARGET", "NODE" -> processes.findNodes(parameter.getValue());
-        case "SITE" -> parseSite(parameter.getValue());
+        case "SITE" -> Location.parseSite(parameter.getValue());
         default -> {}
       }
     }
@@ -277,13 +283,5 @@ public final class FaultCommands {
     } catch (ParameterException e) {
       throw new OperationException(words.getFirst() + ": " + e.getMessage());
     }
-  }
-
-  private static String parseSite(String site) {
-    String label = site.toLowerCase(Locale.ROOT);
-    if (!label.equals("a") && !label.equals("b")) {
-      throw new OperationException("Unknown site '" + site + "': expected a or b");
-    }
-    return label;
   }
 }
