@@ -160,8 +160,11 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     isReceivingHead = false;
     isKeepAlive &=
         HttpUtil.isKeepAlive(request) && request.protocolVersion().equals(HttpVersion.HTTP_1_1);
-    if (keys.size() > 1) {
-      refuseRequest(Refusal.DUPLICATE_KEY);
+    Refusal refusal =
+        Refusal.findForHeaders(
+            keys.size() > 1, request.headers().contains(MerchantRequest.STRIPE_ACCOUNT));
+    if (refusal != null) {
+      refuseRequest(refusal);
     } else if (HttpUtil.getContentLength(request, 0L) > HttpLimits.MAX_BODY_BYTES) {
       refuseRequest(Refusal.BODY_TOO_LARGE);
     } else if (HttpUtil.is100ContinueExpected(request)) {

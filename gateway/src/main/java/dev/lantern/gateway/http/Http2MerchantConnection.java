@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** An HTTP/2 connection. All responses of one event loop iteration share a flush. */
 final class Http2MerchantConnection extends Http2Server<Http2MerchantConnection.MerchantStream>
@@ -135,7 +136,9 @@ final class Http2MerchantConnection extends Http2Server<Http2MerchantConnection.
             Objects.toString(headers.get(HttpHeaderNames.CONTENT_TYPE), null),
             Objects.toString(headers.get(MerchantRequest.STRIPE_VERSION), null));
     return new MerchantStream(
-        streamId, new Exchange(head, budget, System.nanoTime()), keys.hasNext());
+        streamId,
+        new Exchange(head, budget, System.nanoTime()),
+        Refusal.findForHeaders(keys.hasNext(), headers.contains(MerchantRequest.STRIPE_ACCOUNT)));
   }
 
   @Override
@@ -145,7 +148,7 @@ final class Http2MerchantConnection extends Http2Server<Http2MerchantConnection.
       return;
     }
     Refusal refusal =
-        stream.hasDuplicateKey ? Refusal.DUPLICATE_KEY : exchange.appendBody(data, isLast);
+        stream.headerRefusal != null ? stream.headerRefusal : exchange.appendBody(data, isLast);
     if (refusal != null) {
       stream.accept(refusal.createResponse(group.getHandler()));
     } else if (isLast) {
@@ -219,13 +222,13 @@ final class Http2MerchantConnection extends Http2Server<Http2MerchantConnection.
   /** A request, which accepts its response. */
   final class MerchantStream extends Http2Stream implements Consumer<MerchantResponse> {
     private final Exchange exchange;
-    private final boolean hasDuplicateKey;
+    private final @Nullable Refusal headerRefusal;
     private final boolean isHeadRequest;
 
-    private MerchantStream(int id, Exchange exchange, boolean hasDuplicateKey) {
+    private MerchantStream(int id, Exchange exchange, @Nullable Refusal headerRefusal) {
       super(id);
       this.exchange = exchange;
-      this.hasDuplicateKey = hasDuplicateKey;
+      this.headerRefusal = headerRefusal;
       this.isHeadRequest = exchange.getHead().method().equals("HEAD");
     }
 

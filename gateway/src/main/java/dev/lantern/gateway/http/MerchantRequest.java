@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** A complete request, independent of the HTTP version. It holds secrets: never log it. */
 public final class MerchantRequest {
   static final AsciiString STRIPE_VERSION = AsciiString.cached("stripe-version");
+  static final AsciiString STRIPE_ACCOUNT = AsciiString.cached("stripe-account");
 
   private final Head head;
   private final byte[] body;

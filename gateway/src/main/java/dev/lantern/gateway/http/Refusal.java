@@ -1,9 +1,13 @@
 package dev.lantern.gateway.http;
 
+import org.jspecify.annotations.Nullable;
+
 /** A reason to refuse a request at the HTTP level. */
 enum Refusal {
   MALFORMED(400, "The request is not valid HTTP."),
   DUPLICATE_KEY(400, "The request has more than one Idempotency-Key header."),
+  /** Ignoring the header would book a payment to another account than its sender intends. */
+  CONNECTED_ACCOUNT(400, "The Stripe-Account header is not supported. Use that account's API key."),
   TIMEOUT(408, "The request was not received completely within the receive timeout."),
   BODY_TOO_LARGE(413, "The request body exceeds " + HttpLimits.MAX_BODY_BYTES + " bytes."),
   HEADERS_TOO_LARGE(
@@ -17,6 +21,14 @@ enum Refusal {
   Refusal(int status, String message) {
     this.status = status;
     this.message = message;
+  }
+
+  /** Returns the reason to refuse a request with such headers, in either HTTP version. */
+  static @Nullable Refusal findForHeaders(boolean hasSecondKey, boolean hasStripeAccount) {
+    if (hasSecondKey) {
+      return DUPLICATE_KEY;
+    }
+    return hasStripeAccount ? CONNECTED_ACCOUNT : null;
   }
 
   MerchantResponse createResponse(MerchantHandler handler) {

@@ -114,6 +114,18 @@ final class MerchantListenerTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void refusesARequestOnBehalfOfAnotherAccount(HttpClient.Version version) {
+    try (HttpClient client = createClient(version)) {
+      HttpResponse<String> response =
+          sendRequest(client, createPost("/echo", "").header("Stripe-Account", "acct_1")).join();
+
+      assertThat(response.statusCode()).isEqualTo(400);
+      assertThat(response.body()).contains("Stripe-Account");
+    }
+  }
+
   @Test
   void multiplexesThousandsOfStreamsOnOneConnection() {
     try (HttpClient client = createClient(HttpClient.Version.HTTP_2)) {
