@@ -60,11 +60,25 @@
       <version>3.0.0</version>
       <scope>test</scope>
     </dependency>
+    <!-- Only orders a parallel build: the simulator uses every core, and real clusters need them. -->
+    <dependency>
+      <groupId>dev.lantern</groupId>
+      <artifactId>lantern-simulation</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 
   <properties>
     <distribution.formats>dir</distribution.formats>
-    <lantern.testsPerCore>0.125</lantern.testsPerCore>
+    <lantern.testsPerCore>0.16</lantern.testsPerCore>
   </properties>
 
   <build>
@@ -103,12 +117,13 @@
           <systemPropertyVariables>
             <lantern.launcher>${project.build.directory}/lantern/lantern-${project.version}/bin/lantern</lantern.launcher>
             <lantern.clusters>${project.build.directory}/clusters</lantern.clusters>
-            <!-- A cluster is 17 JVMs, so one test runs for each 8 cores. -->
+            <!-- A cluster is 17 JVMs, so one test runs for about each 6 cores. -->
             <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
             <junit.jupiter.execution.parallel.mode.classes.default>concurrent</junit.jupiter.execution.parallel.mode.classes.default>
             <junit.jupiter.execution.parallel.config.executor-service>worker_thread_pool</junit.jupiter.execution.parallel.config.executor-service>
             <junit.jupiter.execution.parallel.config.dynamic.factor>${lantern.testsPerCore}</junit.jupiter.execution.parallel.config.dynamic.factor>
             <junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor>1</junit.jupiter.execution.parallel.config.dynamic.max-pool-size-factor>
+            <junit.jupiter.testclass.order.default>dev.lantern.cli.fixture.SequentialClassesFirst</junit.jupiter.testclass.order.default>
           </systemPropertyVariables>
         </configuration>
         <executions>

@@ -14,8 +14,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -42,15 +43,17 @@ class PlantedBugTest {
           loader
               .loadClass(Schedule.class.getName())
               .getMethod("runSchedule", long.class, Consumer.class);
-      Optional<String> failure =
-          LongStream.range(0, MAX_SCHEDULE_COUNT)
-              .parallel()
-              .mapToObj(seed -> findFailure(runSchedule, seed))
-              .filter(text -> expectedFailure.matcher(text).find())
-              .findAny();
+      // findAny would let each thread continue until it finds a failure of its own.
+      Queue<String> failures = new ConcurrentLinkedQueue<>();
+      LongStream.range(0, MAX_SCHEDULE_COUNT)
+          .parallel()
+          .filter(_ -> failures.isEmpty())
+          .mapToObj(seed -> findFailure(runSchedule, seed))
+          .filter(text -> expectedFailure.matcher(text).find())
+          .forEach(failures::add);
 
-      assertThat(failure).isPresent();
-      System.out.println(bug + ": " + failure.get().lines().findFirst().orElseThrow());
+      assertThat(failures).isNotEmpty();
+      System.out.println(bug + ": " + failures.element().lines().findFirst().orElseThrow());
     }
   }
 
