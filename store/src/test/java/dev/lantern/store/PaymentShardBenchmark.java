@@ -3,6 +3,7 @@ package dev.lantern.store;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.DurableFiles;
+import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.rpc.RequestHandler;
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.MessageTypes;
@@ -57,6 +58,8 @@ public final class PaymentShardBenchmark implements Leadership {
   private static final int MERCHANT_COUNT = 40_000;
   private static final int ENTRIES_PER_SECOND = 500;
   private static final double ACQUIRER_SECONDS = 0.83;
+  private static final List<AcquirerProfile> ACQUIRERS =
+      Stream.of("a", "b", "c", "d", "e", "f").map(TestAcquirers::createProfile).toList();
 
   /** One of 12 shards' share of a page of 100. */
   private static final int PAGE_SHARE = 9;
@@ -91,8 +94,8 @@ public final class PaymentShardBenchmark implements Leadership {
                   new Rpc(process, process.getNetwork(1)),
                   new BulkReadQueue(process),
                   new Topology(List.of(), 1),
-                  List.of(),
-                  ShardSettlement.createLoader(process, List.of())));
+                  ACQUIRERS,
+                  ShardSettlement.createLoader(process, ACQUIRERS)));
     }
 
     private void runStep(Runnable work) {
@@ -184,7 +187,7 @@ public final class PaymentShardBenchmark implements Leadership {
                 .setCurrency("usd")
                 .setEncryptedCard(createRandomBytes(43))
                 .setDetails(createRandomBytes(12))
-                .setAcquirer(Character.toString('a' + random.nextInt(6)))
+                .setAcquirer(ACQUIRERS.get(random.nextInt(ACQUIRERS.size())).name())
                 .setAttemptId(random.nextLong()))
         .setKeyHash(keyHash.hashKey(merchant, key))
         .setEpoch(getEpoch())
@@ -208,6 +211,9 @@ public final class PaymentShardBenchmark implements Leadership {
     Consumer<Message> responder =
         response -> {
           if (!response.toByteString().isEmpty() && response instanceof BeginIntentResponse begun) {
+            if (!begun.hasGrant()) {
+              throw new AssertionError("An intent was refused: " + begun);
+            }
             openReferences.add(begun.getGrant().getReference());
           } else if (response instanceof ListEntries list) {
             ReadOperations.Builder read = ReadOperations.newBuilder();

@@ -6,13 +6,16 @@ import dev.lantern.common.OperationException;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.store.proto.CheckpointHeader;
-import dev.lantern.store.proto.TableChunk;
+import dev.lantern.store.storage.index.CorruptIndexException;
+import dev.lantern.store.storage.index.IndexCursor;
+import dev.lantern.store.storage.index.KeyIndex;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
@@ -24,12 +27,18 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 
-/** One open RocksDB database. The shard's loop reads it; the storage thread does the rest. */
+/**
+ * An open RocksDB database and its key index. The shard's loop reads it; the storage thread does
+ * the rest.
+ */
 final class Database implements AutoCloseable {
   /** A file that makes the next start treat the database as corrupt. */
   static final String CORRUPTION_MARKER = "CORRUPT";
 
-  private static final int FORMAT_VERSION = 1;
+  /** The format of release 0.1.0, and of every snapshot: the key index is a table of rows. */
+  static final int ROW_FORMAT_VERSION = 1;
+
+  private static final int FORMAT_VERSION = 2;
   private static final int IMAGE_PART_BYTES = 256 * 1024;
 
   private final Path directory;
@@ -37,20 +46,38 @@ final class Database implements AutoCloseable {
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final RocksDB rocks;
   private final ReadOptions latest = new ReadOptions();
+  private final KeyIndex index;
 
   private Database(Path directory, DatabaseOptions options, DBOptions openOptions)
-      throws RocksDBException {
+      throws IOException, RocksDBException {
     this.directory = directory;
     this.options = options;
     this.rocks = RocksDB.open(openOptions, directory.toString(), options.getFamilies(), families);
+    try {
+      byte[] header = rocks.get(getFamily(Table.CHECKPOINT), latest, Numbers.encodeKey(0));
+      this.index = KeyIndex.openIndex(directory, parseHeader(header).getIndexBatchCount());
+    } catch (IOException | RocksDBException | OperationException e) {
+      closeRocks();
+      throw e;
+    }
   }
 
-  static Database createDatabase(Path directory, DatabaseOptions options) throws RocksDBException {
+  static Database createDatabase(Path directory, DatabaseOptions options)
+      throws IOException, RocksDBException {
     return new Database(directory, options, options.forNewDatabase);
   }
 
-  static Database openDatabase(Path directory, DatabaseOptions options) throws RocksDBException {
+  static Database openDatabase(Path directory, DatabaseOptions options)
+      throws IOException, RocksDBException {
     return new Database(directory, options, options.forExistingDatabase);
+  }
+
+  /** Tells damaged data from faults such as a full disk, which damage nothing. */
+  static boolean isCorruption(Throwable error) {
+    return error instanceof CorruptIndexException
+        || (error instanceof RocksDBException rocksError
+            && rocksError.getStatus() != null
+            && rocksError.getStatus().getCode() == Status.Code.Corruption);
   }
 
   Path getDirectory() {
@@ -67,6 +94,37 @@ final class Database implements AutoCloseable {
 
   byte @Nullable [] findValue(Table table, byte[] key) {
     return findValue(table, latest, key);
+  }
+
+  long findIndexEntry(long hash) {
+    try {
+      return index.findSequence(hash);
+    } catch (IOException e) {
+      throw recordFailure(e);
+    }
+  }
+
+  /** Captures the key index as of {@code header}, which is that of the newest checkpoint. */
+  IndexCursor openIndexCursor(CheckpointHeader header) {
+    try {
+      return index.openCursor(header.getIndexBatchCount());
+    } catch (IOException e) {
+      throw recordFailure(e);
+    }
+  }
+
+  /** Stores entries of the key index. A restart discards them until {@link #commitHeader}. */
+  void addIndexBatch(Long2LongHashMap sequencesByHash) {
+    try {
+      index.addBatch(sequencesByHash);
+    } catch (IOException e) {
+      throw recordFailure(e);
+    }
+  }
+
+  /** Lets the key index merge its batches. No checkpoint may be in progress. */
+  void startIndexMerges() {
+    index.commitBatches();
   }
 
   RocksIterator openIterator(Table table, ReadOptions readOptions) {
@@ -91,16 +149,20 @@ final class Database implements AutoCloseable {
   }
 
   CheckpointHeader readHeader(ReadOptions readOptions) {
-    byte[] bytes = findValue(Table.CHECKPOINT, readOptions, Numbers.encodeKey(0));
+    return parseHeader(findValue(Table.CHECKPOINT, readOptions, Numbers.encodeKey(0)));
+  }
+
+  private CheckpointHeader parseHeader(byte @Nullable [] bytes) {
     if (bytes == null) {
       return CheckpointHeader.getDefaultInstance();
     }
     CheckpointHeader header =
         MessageTypes.parseMessage(
             CheckpointHeader.getDefaultInstance(), ByteString.copyFrom(bytes));
-    if (header.getFormatVersion() != FORMAT_VERSION) {
+    if (header.getFormatVersion() < ROW_FORMAT_VERSION
+        || header.getFormatVersion() > FORMAT_VERSION) {
       throw new OperationException(
-          "%s has format version %d, but this release reads version %d"
+          "%s has format version %d, but this release reads versions 1 to %d"
               .formatted(directory, header.getFormatVersion(), FORMAT_VERSION));
     }
     return header;
@@ -121,15 +183,9 @@ final class Database implements AutoCloseable {
   void writeCheckpoint(WriteBuffer buffer, LogPosition position, ByteString image) {
     ColumnFamilyHandle family = getFamily(Table.CHECKPOINT);
     int partCount = Math.ceilDiv(image.size(), IMAGE_PART_BYTES);
-    CheckpointHeader header =
-        CheckpointHeader.newBuilder()
-            .setFormatVersion(FORMAT_VERSION)
-            .setPosition(position)
-            .setImagePartCount(partCount)
-            .build();
+    addIndexBatch(buffer.sequencesByHash);
     try (WriteBatch batch = new WriteBatch()) {
       buffer.addRowsTo(batch, this);
-      batch.put(family, Numbers.encodeKey(0), header.toByteArray());
       for (int number = 1; number <= partCount; number++) {
         int endOffset = Math.min(image.size(), number * IMAGE_PART_BYTES);
         ByteString part = image.substring((number - 1) * IMAGE_PART_BYTES, endOffset);
@@ -138,45 +194,55 @@ final class Database implements AutoCloseable {
       for (int number = readHeader().getImagePartCount(); number > partCount; number--) {
         batch.delete(family, Numbers.encodeKey(number));
       }
-      rocks.write(options.forWrites, batch);
-    } catch (RocksDBException e) {
-      throw recordFailure(e);
-    }
-    flushTables();
-  }
-
-  /** Stores rows of a snapshot. They are durable after {@link #flushTables}. */
-  void writeChunk(TableChunk chunk) {
-    ColumnFamilyHandle family = getFamily(Table.parseFamilyName(chunk.getTable()));
-    try (WriteBatch batch = new WriteBatch()) {
-      for (int index = 0; index < chunk.getKeysCount(); index++) {
-        batch.put(family, chunk.getKeys(index).toByteArray(), chunk.getValues(index).toByteArray());
-      }
-      rocks.write(options.forWrites, batch);
+      commitHeader(
+          batch, CheckpointHeader.newBuilder().setPosition(position).setImagePartCount(partCount));
     } catch (RocksDBException e) {
       throw recordFailure(e);
     }
   }
 
-  void flushTables() {
+  /** Stores rows, which are durable after {@link #commitHeader}. */
+  void writeBatch(WriteBatch batch) throws RocksDBException {
+    rocks.write(options.forWrites, batch);
+  }
+
+  /** Atomically commits {@code batch}, all earlier rows and index batches, and {@code header}. */
+  void commitHeader(WriteBatch batch, CheckpointHeader.Builder header) throws RocksDBException {
+    header.setFormatVersion(FORMAT_VERSION).setIndexBatchCount(index.getBatchCount());
+    batch.put(getFamily(Table.CHECKPOINT), Numbers.encodeKey(0), header.build().toByteArray());
+    writeBatch(batch);
     try (FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
       rocks.flush(flush, families);
-    } catch (RocksDBException e) {
-      throw recordFailure(e);
     }
   }
 
-  /** Returns the size of the table files. */
+  /** Reads every block, and throws if one is damaged. */
+  void verifyChecksums() throws IOException, RocksDBException {
+    rocks.verifyChecksum();
+    try (IndexCursor cursor = index.openCursor(index.getBatchCount())) {
+      while (cursor.readEntry()) {
+        // Reading verifies.
+      }
+    }
+  }
+
+  /** Returns the size of the table files and the key index. */
   long getStoredBytes() {
     try {
-      return rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size");
+      return rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size")
+          + index.getStoredBytes();
     } catch (RocksDBException e) {
       throw recordFailure(e);
     }
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
+    closeRocks();
+    index.close();
+  }
+
+  private void closeRocks() {
     latest.close();
     rocks.cancelAllBackgroundWork(true);
     families.forEach(ColumnFamilyHandle::close);
@@ -192,10 +258,10 @@ final class Database implements AutoCloseable {
   }
 
   /** Returns the exception that stops the process, after marking corruption for the next start. */
-  private IllegalStateException recordFailure(RocksDBException cause) {
+  IllegalStateException recordFailure(Exception cause) {
     IllegalStateException failure =
         new IllegalStateException("Storage failed in " + directory, cause);
-    if (cause.getStatus() != null && cause.getStatus().getCode() == Status.Code.Corruption) {
+    if (isCorruption(cause)) {
       try {
         Files.writeString(directory.resolve(CORRUPTION_MARKER), cause + "\n");
       } catch (IOException e) {

@@ -7,7 +7,6 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
@@ -25,7 +24,6 @@ final class DatabaseOptions {
   private static final long BLOCK_CACHE_BYTES = 256 * MIB;
   private static final int BACKGROUND_JOB_COUNT = 6;
   private static final int FILTER_BITS_PER_KEY = 12;
-  private static final int INDEX_RUN_COUNT = 10;
   private static final int RECORD_FLUSH_COUNT = 16;
   private static final int ENTRY_FLUSH_COUNT = 8;
   private static final long SMALL_FILE_BYTES = 16 * MIB;
@@ -87,14 +85,8 @@ final class DatabaseOptions {
             .setTargetFileSizeBase(SMALL_FILE_BYTES)
             .setMergeOperator(concatenation);
       }
-      case INDEX -> {
-        format.setFilterPolicy(filter);
-        setLevel0FileCount(options, INDEX_RUN_COUNT)
-            .setCompactionStyle(CompactionStyle.UNIVERSAL)
-            .setCompactionOptionsUniversal(
-                new CompactionOptionsUniversal().setSizeRatio(20).setMinMergeWidth(4))
-            .setCompressionType(CompressionType.NO_COMPRESSION);
-      }
+      // Release 0.1.0 wrote it with this style.
+      case INDEX -> options.setCompactionStyle(CompactionStyle.UNIVERSAL);
       case ENTRIES -> {
         format.setFilterPolicy(filter);
         // Each checkpoint changes the accounts. Small files keep them apart from the listing pages,

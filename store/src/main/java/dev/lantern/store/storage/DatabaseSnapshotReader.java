@@ -4,7 +4,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.shard.SnapshotReader;
+import dev.lantern.store.proto.CheckpointHeader;
 import dev.lantern.store.proto.TableChunk;
+import dev.lantern.store.storage.index.IndexCursor;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -17,18 +20,26 @@ import org.rocksdb.Snapshot;
 
 /**
  * Streams rows, not files. Every block's checksum is then verified on the way out, so corruption
- * cannot spread to another replica, and the receiver may run another version of RocksDB.
+ * cannot spread to another replica, and the receiver may run another version of RocksDB. The rows
+ * have format version 1, so the receiver may also run release 0.1.0.
  */
 final class DatabaseSnapshotReader implements SnapshotReader {
   private static final int CHUNK_BYTES = 768 * 1024;
   private static final int ROW_OVERHEAD_BYTES = 4;
+
+  private record Row(ByteString key, ByteString value) {
+    static Row wrapBytes(byte[] key, byte[] value) {
+      return new Row(UnsafeByteOperations.unsafeWrap(key), UnsafeByteOperations.unsafeWrap(value));
+    }
+  }
 
   private final Database database;
   private final StorageThread thread;
   private final Executor loop;
   private final Snapshot snapshot;
   private final ReadOptions readOptions;
-  private final LogPosition position;
+  private final CheckpointHeader header;
+  private final IndexCursor indexCursor;
   private boolean isClosed;
 
   // Used on the storage thread.
@@ -42,7 +53,8 @@ final class DatabaseSnapshotReader implements SnapshotReader {
     this.snapshot = database.getRocks().getSnapshot();
     this.readOptions = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
     // A checkpoint is one batch, so the snapshot holds all or none of one that is in progress.
-    this.position = database.readHeader(readOptions).getPosition();
+    this.header = database.readHeader(readOptions);
+    this.indexCursor = database.openIndexCursor(header);
   }
 
   boolean isClosed() {
@@ -51,7 +63,7 @@ final class DatabaseSnapshotReader implements SnapshotReader {
 
   @Override
   public LogPosition getPosition() {
-    return position;
+    return header.getPosition();
   }
 
   @Override
@@ -77,6 +89,7 @@ final class DatabaseSnapshotReader implements SnapshotReader {
     isClosed = true;
     thread.executeTask(() -> {
       closeIterator();
+      indexCursor.close();
       readOptions.close();
       database.getRocks().releaseSnapshot(snapshot);
     });
@@ -87,24 +100,49 @@ final class DatabaseSnapshotReader implements SnapshotReader {
     if (table == null) {
       return ByteString.EMPTY;
     }
-    if (iterator == null) {
-      iterator = database.openIterator(table, readOptions);
-      iterator.seekToFirst();
-    }
     TableChunk.Builder chunk = TableChunk.newBuilder().setTable(table.getFamilyName());
-    for (int byteCount = 0; byteCount < CHUNK_BYTES; iterator.next()) {
-      if (!database.hasRow(iterator)) {
-        closeIterator();
+    for (int byteCount = 0; byteCount < CHUNK_BYTES; ) {
+      Row row = table == Table.INDEX ? readIndexRow() : readTableRow(table);
+      if (row == null) {
         remainingTables.remove();
         break;
       }
-      byte[] key = iterator.key();
-      byte[] value = iterator.value();
-      chunk.addKeys(UnsafeByteOperations.unsafeWrap(key));
-      chunk.addValues(UnsafeByteOperations.unsafeWrap(value));
-      byteCount += ROW_OVERHEAD_BYTES + key.length + value.length;
+      chunk.addKeys(row.key()).addValues(row.value());
+      byteCount += ROW_OVERHEAD_BYTES + row.key().size() + row.value().size();
     }
     return chunk.build().toByteString();
+  }
+
+  private @Nullable Row readIndexRow() {
+    try {
+      return indexCursor.readEntry()
+          ? Row.wrapBytes(
+              Numbers.encodeKey(indexCursor.getHash()),
+              Numbers.encodeValue(indexCursor.getSequence()))
+          : null;
+    } catch (IOException e) {
+      throw database.recordFailure(e);
+    }
+  }
+
+  private @Nullable Row readTableRow(Table table) {
+    if (iterator == null) {
+      iterator = database.openIterator(table, readOptions);
+      iterator.seekToFirst();
+    } else {
+      iterator.next();
+    }
+    if (!database.hasRow(iterator)) {
+      closeIterator();
+      return null;
+    }
+    byte[] key = iterator.key();
+    if (table == Table.CHECKPOINT && Numbers.decodeNumber(key) == 0) {
+      CheckpointHeader.Builder rowHeader =
+          header.toBuilder().setFormatVersion(Database.ROW_FORMAT_VERSION).clearIndexBatchCount();
+      return Row.wrapBytes(key, rowHeader.build().toByteArray());
+    }
+    return Row.wrapBytes(key, iterator.value());
   }
 
   private void closeIterator() {

@@ -42,8 +42,8 @@ final class RocksShardStorage implements ShardStorage {
   /** Storage thread: the open databases, oldest first. Two while a snapshot replaces the state. */
   private final List<Database> openDatabases = new ArrayList<>();
 
-  /** Storage thread: the database that receives a snapshot. */
-  private @Nullable Database partialDatabase;
+  /** Storage thread: fills the database that receives a snapshot. */
+  private @Nullable RowImporter importer;
 
   /** Opens the replica. Runs on {@code thread}. */
   RocksShardStorage(ShardDirectory directory, StorageThread thread, Executor loop)
@@ -55,6 +55,7 @@ final class RocksShardStorage implements ShardStorage {
     this.checkpointPosition = database.readHeader().getPosition();
     this.storedBytes = database.getStoredBytes();
     openDatabases.add(database);
+    database.startIndexMerges();
   }
 
   /** Returns the size on disk as of the last checkpoint. Callable from any thread. */
@@ -118,8 +119,7 @@ final class RocksShardStorage implements ShardStorage {
         return sequence;
       }
     }
-    byte[] stored = getDatabase().findValue(Table.INDEX, Numbers.encodeKey(hash));
-    return stored == null ? NO_SEQUENCE : Numbers.decodeNumber(stored);
+    return getDatabase().findIndexEntry(hash);
   }
 
   @Override
@@ -180,6 +180,8 @@ final class RocksShardStorage implements ShardStorage {
           () -> {
             buffers = List.of(buffers.getFirst());
             checkpointPosition = position;
+            // On the loop, so that no merge passes the header that a new snapshot reader has read.
+            target.startIndexMerges();
             onDurable.run();
           });
     });
@@ -196,7 +198,7 @@ final class RocksShardStorage implements ShardStorage {
   public SnapshotWriter beginSnapshotInstall(LogPosition position) {
     thread.executeTask(() -> {
       deletePartialDatabase();
-      partialDatabase = directory.createPartial();
+      importer = new RowImporter(directory.createPartial());
     });
     return new Writer(position);
   }
@@ -218,7 +220,9 @@ final class RocksShardStorage implements ShardStorage {
         directory.deleteDirectory();
         storedBytes = 0;
       } else {
-        openDatabases.forEach(Database::close);
+        for (Database openDatabase : openDatabases) {
+          openDatabase.close();
+        }
       }
     });
   }
@@ -240,9 +244,9 @@ final class RocksShardStorage implements ShardStorage {
   }
 
   private void deletePartialDatabase() throws IOException {
-    if (partialDatabase != null) {
-      directory.deleteDatabase(partialDatabase);
-      partialDatabase = null;
+    if (importer != null) {
+      directory.deleteDatabase(importer.getDatabase());
+      importer = null;
     }
   }
 
@@ -250,6 +254,7 @@ final class RocksShardStorage implements ShardStorage {
     Database replaced = database;
     readers.forEach(DatabaseSnapshotReader::close);
     database = installed;
+    installed.startIndexMerges();
     buffers = List.of(new WriteBuffer(0));
     checkpointPosition = position;
     thread.executeTask(() -> {
@@ -271,8 +276,8 @@ final class RocksShardStorage implements ShardStorage {
     public void writeChunk(ByteString chunk, Runnable onWritten) {
       long startGeneration = generation;
       thread.executeTask(() -> {
-        Objects.requireNonNull(partialDatabase)
-            .writeChunk(MessageTypes.parseMessage(TableChunk.getDefaultInstance(), chunk));
+        Objects.requireNonNull(importer)
+            .importChunk(MessageTypes.parseMessage(TableChunk.getDefaultInstance(), chunk));
         completeOnLoop(
             startGeneration,
             () -> {
@@ -287,12 +292,13 @@ final class RocksShardStorage implements ShardStorage {
     public void finishInstall(Runnable onInstalled) {
       long startGeneration = ++generation;
       thread.executeTask(() -> {
-        Database received = Objects.requireNonNull(partialDatabase);
+        Database received = Objects.requireNonNull(importer).getDatabase();
         if (!received.readHeader().getPosition().equals(position)) {
           throw new IllegalStateException(
               "The snapshot does not have the announced index=" + position.getIndex());
         }
-        partialDatabase = null;
+        importer.finishImport();
+        importer = null;
         Database installed = directory.makeCurrent(received);
         openDatabases.add(installed);
         storedBytes = installed.getStoredBytes();

@@ -11,7 +11,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -51,6 +50,7 @@ final class ShardDirectory {
     if (generation.isPresent()) {
       Database database = openIfIntact(directory.resolve(currentName));
       if (database != null) {
+        upgradeIfOld(database);
         return database;
       }
       onCorruption.run();
@@ -66,7 +66,6 @@ final class ShardDirectory {
 
   /** Closes {@code partial}, makes it current durably, and opens it again. */
   Database makeCurrent(Database partial) throws IOException, RocksDBException {
-    partial.flushTables();
     partial.close();
     Path current = renameDatabase(partial.getDirectory(), Long.toString(getNextGeneration()));
     return Database.openDatabase(current, options);
@@ -87,7 +86,14 @@ final class ShardDirectory {
     DurableFiles.deleteRecursively(directory);
   }
 
-  private @Nullable Database openIfIntact(Path path) throws RocksDBException {
+  private static void upgradeIfOld(Database database) throws RocksDBException {
+    if (database.readHeader().getFormatVersion() == Database.ROW_FORMAT_VERSION) {
+      LOG.info("Converting state to the current format: path={}", database.getDirectory());
+      RowImporter.upgradeDatabase(database);
+    }
+  }
+
+  private @Nullable Database openIfIntact(Path path) throws IOException, RocksDBException {
     if (Files.exists(path.resolve(Database.CORRUPTION_MARKER))) {
       LOG.error("State was found corrupt before the restart, and will be rebuilt: path={}", path);
       return null;
@@ -96,10 +102,10 @@ final class ShardDirectory {
     try {
       database = Database.openDatabase(path, options);
       if (database.getStoredBytes() <= MAX_VERIFIED_BYTES) {
-        database.getRocks().verifyChecksum();
+        database.verifyChecksums();
       }
       return database;
-    } catch (RocksDBException e) {
+    } catch (IOException | RocksDBException e) {
       if (database != null) {
         database.close();
       }
@@ -111,10 +117,10 @@ final class ShardDirectory {
     }
   }
 
-  /** Tells damaged or missing files from faults such as a full disk, which damage nothing. */
-  static boolean isCorruption(RocksDBException error) {
+  /** Returns whether {@code error}, from opening a database, means a damaged or missing file. */
+  static boolean isCorruption(Exception error) {
     String message = String.valueOf(error.getMessage());
-    return (error.getStatus() != null && error.getStatus().getCode() == Status.Code.Corruption)
+    return Database.isCorruption(error)
         || message.contains("No such file")
         || message.contains("does not exist")
         || message.contains("Column family not found");

@@ -8,7 +8,7 @@ enum Table {
   CHECKPOINT("default"),
   /** Block number to {@link RecordBlock}. */
   RECORDS("records"),
-  /** Hash to sequence. */
+  /** Hash to sequence, in snapshots and format version 1. Since version 2 the family is empty. */
   INDEX("index"),
   /** The general table. */
   ENTRIES("entries");

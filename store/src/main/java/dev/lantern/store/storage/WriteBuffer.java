@@ -68,19 +68,13 @@ final class WriteBuffer {
     byteCount += TREE_ENTRY_BYTES + key.length + (value.isPresent() ? value.get().length : 0);
   }
 
-  /** Adds the rows in key order, in which RocksDB inserts them fastest. */
+  /** Adds the records and entries in key order, in which RocksDB inserts them fastest. */
   void addRowsTo(WriteBatch batch, Database database) throws RocksDBException {
     for (long blockNumber : blockNumbers) {
       batch.merge(
           database.getFamily(Table.RECORDS),
           Numbers.encodeKey(blockNumber),
           blocksByNumber.get(blockNumber).encodeBlock());
-    }
-    for (long hash : listSortedHashes()) {
-      batch.put(
-          database.getFamily(Table.INDEX),
-          Numbers.encodeKey(hash),
-          Numbers.encodeValue(sequencesByHash.get(hash)));
     }
     for (var entry : entries.entrySet()) {
       if (entry.getValue().isPresent()) {
@@ -89,13 +83,5 @@ final class WriteBuffer {
         batch.delete(database.getFamily(Table.ENTRIES), entry.getKey());
       }
     }
-  }
-
-  private long[] listSortedHashes() {
-    long[] hashes = new long[sequencesByHash.size()];
-    Long2LongHashMap.KeyIterator iterator = sequencesByHash.keySet().iterator();
-    Arrays.setAll(hashes, _ -> iterator.nextValue());
-    Arrays.sort(hashes);
-    return hashes;
   }
 }

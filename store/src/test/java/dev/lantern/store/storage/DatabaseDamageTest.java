@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.DurableFiles;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.storage.ShardStorage;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,7 +54,7 @@ final class DatabaseDamageTest {
       }
       try (Database database = Database.openDatabase(copy, options)) {
         checkRows(database);
-      } catch (RocksDBException e) {
+      } catch (IOException | RocksDBException e) {
         assertThat(ShardDirectory.isCorruption(e)).as(e.toString()).isTrue();
       } catch (IllegalStateException e) {
         assertThat(copy.resolve(Database.CORRUPTION_MARKER)).as(e.getCause().toString()).exists();
@@ -83,7 +84,9 @@ final class DatabaseDamageTest {
     }
     Map<String, byte[]> contentsByFile = new TreeMap<>();
     for (File file :
-        original.toFile().listFiles((_, name) -> name.matches(".*\\.sst|MANIFEST.*|CURRENT"))) {
+        original
+            .toFile()
+            .listFiles((_, name) -> name.matches(".*\\.(sst|keys)|MANIFEST.*|CURRENT"))) {
       contentsByFile.put(file.getName(), Files.readAllBytes(file.toPath()));
     }
     return contentsByFile;
@@ -94,8 +97,8 @@ final class DatabaseDamageTest {
     long rowCount = database.readHeader().getPosition().getIndex() * ROWS_PER_CHECKPOINT;
     for (long sequence = 1; sequence <= CHECKPOINT_COUNT * ROWS_PER_CHECKPOINT; sequence++) {
       boolean isStored = sequence <= rowCount;
-      assertThat(database.findValue(Table.INDEX, Numbers.encodeKey(computeHash(sequence))))
-          .isEqualTo(isStored ? Numbers.encodeValue(sequence) : null);
+      assertThat(database.findIndexEntry(computeHash(sequence)))
+          .isEqualTo(isStored ? sequence : ShardStorage.NO_SEQUENCE);
       assertThat(database.findValue(Table.ENTRIES, Numbers.encodeKey(sequence)))
           .isEqualTo(isStored ? createValue(sequence) : null);
     }

@@ -154,6 +154,8 @@ class StorageEngineTest {
       strings = {
         "overwrite .sst",
         "delete .sst",
+        "overwrite .keys",
+        "delete .keys",
         "overwrite MANIFEST",
         "delete MANIFEST",
         "delete CURRENT"

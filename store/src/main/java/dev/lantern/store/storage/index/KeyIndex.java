@@ -1,0 +1,199 @@
+package dev.lantern.store.storage.index;
+
+import dev.lantern.replication.storage.ShardStorage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored part of a key index. Each batch of entries becomes a run, and a background thread
+ * merges runs, so that their number grows with the logarithm of the entry count.
+ *
+ * <p>The caller commits a batch by storing the batch count elsewhere. Thread-safe, but one thread
+ * adds the batches. The monitor guards {@code runs}, and is never held during a write.
+ */
+public final class KeyIndex implements AutoCloseable {
+  /** A run is merged once the newer ones hold this many times its entries. */
+  private static final int MERGE_RATIO = 2;
+
+  /** Bounds a merge's time and temporary space: a run of this size has 4.8 GB. */
+  private static final int MAX_RUN_ENTRY_COUNT = 1 << 28;
+
+  /** A merge pauses after each slice for as long as the slice took. */
+  private static final int SLICE_ENTRY_COUNT = 1 << 16;
+
+  private final Path directory;
+  private final List<Run> runs = new ArrayList<>();
+  private final ByteBuffer lookupBlock = ByteBuffer.allocateDirect(RunFile.BLOCK_BYTES);
+  private final ExecutorService mergeThread =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("index-merge").factory());
+  private long committedBatchCount;
+  private volatile @Nullable IOException mergeFailure;
+  private volatile boolean isClosed;
+
+  private KeyIndex(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Opens the first {@code batchCount} batches in {@code directory}, and deletes later ones. */
+  public static KeyIndex openIndex(Path directory, long batchCount) throws IOException {
+    KeyIndex index = new KeyIndex(directory);
+    try {
+      for (RunRange range : RunRange.recoverRanges(directory, batchCount)) {
+        index.runs.add(Run.openRun(directory, range));
+      }
+      return index;
+    } catch (IOException e) {
+      index.close();
+      throw e;
+    }
+  }
+
+  /** Returns the sequence of {@code hash}, or {@link ShardStorage#NO_SEQUENCE}. */
+  public synchronized long findSequence(long hash) throws IOException {
+    for (Run run : runs) {
+      long sequence = run.findSequence(hash, lookupBlock);
+      if (sequence != ShardStorage.NO_SEQUENCE) {
+        return sequence;
+      }
+    }
+    return ShardStorage.NO_SEQUENCE;
+  }
+
+  /** Stores a batch durably, unless it is empty. Also reports the failure of an earlier merge. */
+  public void addBatch(Long2LongHashMap sequencesByHash) throws IOException {
+    IOException failure = mergeFailure;
+    if (failure != null) {
+      throw failure;
+    }
+    if (sequencesByHash.isEmpty()) {
+      return;
+    }
+    long[] hashes = new long[sequencesByHash.size()];
+    Long2LongHashMap.KeyIterator iterator = sequencesByHash.keySet().iterator();
+    Arrays.setAll(hashes, _ -> iterator.nextValue());
+    Arrays.sort(hashes);
+    long number = getBatchCount() + 1;
+    try (RunWriter writer = new RunWriter(directory, new RunRange(number, number), hashes.length)) {
+      for (long hash : hashes) {
+        writer.addEntry(hash, sequencesByHash.get(hash));
+      }
+      replaceRuns(List.of(), writer.finishRun());
+    }
+  }
+
+  public synchronized long getBatchCount() {
+    return runs.isEmpty() ? 0 : runs.getLast().range().lastNumber();
+  }
+
+  /** Lets the batches so far be merged. From now on they can be opened or read only as a whole. */
+  public synchronized void commitBatches() {
+    if (!isClosed && committedBatchCount != getBatchCount()) {
+      committedBatchCount = getBatchCount();
+      mergeThread.execute(this::mergeDueRuns);
+    }
+  }
+
+  /** Captures the first {@code batchCount} batches, which include every committed one. */
+  public synchronized IndexCursor openCursor(long batchCount) throws IOException {
+    if (batchCount < committedBatchCount || batchCount > getBatchCount()) {
+      throw new IllegalArgumentException(
+          "batchCount=%d is outside %d to %d"
+              .formatted(batchCount, committedBatchCount, getBatchCount()));
+    }
+    return new IndexCursor(listRuns(batchCount));
+  }
+
+  public synchronized long getStoredBytes() {
+    return runs.stream().mapToLong(Run::getStoredBytes).sum();
+  }
+
+  /** Cancels a merge in progress, and waits for its thread. */
+  @Override
+  public void close() throws IOException {
+    synchronized (this) {
+      isClosed = true;
+    }
+    mergeThread.close();
+    for (Run run : runs) {
+      run.close();
+    }
+  }
+
+  private List<Run> listRuns(long batchCount) {
+    return runs.stream().filter(run -> run.range().lastNumber() <= batchCount).toList();
+  }
+
+  private void mergeDueRuns() {
+    try {
+      for (List<Run> inputs = selectDueRuns(); !inputs.isEmpty(); inputs = selectDueRuns()) {
+        mergeRuns(inputs);
+      }
+    } catch (IOException e) {
+      mergeFailure = e;
+    }
+  }
+
+  /** Returns the oldest run that is due and all newer committed ones, or nothing. */
+  private synchronized List<Run> selectDueRuns() {
+    List<Run> candidates = isClosed ? List.of() : listRuns(committedBatchCount);
+    int firstIndex = candidates.size();
+    long newerEntryCount = 0;
+    for (int index = candidates.size() - 1; index >= 0; index--) {
+      long entryCount = candidates.get(index).entryCount();
+      if (newerEntryCount >= MERGE_RATIO * entryCount
+          && newerEntryCount + entryCount <= MAX_RUN_ENTRY_COUNT) {
+        firstIndex = index;
+      }
+      newerEntryCount += entryCount;
+    }
+    return candidates.subList(firstIndex, candidates.size());
+  }
+
+  private void mergeRuns(List<Run> inputs) throws IOException {
+    RunRange range =
+        new RunRange(
+            inputs.getFirst().range().firstNumber(), inputs.getLast().range().lastNumber());
+    int entryCount = inputs.stream().mapToInt(Run::entryCount).sum();
+    try (IndexCursor cursor = new IndexCursor(inputs);
+        RunWriter writer = new RunWriter(directory, range, entryCount)) {
+      while (copySlice(cursor, writer)) {
+        if (isClosed) {
+          return;
+        }
+      }
+      replaceRuns(inputs, writer.finishRun());
+    }
+    for (Run input : inputs) {
+      input.close();
+      Files.delete(input.file().getPath());
+    }
+  }
+
+  /** Returns whether entries may remain. */
+  private static boolean copySlice(IndexCursor cursor, RunWriter writer) throws IOException {
+    long startNanos = System.nanoTime();
+    for (int count = 0; count < SLICE_ENTRY_COUNT; count++) {
+      if (!cursor.readEntry()) {
+        return false;
+      }
+      writer.addEntry(cursor.getHash(), cursor.getSequence());
+    }
+    LockSupport.parkNanos(System.nanoTime() - startNanos);
+    return true;
+  }
+
+  private synchronized void replaceRuns(List<Run> inputs, Run output) {
+    runs.add(inputs.isEmpty() ? runs.size() : runs.indexOf(inputs.getFirst()), output);
+    runs.removeAll(inputs);
+  }
+}

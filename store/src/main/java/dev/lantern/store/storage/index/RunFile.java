@@ -1,0 +1,76 @@
+package dev.lantern.store.storage.index;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/** Reads the file of a run: its blocks, then its {@link RunSummary}, then its entry count. */
+final class RunFile implements AutoCloseable {
+  static final int BLOCK_BYTES = 4096;
+  static final int ENTRY_BYTES = 2 * Long.BYTES;
+  static final int ENTRIES_PER_BLOCK = (BLOCK_BYTES - Integer.BYTES) / ENTRY_BYTES;
+
+  private final Path path;
+  private final FileChannel channel;
+
+  RunFile(Path path) throws IOException {
+    this.path = path;
+    this.channel = FileChannel.open(path);
+  }
+
+  static int getBlockCount(int entryCount) {
+    return Math.ceilDiv(entryCount, ENTRIES_PER_BLOCK);
+  }
+
+  /** Ends {@code section} with its checksum, which also covers its {@code offset} in the file. */
+  static void writeChecksum(ByteBuffer section, long offset) {
+    section.putInt(section.capacity() - Integer.BYTES, computeChecksum(section, offset));
+  }
+
+  Path getPath() {
+    return path;
+  }
+
+  /** Returns the entry count, after checking it against the size of the file. */
+  int readEntryCount() throws IOException {
+    long size = channel.size();
+    ByteBuffer footer = ByteBuffer.allocate(Integer.BYTES);
+    readFully(footer, Math.max(0, size - Integer.BYTES));
+    int entryCount = footer.getInt(0);
+    long blockBytes = (long) getBlockCount(entryCount) * BLOCK_BYTES;
+    if (entryCount <= 0 || size != blockBytes + RunSummary.getSize(entryCount) + Integer.BYTES) {
+      throw new CorruptIndexException(path + " has size=" + size + " and entryCount=" + entryCount);
+    }
+    return entryCount;
+  }
+
+  /** Fills {@code section} from the start of block {@code blockIndex}, and verifies it. */
+  void readSection(ByteBuffer section, int blockIndex) throws IOException {
+    long offset = (long) blockIndex * BLOCK_BYTES;
+    readFully(section.clear(), offset);
+    if (section.getInt(section.capacity() - Integer.BYTES) != computeChecksum(section, offset)) {
+      throw new CorruptIndexException(path + " has a checksum mismatch at offset=" + offset);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private void readFully(ByteBuffer target, long offset) throws IOException {
+    while (target.hasRemaining()) {
+      if (channel.read(target, offset + target.position()) < 0) {
+        throw new CorruptIndexException(path + " is truncated after offset=" + offset);
+      }
+    }
+  }
+
+  private static int computeChecksum(ByteBuffer section, long offset) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(section.duplicate().clear().limit(section.capacity() - Integer.BYTES));
+    return (int) checksum.getValue() ^ Long.hashCode(offset);
+  }
+}

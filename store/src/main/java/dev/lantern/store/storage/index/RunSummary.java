@@ -1,0 +1,98 @@
+package dev.lantern.store.storage.index;
+
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+
+/**
+ * The part of a run that stays in memory, outside the heap: a Bloom filter, the first hash of each
+ * block, and a checksum. It is read, not mapped, so that a lookup never waits for a page fault.
+ */
+final class RunSummary implements AutoCloseable {
+  /** A hash sets one bit in each word of one cache line. About 0.2% of absent hashes pass. */
+  private static final int FILTER_BITS_PER_ENTRY = 14;
+
+  private static final int LINE_BYTES = 64;
+  private static final int BIT_INDEX_WIDTH = 6;
+  private static final long BIT_MULTIPLIER = 0xBF58_476D_1CE4_E5B9L;
+
+  private final Arena arena = Arena.ofShared();
+  private final ByteBuffer bytes;
+  private final int lineCount;
+  private final int blockCount;
+
+  RunSummary(int entryCount) {
+    bytes = arena.allocate(getSize(entryCount), LINE_BYTES).asByteBuffer();
+    lineCount = getLineCount(entryCount);
+    blockCount = RunFile.getBlockCount(entryCount);
+  }
+
+  static long getSize(int entryCount) {
+    return (long) getLineCount(entryCount) * LINE_BYTES
+        + (long) RunFile.getBlockCount(entryCount) * Long.BYTES
+        + Integer.BYTES;
+  }
+
+  ByteBuffer getBytes() {
+    return bytes;
+  }
+
+  /** Adds the first {@code entryCount} entries of {@code block}. */
+  void addBlock(int blockIndex, ByteBuffer block, int entryCount) {
+    bytes.putLong(getFirstHashOffset(blockIndex), block.getLong(0));
+    for (int index = 0; index < entryCount; index++) {
+      long hash = block.getLong(index * RunFile.ENTRY_BYTES);
+      int lineOffset = getLineOffset(hash);
+      for (int word = 0; word < LINE_BYTES / Long.BYTES; word++) {
+        int offset = lineOffset + word * Long.BYTES;
+        bytes.putLong(offset, bytes.getLong(offset) | getBitMask(hash, word));
+      }
+    }
+  }
+
+  boolean mayContain(long hash) {
+    int lineOffset = getLineOffset(hash);
+    // Without an early exit there is no unpredictable branch, so the cache misses of runs overlap.
+    long missingBits = 0;
+    for (int word = 0; word < LINE_BYTES / Long.BYTES; word++) {
+      missingBits |= getBitMask(hash, word) & ~bytes.getLong(lineOffset + word * Long.BYTES);
+    }
+    return missingBits == 0;
+  }
+
+  /** Returns the index of the only block that can hold {@code hash}. */
+  int findBlock(long hash) {
+    int lowIndex = 0;
+    int highIndex = blockCount - 1;
+    while (lowIndex < highIndex) {
+      int middleIndex = (lowIndex + highIndex + 1) / 2;
+      if (bytes.getLong(getFirstHashOffset(middleIndex)) <= hash) {
+        lowIndex = middleIndex;
+      } else {
+        highIndex = middleIndex - 1;
+      }
+    }
+    return lowIndex;
+  }
+
+  @Override
+  public void close() {
+    arena.close();
+  }
+
+  private static int getLineCount(int entryCount) {
+    return (int) Math.ceilDiv((long) entryCount * FILTER_BITS_PER_ENTRY, LINE_BYTES * Byte.SIZE);
+  }
+
+  /** Uses the low half of {@code hash}: a run from a snapshot covers a narrow range of the high. */
+  private int getLineOffset(long hash) {
+    return (int) (Integer.toUnsignedLong((int) hash) * lineCount >>> Integer.SIZE) * LINE_BYTES;
+  }
+
+  private static long getBitMask(long hash, int word) {
+    return 1L << (hash * BIT_MULTIPLIER >>> (Long.SIZE - BIT_INDEX_WIDTH * (word + 1)));
+  }
+
+  private int getFirstHashOffset(int blockIndex) {
+    return lineCount * LINE_BYTES + blockIndex * Long.BYTES;
+  }
+}
