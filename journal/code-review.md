@@ -137,7 +137,7 @@ Only form decoding had a fuzzer. Each run took three minutes on one core of a vi
 | Severity | Finding |
 | --- | --- |
 | Medium | Two locations whose clocks are wrong by the same amount are believed. |
-| Medium | Nothing reads cold data in the background, so two replicas can be damaged before either is noticed. |
+| Medium, fixed later | Nothing read cold data in the background, so two replicas could be damaged before either was noticed. See [the scrub](storage-engine.md#scrub). |
 | Medium | The merchant and peer ports have no limit on connections for each client. |
 | Medium | Nodes trust each other. A malformed message from an authenticated peer can halt a node, and a running node sees the admin token of each request that it serves. |
 | Low | If damage erases a journal's last frame, and that was a truncation which had already freed a segment, the recovered log starts at an uncommitted entry. By reading, the replica then halts or takes a snapshot; no test follows it that far. Freeing the segment later would keep an idle log replica's disk space. |

@@ -120,7 +120,7 @@ groups:
         expr: lantern_storage_corruptions_total > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} found a corrupt replica when it started"
+          summary: "{{ $labels.instance }} found a corrupt replica"
           runbook: docs/runbook.md#lanternstoragecorruption
       - alert: LanternPeerUnreachable
         expr: |

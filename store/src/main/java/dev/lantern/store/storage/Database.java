@@ -9,6 +9,7 @@ import dev.lantern.store.proto.CheckpointHeader;
 import dev.lantern.store.storage.index.CorruptIndexException;
 import dev.lantern.store.storage.index.IndexCursor;
 import dev.lantern.store.storage.index.KeyIndex;
+import dev.lantern.store.storage.index.RunFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -219,11 +220,16 @@ final class Database implements AutoCloseable {
   /** Reads every block, and throws if one is damaged. */
   void verifyChecksums() throws IOException, RocksDBException {
     rocks.verifyChecksum();
-    try (IndexCursor cursor = index.openCursor(index.getBatchCount())) {
-      while (cursor.readEntry()) {
-        // Reading verifies.
-      }
+    for (Path file : index.listFiles()) {
+      RunFile.verifyFile(file, _ -> {});
     }
+  }
+
+  /** Returns the live table files and index runs. */
+  List<Path> listDataFiles() {
+    List<Path> files = new ArrayList<>(index.listFiles());
+    rocks.getLiveFilesMetaData().forEach(file -> files.add(Path.of(file.path(), file.fileName())));
+    return files;
   }
 
   /** Returns the size of the table files and the key index. */

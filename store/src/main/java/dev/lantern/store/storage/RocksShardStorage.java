@@ -8,6 +8,7 @@ import dev.lantern.replication.shard.SnapshotWriter;
 import dev.lantern.replication.storage.ShardStorage;
 import dev.lantern.store.proto.TableChunk;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -61,6 +62,12 @@ final class RocksShardStorage implements ShardStorage {
   /** Returns the size on disk as of the last checkpoint. Callable from any thread. */
   long getStoredBytes() {
     return storedBytes;
+  }
+
+  /** Blocks on the storage thread, so it must not be called from there or from the loop. */
+  List<Path> listDataFiles() throws IOException {
+    return thread.callAndWait(
+        () -> openDatabases.isEmpty() ? List.of() : openDatabases.getLast().listDataFiles());
   }
 
   @Override
@@ -224,6 +231,7 @@ final class RocksShardStorage implements ShardStorage {
           openDatabase.close();
         }
       }
+      openDatabases.clear();
     });
   }
 

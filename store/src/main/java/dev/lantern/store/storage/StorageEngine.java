@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -23,6 +25,8 @@ public final class StorageEngine implements AutoCloseable {
   private final Map<Integer, StorageThread> threadsByShard = new ConcurrentHashMap<>();
   private final Map<Integer, RocksShardStorage> storagesByShard = new ConcurrentHashMap<>();
   private final AtomicLong corruptionCount = new AtomicLong();
+  private final Scrubber scrubber =
+      new Scrubber(this::listDataFiles, corruptionCount::incrementAndGet);
 
   /** Keeps each shard in a subdirectory of {@code directory}. */
   public StorageEngine(Path directory) throws IOException {
@@ -30,6 +34,7 @@ public final class StorageEngine implements AutoCloseable {
     DurableFiles.syncPath(directory.resolve(".."));
     loadNativeLibrary();
     this.options = new DatabaseOptions();
+    scrubber.startPasses();
   }
 
   /**
@@ -62,7 +67,7 @@ public final class StorageEngine implements AutoCloseable {
         .register(registry);
     CounterWithCallback.builder()
         .name("lantern_storage_corruptions_total")
-        .help("Replicas that were found corrupt when they were opened")
+        .help("Replicas that were found corrupt when they were opened or scrubbed")
         .callback(counter -> counter.call(corruptionCount.doubleValue()))
         .register(registry);
   }
@@ -70,7 +75,16 @@ public final class StorageEngine implements AutoCloseable {
   /** Waits for background work. Every shard must have been closed. */
   @Override
   public void close() {
+    scrubber.close();
     threadsByShard.values().forEach(StorageThread::close);
+  }
+
+  List<Path> listDataFiles() throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (RocksShardStorage storage : storagesByShard.values()) {
+      files.addAll(storage.listDataFiles());
+    }
+    return files;
   }
 
   /** RocksDB removes its extracted library only at a normal exit, so a crash would leak 15 MB. */

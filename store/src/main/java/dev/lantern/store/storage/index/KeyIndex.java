@@ -113,6 +113,10 @@ public final class KeyIndex implements AutoCloseable {
     return new IndexCursor(listRuns(batchCount));
   }
 
+  public synchronized List<Path> listFiles() {
+    return runs.stream().map(run -> run.file().getPath()).toList();
+  }
+
   public synchronized long getStoredBytes() {
     return runs.stream().mapToLong(Run::getStoredBytes).sum();
   }

@@ -11,16 +11,10 @@ record Run(RunRange range, RunFile file, int entryCount, RunSummary summary)
 
   static Run openRun(Path directory, RunRange range) throws IOException {
     RunFile file = new RunFile(range.getPath(directory));
-    RunSummary summary = null;
     try {
       int entryCount = file.readEntryCount();
-      summary = new RunSummary(entryCount);
-      file.readSection(summary.getBytes(), RunFile.getBlockCount(entryCount));
-      return new Run(range, file, entryCount, summary);
+      return new Run(range, file, entryCount, file.readSummary(entryCount));
     } catch (IOException e) {
-      if (summary != null) {
-        summary.close();
-      }
       file.close();
       throw e;
     }

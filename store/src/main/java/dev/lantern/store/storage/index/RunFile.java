@@ -4,13 +4,16 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 
 /** Reads the file of a run: its blocks, then its {@link RunSummary}, then its entry count. */
-final class RunFile implements AutoCloseable {
+public final class RunFile implements AutoCloseable {
   static final int BLOCK_BYTES = 4096;
   static final int ENTRY_BYTES = 2 * Long.BYTES;
   static final int ENTRIES_PER_BLOCK = (BLOCK_BYTES - Integer.BYTES) / ENTRY_BYTES;
+
+  private static final int BLOCKS_PER_REPORT = 256;
 
   private final Path path;
   private final FileChannel channel;
@@ -18,6 +21,21 @@ final class RunFile implements AutoCloseable {
   RunFile(Path path) throws IOException {
     this.path = path;
     this.channel = FileChannel.open(path);
+  }
+
+  /** Verifies the run at {@code path}, and reports to {@code onRead} each byte count read. */
+  public static void verifyFile(Path path, LongConsumer onRead) throws IOException {
+    try (RunFile file = new RunFile(path)) {
+      int entryCount = file.readEntryCount();
+      ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES);
+      for (int blockIndex = 0; blockIndex < getBlockCount(entryCount); blockIndex++) {
+        file.readSection(block, blockIndex);
+        if ((blockIndex + 1) % BLOCKS_PER_REPORT == 0) {
+          onRead.accept(BLOCKS_PER_REPORT * BLOCK_BYTES);
+        }
+      }
+      file.readSummary(entryCount).close();
+    }
   }
 
   static int getBlockCount(int entryCount) {
@@ -44,6 +62,17 @@ final class RunFile implements AutoCloseable {
       throw new CorruptIndexException(path + " has size=" + size + " and entryCount=" + entryCount);
     }
     return entryCount;
+  }
+
+  RunSummary readSummary(int entryCount) throws IOException {
+    RunSummary summary = new RunSummary(entryCount);
+    try {
+      readSection(summary.getBytes(), getBlockCount(entryCount));
+      return summary;
+    } catch (IOException e) {
+      summary.close();
+      throw e;
+    }
   }
 
   /** Fills {@code section} from the start of block {@code blockIndex}, and verifies it. */

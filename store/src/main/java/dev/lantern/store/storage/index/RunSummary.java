@@ -85,11 +85,11 @@ final class RunSummary implements AutoCloseable {
 
   /** Uses the low half of {@code hash}: a run from a snapshot covers a narrow range of the high. */
   private int getLineOffset(long hash) {
-    return (int) (Integer.toUnsignedLong((int) hash) * lineCount >>> Integer.SIZE) * LINE_BYTES;
+    return (int) ((Integer.toUnsignedLong((int) hash) * lineCount) >>> Integer.SIZE) * LINE_BYTES;
   }
 
   private static long getBitMask(long hash, int word) {
-    return 1L << (hash * BIT_MULTIPLIER >>> (Long.SIZE - BIT_INDEX_WIDTH * (word + 1)));
+    return 1L << ((hash * BIT_MULTIPLIER) >>> (Long.SIZE - BIT_INDEX_WIDTH * (word + 1)));
   }
 
   private int getFirstHashOffset(int blockIndex) {
