@@ -58,12 +58,50 @@ The index was the suspect, and did not respond to tuning. At 10,000 a checkpoint
 bytes a payment in 2.3 to 3.2 µs, with 10 or 16 runs, size ratios of 1, 20 or 100, and merge widths of
 2 to 4.
 
+## An own key index
+
+At 120,000/s the lookup of new keys was 10% of an active store's CPU time, and the index's compaction grew with
+the ledger and had not responded to tuning. RocksDB spends its time on generality: JNI, a memtable, variable-length
+keys, sequence numbers, and a table reader for each run. The index needs none of that, since its entries have 16 bytes
+and are never changed or deleted. It is now [sorted files](../docs/storage-engine.md#key-index) with Bloom filters.
+
+Each pair ran once on an 8-core virtual machine. The second ran side by side.
+
+| CPU µs a payment | RocksDB | Sorted files |
+| --- | --- | --- |
+| `StorageBenchmark`, whole write, five steps to 25 million | 4.3, 4.3, 5.3, 4.0, 7.0 | 3.0, 2.9, 2.6, 2.6, 2.4 |
+| The same, lookup of a new key | 3.7, 3.2, 3.6, 6.1, 5.6 | 1.2, 1.5, 1.5, 1.3, 3.0 |
+| `PaymentShardBenchmark`, 20 million at 10,000/s: the leader's loop | 11.1 | 6.0 |
+| Its lookups, by profile | 4.5 | 0.9 |
+| A follower's loop | 4.9 | 4.0 |
+| Each replica's background threads | 8.0 | 5.7 |
+| A leader and three followers | 58 | 41 |
+| Bytes on disk | 171 | 167 |
+
+The follower's loop does the same work in both, so its 0.9 µs is noise or less contention for the cache. Merging costs
+0.55 µs a payment a replica, of which 0.2 is setting filter bits.
+
+Rejected without being built:
+
+- One filter in front of RocksDB saves the lookup but no compaction, and must be rebuilt as it fills.
+- Memory-mapped runs: a page fault in Java code delays a safepoint, and so stalls every loop.
+- A manifest for the runs: file names and one number in the checkpoint header already determine the live ones.
+
+The change moved the byte that a test overwrites in RocksDB's manifest onto a record length, and the test failed.
+RocksDB took that for an interrupted write, and opened an earlier checkpoint without an error. Replication copes with
+an old disk, but nobody would have learnt of the damage. The file `COMMITTED` now reveals it.
+
+## Scrub
+
+The scrub verifies whole files, not rows: that needs no snapshot, no decompression and no lock on a database. It
+alerts and marks the replica, but does not halt the store as a failed read does. Halting would discard a replica for
+one cold block at a random time, possibly while it is the last copy.
+
 ## Not built
 
-Append-only record files with an own index of sorted 16-byte runs would avoid JNI, the memtable and
-most merge work. It would also need its own atomic checkpoint, checksums and snapshots. In a profile
-of a store at 12,000 payments/s, RocksDB reads took 7% of the CPU, flushes and compactions 3%, and
-socket writes 14%, so storage was not the first thing to fix. The lookup is the largest part of it.
+Append-only record files would save the memtable and one rewrite, about 1.5 µs a replica. They would need their own
+block index, compression and handling of late records. RocksDB's blob files would need one file for each checkpoint,
+which is 3 million in 13 months.
 
 ## Wrong guesses
 

@@ -55,8 +55,10 @@ final class Database implements AutoCloseable {
     this.options = options;
     this.rocks = RocksDB.open(openOptions, directory.toString(), options.getFamilies(), families);
     try {
-      byte[] header = rocks.get(getFamily(Table.CHECKPOINT), latest, Numbers.encodeKey(0));
-      this.index = KeyIndex.openIndex(directory, parseHeader(header).getIndexBatchCount());
+      CheckpointHeader header =
+          parseHeader(rocks.get(getFamily(Table.CHECKPOINT), latest, Numbers.encodeKey(0)));
+      CommitMarker.checkHeader(directory, header);
+      this.index = KeyIndex.openIndex(directory, header.getIndexBatchCount());
     } catch (IOException | RocksDBException | OperationException e) {
       closeRocks();
       throw e;
@@ -214,6 +216,9 @@ final class Database implements AutoCloseable {
     writeBatch(batch);
     try (FlushOptions flush = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
       rocks.flush(flush, families);
+      CommitMarker.writeMarker(directory, header.build());
+    } catch (IOException e) {
+      throw recordFailure(e);
     }
   }
 

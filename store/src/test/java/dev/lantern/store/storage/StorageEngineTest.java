@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
@@ -159,6 +160,7 @@ class StorageEngineTest {
         "overwrite .keys",
         "delete .keys",
         "overwrite MANIFEST",
+        "truncate MANIFEST",
         "delete MANIFEST",
         "delete CURRENT"
       })
@@ -169,6 +171,8 @@ class StorageEngineTest {
     Path file = findLargestFile(damage.substring(damage.indexOf(' ') + 1));
     if (damage.startsWith("delete")) {
       Files.delete(file);
+    } else if (damage.startsWith("truncate")) {
+      Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1));
     } else {
       overwriteMiddle(file);
     }
