@@ -16,11 +16,21 @@ public final class JsonDocuments {
 
   /** Returns the UTF-8 encoding of the value that {@code writer} writes. */
   public static byte[] renderDocument(Consumer<JsonGenerator> writer) {
-    // Starts empty, since the generator has its own buffer and writes a small document at once.
-    ByteArrayOutputStream output = new ByteArrayOutputStream(0);
+    DocumentOutput output = new DocumentOutput();
     try (JsonGenerator json = FACTORY.createGenerator(ObjectWriteContext.empty(), output)) {
       writer.accept(json);
     }
-    return output.toByteArray();
+    return output.takeDocument();
+  }
+
+  /** The generator has its own buffer and writes a small document at once, so one copy suffices. */
+  private static final class DocumentOutput extends ByteArrayOutputStream {
+    private DocumentOutput() {
+      super(0);
+    }
+
+    private byte[] takeDocument() {
+      return count == buf.length ? buf : toByteArray();
+    }
   }
 }

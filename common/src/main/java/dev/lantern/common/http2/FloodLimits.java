@@ -15,6 +15,7 @@ final class FloodLimits {
   /** A SETTINGS frame can change the window of every stream. */
   static final int MAX_SETTINGS_PER_PERIOD = 100;
 
+  private static final int MIN_UNCOUNTED_INCREMENT = 128;
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private long periodStartNanos = System.nanoTime();
@@ -38,6 +39,13 @@ final class FloodLimits {
     queuedAcknowledgementCount = channel.isWritable() ? 0 : queuedAcknowledgementCount + 1;
     requireBelowLimit(
         queuedAcknowledgementCount, DEFAULT_MAX_QUEUED_CONTROL_FRAMES, "unread acknowledgements");
+  }
+
+  /** Tiny increments would multiply the size of a response that the peer does not read. */
+  void countWindowUpdate(Channel channel, int increment) throws Http2Exception {
+    if (increment < MIN_UNCOUNTED_INCREMENT) {
+      countAcknowledgement(channel);
+    }
   }
 
   private void startPeriodIfDue() {

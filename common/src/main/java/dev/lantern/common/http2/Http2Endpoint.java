@@ -234,7 +234,9 @@ public abstract class Http2Endpoint<S extends Http2Stream> {
     }
 
     @Override
-    public void onWindowUpdateRead(ChannelHandlerContext context, int streamId, int increment) {
+    public void onWindowUpdateRead(ChannelHandlerContext context, int streamId, int increment)
+        throws Http2Exception {
+      floodLimits.countWindowUpdate(context.channel(), increment);
       if (streamId == CONNECTION_STREAM_ID) {
         output.extendConnectionWindow(increment);
       } else if (findStream(streamId) instanceof S stream) {

@@ -30,6 +30,7 @@ import java.util.Set;
  */
 final class Http2Output<S extends Http2Stream> extends ChannelOutboundHandlerAdapter {
   private static final int MAX_RETAINED_BUFFER_BYTES = 128 << 10;
+  private static final int MIN_BUFFER_BYTES = 256;
 
   /** Follows the progress of the output. */
   interface Listener<S> {
@@ -39,7 +40,7 @@ final class Http2Output<S extends Http2Stream> extends ChannelOutboundHandlerAda
     void handleWriteCompletion();
   }
 
-  private final ByteBuf frames = Unpooled.buffer();
+  private final ByteBuf frames = Unpooled.buffer(MIN_BUFFER_BYTES);
   private final DefaultHttp2HeadersEncoder headersEncoder;
   private final Listener<S> listener;
 
@@ -84,6 +85,15 @@ final class Http2Output<S extends Http2Stream> extends ChannelOutboundHandlerAda
           flushedByteCount -= length;
           listener.handleWriteCompletion();
         });
+  }
+
+  /** Frees the space that a burst of frames has left behind. */
+  void trimBuffer() {
+    frames.capacity(Math.max(frames.writerIndex(), MIN_BUFFER_BYTES));
+  }
+
+  int getBufferCapacity() {
+    return frames.capacity();
   }
 
   void writeClientPreface() {

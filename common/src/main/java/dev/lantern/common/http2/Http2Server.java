@@ -76,6 +76,11 @@ public abstract class Http2Server<S extends Http2Stream> extends Http2Endpoint<S
     return output.hasUnflushedFrames();
   }
 
+  /** Frees spare buffer space, which would add up over thousands of idle connections. */
+  protected final void trimBuffer() {
+    output.trimBuffer();
+  }
+
   /** Returns the size of the frames that the socket has not taken yet. */
   protected final long getUnsentByteCount() {
     return output.getUnsentByteCount();

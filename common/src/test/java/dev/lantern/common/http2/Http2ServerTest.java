@@ -1,6 +1,7 @@
 package dev.lantern.common.http2;
 
 import static dev.lantern.common.http2.ServerFixture.createHeaders;
+import static io.netty.handler.codec.http2.Http2CodecUtil.DEFAULT_MAX_QUEUED_CONTROL_FRAMES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
@@ -159,6 +160,30 @@ final class Http2ServerTest {
     }
 
     assertConnectionError("0 GOAWAY ENHANCE_YOUR_CALM");
+  }
+
+  @Test
+  void closesTheConnectionOfAClientThatExtendsItsWindowByteByByteWithoutReading() {
+    server.sendInitialWindow(0);
+    server.sendHeaders(1, createHeaders(), true);
+    sendResponse(1, 60_000);
+    server.channel.unsafe().outboundBuffer().setUserDefinedWritability(1, false);
+    for (int count = 0; count <= DEFAULT_MAX_QUEUED_CONTROL_FRAMES; count++) {
+      server.sendInteger(Http2FrameTypes.WINDOW_UPDATE, 1, 1);
+    }
+
+    assertThat(server.readFrames()).endsWith("1 GOAWAY ENHANCE_YOUR_CALM");
+  }
+
+  @Test
+  void trimsItsBufferWithoutLosingFrames() {
+    server.sendHeaders(1, createHeaders(), true);
+    sendResponse(1, 16_000);
+    server.trimBuffer();
+    assertThat(server.readFrames()).containsExactly("1 HEADERS", "1 DATA 16000 end");
+
+    server.trimBuffer();
+    assertThat(server.output.getBufferCapacity()).isLessThan(1_024);
   }
 
   private void sendResponse(int streamId, int bodyLength) {

@@ -75,6 +75,8 @@ final class Http2MerchantConnection extends Http2Server<Http2MerchantConnection.
   @Override
   public void enforceTimeouts(long nowNanos) {
     HttpLimits limits = group.getLimits();
+    trimBuffer();
+    chargeUnsentBytes();
     if (hasClosedStream || getStreamCount() > 0) {
       lastActivityNanos = nowNanos;
     }

@@ -1,5 +1,6 @@
 package dev.lantern.sandbox.load;
 
+import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.http2.Http2Client;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -16,10 +17,8 @@ import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
-import io.netty.util.collection.IntObjectHashMap;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +39,7 @@ final class Connection extends Http2Client {
   private final AsciiString authority;
   private final RunClock clock;
   private final Request.Listener listener;
-  private final IntObjectHashMap<Request> requestsByStreamId = new IntObjectHashMap<>();
+  private final SequenceMap<Request> requestsByStreamId = new SequenceMap<>();
   private final Channel channel;
 
   private boolean isEstablished;
@@ -108,7 +107,7 @@ final class Connection extends Http2Client {
   }
 
   boolean isIdle() {
-    return requestsByStreamId.isEmpty();
+    return requestsByStreamId.size() == 0;
   }
 
   /** Buffers {@code request} until {@link #flush}. Requires {@link #canSend}. */
@@ -128,7 +127,8 @@ final class Connection extends Http2Client {
             operation.merchant.authorization(),
             IDEMPOTENCY_KEY,
             new AsciiString(operation.idempotencyKey.getBytes(StandardCharsets.ISO_8859_1), false));
-    requestsByStreamId.put(writeRequest(headers, body), request);
+    request.streamId = writeRequest(headers, body);
+    requestsByStreamId.add(request.streamId, request);
     unflushedRequestCount++;
     needsFlush = true;
   }
@@ -163,15 +163,14 @@ final class Connection extends Http2Client {
   }
 
   void cancelOverdueRequests(long nowUs) {
-    List<Integer> overdueStreamIds = new ArrayList<>();
-    requestsByStreamId.forEach((streamId, request) -> {
-      if (nowUs - request.sentAtUs > REQUEST_TIMEOUT_US) {
-        overdueStreamIds.add(streamId);
-      }
-    });
-    for (int streamId : overdueStreamIds) {
-      failRequest(streamId, "Request timeout");
-      cancelStream(streamId);
+    // Visiting every open request would stall the loop for milliseconds, which counts as latency.
+    List<Request> overdueRequests =
+        requestsByStreamId.values().stream()
+            .takeWhile(request -> nowUs - request.sentAtUs > REQUEST_TIMEOUT_US)
+            .toList();
+    for (Request request : overdueRequests) {
+      failRequest(request.streamId, "Request timeout");
+      cancelStream(request.streamId);
       needsFlush = true;
     }
   }
@@ -182,9 +181,8 @@ final class Connection extends Http2Client {
       return;
     }
     closeReason = reason;
-    List<Request> requests = List.copyOf(requestsByStreamId.values());
-    requestsByStreamId.clear();
-    requests.forEach(request -> listener.handleFailure(request, reason));
+    List.copyOf(requestsByStreamId.values())
+        .forEach(request -> failRequest(request.streamId, reason));
     // Closing ahead of the TLS handler skips close_notify, which a silent peer would never read.
     ChannelHandlerContext first = channel.pipeline().firstContext();
     if (first != null) {

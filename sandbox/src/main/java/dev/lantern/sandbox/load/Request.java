@@ -26,6 +26,9 @@ final class Request {
 
   boolean isProbe;
 
+  /** Set when the request is written to a connection. */
+  int streamId;
+
   Request(MerchantOperation operation, Cause cause, long dueAtUs, long sentAtUs) {
     this.operation = operation;
     this.cause = cause;
