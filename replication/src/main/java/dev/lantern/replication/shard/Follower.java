@@ -3,6 +3,7 @@ package dev.lantern.replication.shard;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.Append;
 import dev.lantern.replication.proto.AppendResult;
+import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.ShardMessage;
@@ -10,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts the appends of one term, and acknowledges them once they are fsynced (R1). */
 final class Follower {
+  /**
+   * No commit waits for a follower to apply, so it applies after this many commands, or at the next
+   * tick. A batch shares its cache misses, and holds the loop for under a millisecond.
+   */
+  private static final int APPLY_BATCH_COMMAND_COUNT = 256;
+
   private final ShardContext context;
   private final @Nullable Applier applier;
   private final long term;
@@ -18,6 +25,7 @@ final class Follower {
   private long newestRound;
   private @Nullable LogPosition base;
   private int silentTicks;
+  private int commandCountSinceApply;
 
   Follower(ShardContext context, @Nullable Applier applier) {
     this.context = context;
@@ -36,6 +44,7 @@ final class Follower {
 
   void handleTick() {
     silentTicks = Math.min(silentTicks + 1, ReplicationSettings.FAILURE_TIMEOUT_TICKS);
+    applyCommittedEntries();
   }
 
   void handleAppend(String leaderNode, Append append) {
@@ -71,6 +80,17 @@ final class Follower {
       durableVersion = Math.max(durableVersion, append.getVersion());
       sendResult(leaderNode, createResult(append));
     });
+    for (Entry entry : range.getEntriesList()) {
+      commandCountSinceApply += entry.getCommandsCount();
+    }
+    if (commandCountSinceApply >= APPLY_BATCH_COMMAND_COUNT) {
+      applyCommittedEntries();
+    }
+  }
+
+  private void applyCommittedEntries() {
+    commandCountSinceApply = 0;
+    context.replicatedLog().applyCommittedEntries();
   }
 
   /** Makes a log replica start at the base (R4), or returns false if it starts after it. */

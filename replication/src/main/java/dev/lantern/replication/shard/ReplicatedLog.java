@@ -54,7 +54,7 @@ final class ReplicatedLog {
 
   /**
    * Merges {@code range}, replacing conflicting entries. It must come from a log that has every
-   * committed entry up to its end.
+   * committed entry up to its end. Applying is left to {@link #applyCommittedEntries}.
    *
    * @return false if the log lacks the range's predecessor
    */
@@ -76,7 +76,7 @@ final class ReplicatedLog {
       }
       log.appendEntry(entry);
     }
-    advanceCommitIndex(Math.min(range.getCommitIndex(), index));
+    commitIndex = Math.max(commitIndex, Math.min(range.getCommitIndex(), index));
     return true;
   }
 
@@ -88,6 +88,11 @@ final class ReplicatedLog {
 
   void advanceCommitIndex(long index) {
     commitIndex = Math.max(commitIndex, index);
+    applyCommittedEntries();
+  }
+
+  /** Applies the committed entries, and lets them leave memory. */
+  void applyCommittedEntries() {
     if (applier != null) {
       applier.applyThrough(commitIndex);
     }
