@@ -35,7 +35,7 @@ final class Leader implements Leadership {
   private final long epoch;
   private final long termStartIndex;
   private final FollowerGroup followers;
-  private final LocalBatchTimer localBatchTimer;
+  private final RoundTimer roundTimer;
   private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
   private final List<Cancellable> handlerRegistrations = new ArrayList<>();
   private final List<ByteString> openCommands = new ArrayList<>();
@@ -45,7 +45,6 @@ final class Leader implements Leadership {
 
   private ClusterView view;
   private int openBytes;
-  private boolean isFlushScheduled;
   private boolean isServing;
   private boolean isStopped;
   private long ownDurableIndex;
@@ -63,7 +62,12 @@ final class Leader implements Leadership {
     this.epoch = view.getShards(context.shard()).getEpoch();
     this.termStartIndex = context.log().getLastIndex() + 1;
     this.followers = new FollowerGroup(context, view, applier.getStateMachine(), termStartIndex);
-    this.localBatchTimer = new LocalBatchTimer(context.loop().scheduler(), this::flushLocally);
+    this.roundTimer =
+        new RoundTimer(
+            context.loop().scheduler(),
+            followers::getRemoteRoundTripNanos,
+            this::flushRemotely,
+            this::flushLocally);
   }
 
   /** Replicates the term's first entry, which commits the adopted log once the set is installed. */
@@ -114,6 +118,7 @@ final class Leader implements Leadership {
   }
 
   void handleTick() {
+    roundTimer.handleTick();
     followers.handleTick(ownDurableIndex);
     followers.reviewMembership(ownDurableIndex);
     if (++ticksSinceRound >= ReplicationSettings.HEARTBEAT_TICKS) {
@@ -164,7 +169,7 @@ final class Leader implements Leadership {
     if (openBytes >= MAX_ENTRY_BYTES) {
       appendOpenCommands();
     }
-    scheduleFlush();
+    roundTimer.requestRound();
   }
 
   @Override
@@ -181,7 +186,7 @@ final class Leader implements Leadership {
   public void confirmLeadership(Runnable onConfirmed) {
     if (!isStopped) {
       pendingReads.add(new PendingRead(followers.getRound() + 1, onConfirmed));
-      scheduleFlush();
+      roundTimer.requestRound();
     }
   }
 
@@ -193,15 +198,7 @@ final class Leader implements Leadership {
     }
   }
 
-  private void scheduleFlush() {
-    if (!isFlushScheduled) {
-      isFlushScheduled = true;
-      context.loop().scheduler().execute(this::flush);
-    }
-  }
-
-  private void flush() {
-    isFlushScheduled = false;
+  private void flushRemotely() {
     if (isStopped) {
       return;
     }
@@ -209,7 +206,6 @@ final class Leader implements Leadership {
       appendOpenCommands();
     }
     followers.startRoundRemotely();
-    localBatchTimer.requestRun(followers.getRemoteRoundTripNanos());
   }
 
   private void flushLocally() {
