@@ -112,4 +112,4 @@ the growth of `lantern_shard_commit_index`, summed over the shards of a site's o
 | The same, two acquirers dropping responses (1,455 answers "pending") | 201 | 327,500 | 548 | 146 | 201 |
 
 The remainder is there without retries too, at 0.72 to 0.74 entries a payment in all three runs. Its source was
-not traced; webhook progress is the likely one.
+not traced then; [webhook progress](replica-cost.md#what-did-not-help) accounts for it.

@@ -15,7 +15,7 @@ final class Follower {
    * No commit waits for a follower to apply, so it applies after this many commands, or at the next
    * tick. A batch shares its cache misses, and holds the loop for under a millisecond.
    */
-  private static final int APPLY_BATCH_COMMAND_COUNT = 256;
+  private static final int APPLY_BATCH_COMMAND_COUNT = 128;
 
   private final ShardContext context;
   private final @Nullable Applier applier;
