@@ -8,9 +8,15 @@ system has stalls that look like overload: a leader change holds intents for up 
 
 ## Choice
 
-The signal is the intent's latency above its recent minimum. The actuator is one per-merchant rate
-limit, solved every 100 ms so that admissions equal completions. The target delay rises as the limit
-falls, so loops that share a bottleneck reach the same limit without talking to each other.
+With the stores as the bottleneck: [a window and a fair queue](#the-window-and-the-fair-queue) for
+each loop and shard. With the gateway's CPU or the acquirers as the bottleneck: one per-merchant rate
+limit. That limit first served for the stores too, and the sections up to the window describe it.
+
+## The first design: a rate limit for everything
+
+Its last commit is `dd5b35a`. The signal was the intent's latency above its recent minimum. The limit was
+solved every 100 ms so that admissions equalled completions. The target delay rose as the limit fell, so
+loops that shared a bottleneck reached the same limit without talking to each other.
 
 Considered and not built: a cap on requests in flight (the acquirers' second dominates it, so it
 reacts a second late), and the count of open shard calls (one dead shard would shed all of them).
@@ -141,6 +147,40 @@ same disk. There was no takeover and no failed payment.
 | Gateway on half a core, 16,000/s | Time slices, rebalancing | No takeover. 8,100/s; the worst minute 5,800/s. 100/s of small merchants on their own connections: p50 188 ms, p99 573 ms, 0.3% refused |
 | Store on a third of a core, 18,000/s | Fixed window | No takeover. 5,800/s, with the collapse above in minutes 3 and 4: 23,281 failed payments, 24,247 pending responses |
 | The same for 4 minutes | Shrinking window | No takeover, no failed or pending payment. 11,200/s on another machine; small merchants p50 476 ms, p99 5.3 s |
+
+## The window and the fair queue
+
+A rate limit must estimate the capacity, and a starved store's varies from tick to tick. A window needs no
+estimate: each commit starts the next request. A queue in front of it can then choose whose request that is.
+The queue is before the decoder, so a refused request costs the same as under the rate limit.
+
+The runs below are on an 8-core virtual machine, with the active store's worker thread in a cgroup with a
+fifth of a core, 14,000 new payments/s, three quarters of them from one merchant, and unlimited retries.
+Small merchants had their own generator. Each cell lists single runs on two machines.
+
+| Store's queue | Goodput/s | Small merchants' added p50 | p99 |
+| --- | --- | --- | --- |
+| The rate limit (16,000/s and 24,000/s; the generators were short of CPU) | 7,600; 6,000 | 444; 289 ms | 1.6; 1.6 s |
+| Window of 4,096, never shrunk | 7,100; 6,100 | 2.5; 2.8 s | 3.1; 3.3 s |
+| Target 25 ms | 4,700; 4,300 | 261; 288 ms | 0.7; 4.4 s |
+| Target 50 ms | 5,500; 4,700 | 336; 383 ms | 0.9; 5.8 s |
+| Target 100 ms (chosen) | 7,700; 6,700 | 458; 475 ms | 0.7; 1.0 s |
+| The same, and light merchants may exceed the window (first machine, new HTTP/2 codec) | 7,600; 8,100 | 416; 410 ms | 626; 563 ms |
+
+The store was saturated in every row. With a short queue its batches are smaller, so the target buys goodput
+with latency. That is also why the rate limit, which aimed at 30 to 90 ms, lost goodput.
+
+Each of these failed in simulation, unless the row says otherwise:
+
+| Tried | Result | Now |
+| --- | --- | --- |
+| A queue for each merchant, round-robin with new ones first (FQ-CoDel) | One of 16 or 96 windows sees too few of a merchant's requests to tell rank 100 from rank 10,000. On real processes 8 to 31% of small merchants' requests were refused. | A weight from the merchant's rate on the whole loop |
+| Weights rounded to powers of two | At 2 x from all merchants, the level that waits included small merchants: p50 of 2 s | Levels 25% apart: p50 146 ms |
+| Accepting a delay as fixed once shrinking by 40% leaves the latency unchanged | That is also what one window sees among others. It grew, the others then drew the same conclusion, and baselines rose to 270 ms on real processes. With a 240 ms delay, goodput was 67%. | Only a window at its minimum concludes that, and all windows drain together every 10 s |
+| Growth by a factor | Windows at one bottleneck drifted apart, from 28 to 940 on real processes | Growth by the square root of the size |
+| Leaving every window with room alone | At 1.2 x the windows that once had room kept it, and the others refused even small merchants | Only a window of the largest size is left alone |
+| Restoring a fixed delay's window with 24 loops | The onset's 4 s of latency counted as fixed; goodput 69% | Above 1 s the window is cut to its use, and no delay is accepted |
+| A memory of 20 s for the merchants' rates | 10% fewer refusals of small merchants at 2 x from all merchants | 5 s, unchanged |
 
 ## Still open
 

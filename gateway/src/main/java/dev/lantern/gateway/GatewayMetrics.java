@@ -70,9 +70,13 @@ final class GatewayMetrics {
         "held_requests",
         "Requests that wait for the gateway's lease",
         worker -> worker.getStatistics().heldCount());
+    registerSum(
+        "queued_requests",
+        "Requests that wait because their shard is overloaded or unavailable",
+        worker -> worker.getStatistics().queuedCount());
     registerGauge(
         "merchant_rate_limit",
-        "Lowest per-merchant limit of any worker loop in requests a second; +Inf unless overloaded",
+        "Lowest per-merchant limit of any worker loop in requests a second; +Inf if none",
         () ->
             workers.stream()
                 .mapToDouble(GatewayWorker::getMerchantRateLimit)

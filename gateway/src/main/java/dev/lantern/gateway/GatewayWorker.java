@@ -43,9 +43,11 @@ public final class GatewayWorker {
    * A recent state of the loop, for other threads.
    *
    * @param inFlightCount admitted requests and uncommitted outcomes; a switchover waits for 0
+   * @param queuedCount requests that wait for a slot at their shard
    * @param unansweredCount requests that are being served, held or forwarded
    */
-  record Statistics(long requestCount, int inFlightCount, int heldCount, int unansweredCount) {}
+  record Statistics(
+      long requestCount, int inFlightCount, int heldCount, int queuedCount, int unansweredCount) {}
 
   private final NodeLoop loop;
   private final ShardClient shardClient;
@@ -57,7 +59,7 @@ public final class GatewayWorker {
   private final @Nullable WebhookService webhooks;
   private final RequestDispatcher dispatcher;
   private final ConnectionGroup connections;
-  private volatile Statistics statistics = new Statistics(0, 0, 0, 0);
+  private volatile Statistics statistics = new Statistics(0, 0, 0, 0, 0);
 
   GatewayWorker(NodeRuntime runtime, NodeLoop loop, GatewayProcess process) {
     Topology topology = runtime.getTopology();
@@ -81,10 +83,9 @@ public final class GatewayWorker {
                 .mapToInt(Topology.Node::workerCount)
                 .sum());
     int maxRequestCount = RequestBudget.computeMaxCount(runtime.getNode().workerCount());
-    admission = new AdmissionController(loop, maxRequestCount);
+    admission = new AdmissionController(loop, topology.getPaymentShardCount(), maxRequestCount);
     paymentClient =
         new PaymentClient(loop, shardClient, topology, lease, acquirers, acquirers.getRouter());
-    paymentClient.setGrantDelayObserver(admission::recordIntent);
     ports = new GatewayPorts(loop, topology, shardClient, lease, acquirers, paymentClient);
     settlement = new GatewaySettlement(address, ports, runtime.getConfiguration().acquirers());
     MerchantApi api =
@@ -117,7 +118,7 @@ public final class GatewayWorker {
             process.getTlsContext(),
             HttpLimits.createDefaults(),
             dispatcher,
-            admission);
+            admission.getRateLimiter());
     loop.schedulePeriodically(PUBLISH_PERIOD_NANOS, this::publishStatistics);
   }
 
@@ -150,7 +151,7 @@ public final class GatewayWorker {
 
   /** Callable from any thread. */
   double getMerchantRateLimit() {
-    return admission.getRateLimit();
+    return admission.getRateLimiter().getRateLimit();
   }
 
   void updateView(ClusterView view) {
@@ -166,6 +167,7 @@ public final class GatewayWorker {
   void updateMode(GatewayMode mode) {
     dispatcher.updateMode(mode);
     if (mode == GatewayMode.STANDBY) {
+      admission.refuseWaitingRequests();
       paymentClient.abandonWaitingAttempts();
     }
     publishStatistics();
@@ -177,6 +179,7 @@ public final class GatewayWorker {
             dispatcher.getRequestCount(),
             Math.max(admission.getOpenRequestCount(), paymentClient.getUnfinishedCount()),
             dispatcher.getHeldCount(),
+            admission.getWaitingRequestCount(),
             dispatcher.getUnansweredCount());
   }
 

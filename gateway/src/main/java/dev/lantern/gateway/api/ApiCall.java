@@ -1,6 +1,7 @@
 package dev.lantern.gateway.api;
 
 import dev.lantern.common.JsonDocuments;
+import dev.lantern.gateway.admission.AdmissionRequest.Permit;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.http.MerchantRequest;
@@ -21,6 +22,7 @@ public final class ApiCall {
   private final Merchant merchant;
   private final MerchantRequest.Head head;
   private final String pathId;
+  private final Permit permit;
   private final Consumer<MerchantResponse> responder;
   private @Nullable ParameterTree parameterTree;
   private boolean isAnswered;
@@ -29,10 +31,12 @@ public final class ApiCall {
       Merchant merchant,
       MerchantRequest.Head head,
       String pathId,
+      Permit permit,
       Consumer<MerchantResponse> responder) {
     this.merchant = merchant;
     this.head = head;
     this.pathId = pathId;
+    this.permit = permit;
     this.responder = responder;
   }
 
@@ -68,6 +72,7 @@ public final class ApiCall {
       throw new IllegalStateException("The request already has a response");
     }
     isAnswered = true;
+    permit.release();
     responder.accept(response);
   }
 
@@ -77,6 +82,10 @@ public final class ApiCall {
    */
   public <T> Consumer<T> guardCallback(Consumer<T> callback) {
     return value -> runGuarded(() -> callback.accept(value));
+  }
+
+  Permit getPermit() {
+    return permit;
   }
 
   void runGuarded(Runnable task) {

@@ -2,6 +2,7 @@ package dev.lantern.gateway.api;
 
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.admission.AdmissionController;
+import dev.lantern.gateway.admission.AdmissionRequest;
 import dev.lantern.gateway.card.CardCipher;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
@@ -13,6 +14,7 @@ import dev.lantern.payments.client.OperationSubmitter;
 import dev.lantern.payments.client.PaymentQueries;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.merchants.MerchantDirectory;
+import dev.lantern.payments.operation.KeyHash;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -25,9 +27,13 @@ public final class MerchantApi {
       ApiError.RATE_LIMITED.prerenderResponse();
   private static final Supplier<MerchantResponse> OVERLOADED =
       ApiError.OVERLOADED.prerenderResponse();
+  private static final Supplier<MerchantResponse> UNAVAILABLE =
+      ApiError.UNAVAILABLE.prerenderResponse();
 
   private final MerchantDirectory merchants;
   private final AdmissionController admission;
+  private final int paymentShardCount;
+  private final KeyHash keyHash = new KeyHash();
   private final Router router = new Router();
 
   public MerchantApi(
@@ -38,8 +44,9 @@ public final class MerchantApi {
       AdmissionController admission) {
     this.merchants = settings.merchants();
     this.admission = admission;
+    this.paymentShardCount = settings.paymentShardCount();
     boolean isLiveMode = settings.isLiveMode();
-    OperationStore store = new OperationStore(queries, settings.paymentShardCount());
+    OperationStore store = new OperationStore(queries, paymentShardCount);
     SubmissionService submissions =
         new SubmissionService(
             submitter, store, new RequestFingerprinter(settings.fingerprintKey()), admission);
@@ -74,36 +81,53 @@ public final class MerchantApi {
       responder.accept(e.getError().createResponse());
       return;
     }
-    switch (admission.admitRequest(merchant.number(), request.getSizeBytes())) {
-      case MERCHANT_EXCESS -> responder.accept(RATE_LIMITED.get());
-      case OVERLOADED -> responder.accept(OVERLOADED.get());
-      case ADMITTED -> startCall(merchant, route, request, responder);
-    }
+    admission.submitRequest(
+        new RoutedRequest(merchant, route, request, responder), findShard(merchant, head));
   }
 
-  private void startCall(
+  /** Returns the shard of the request's key, where a payment's intent is written. */
+  private int findShard(Merchant merchant, MerchantRequest.Head head) {
+    String key = head.idempotencyKey();
+    if (key == null || !head.method().equals("POST")) {
+      return AdmissionController.ANY_SHARD;
+    }
+    long hash = keyHash.hashKey(merchant.number(), IdempotencyKeys.encodeKey(key));
+    return KeyHash.getShard(hash, paymentShardCount);
+  }
+
+  private record RoutedRequest(
       Merchant merchant,
       Router.Match route,
       MerchantRequest request,
-      Consumer<MerchantResponse> responder) {
-    int sizeBytes = request.getSizeBytes();
-    ApiCall call =
-        new ApiCall(
-            merchant,
-            request.getHead(),
-            route.pathId(),
-            response -> {
-              admission.releaseRequest(sizeBytes);
-              // A response with Server-Timing was counted when its intent committed.
-              if (response.getStatus() < 500
-                  && !response.hasHeader(MerchantResponse.SERVER_TIMING)) {
-                admission.recordCompletion();
-              }
-              responder.accept(response);
-            });
-    call.runGuarded(() -> {
-      call.setParameterTree(RequestDecoder.decodeParameters(request));
-      route.endpoint().accept(call);
-    });
+      Consumer<MerchantResponse> responder)
+      implements AdmissionRequest {
+    @Override
+    public int getMerchantNumber() {
+      return merchant.number();
+    }
+
+    @Override
+    public int getSizeBytes() {
+      return request.getSizeBytes();
+    }
+
+    @Override
+    public void start(Permit permit) {
+      ApiCall call = new ApiCall(merchant, request.getHead(), route.pathId(), permit, responder);
+      call.runGuarded(() -> {
+        call.setParameterTree(RequestDecoder.decodeParameters(request));
+        route.endpoint().accept(call);
+      });
+    }
+
+    @Override
+    public void refuse(Refusal refusal) {
+      responder.accept(
+          switch (refusal) {
+            case MERCHANT_EXCESS -> RATE_LIMITED.get();
+            case OVERLOADED -> OVERLOADED.get();
+            case UNAVAILABLE -> UNAVAILABLE.get();
+          });
+    }
   }
 }

@@ -57,13 +57,14 @@ final class SubmissionService {
     submitter.submitOperation(
         operation.build(),
         card,
+        call.getPermit()::recordIntent,
         call.guardCallback(answer -> {
           if (hasLargeDetails) {
-            admission.releaseRequest(detailBytes);
+            admission.releaseStoredData(detailBytes);
           }
           if (answer instanceof Answer.Unavailable(Answer.Reason reason)
               && isOverload(reason, kind)) {
-            admission.recordFullAcquirers();
+            admission.getRateLimiter().recordFullAcquirers();
           }
           call.respond(submission.createResponse(answer));
         }));

@@ -10,6 +10,7 @@ import dev.lantern.common.security.TlsContexts;
 import dev.lantern.common.warmup.WarmUpLoop;
 import dev.lantern.common.warmup.WarmUpRunner;
 import dev.lantern.gateway.admission.AdmissionController;
+import dev.lantern.gateway.admission.RateLimiter;
 import dev.lantern.gateway.api.ApiSettings;
 import dev.lantern.gateway.api.MerchantApi;
 import dev.lantern.gateway.card.CardCipher;
@@ -84,9 +85,8 @@ public final class WarmUp implements WarmUpRunner.Workload {
     http1Context = TlsContexts.createClientContext(certificateFile);
     http2Context =
         TlsContexts.createClientContext(certificateFile, ApplicationProtocolNames.HTTP_2);
-    // Not the API's controller: the warm-up saturates its loop, and must not be refused for that.
-    AdmissionController overloadControl =
-        loop.callAndWait(() -> new AdmissionController(loop, MAX_REQUEST_COUNT));
+    // Not the API's limiter: the warm-up saturates its loop, and must not be refused for that.
+    RateLimiter overloadControl = loop.callAndWait(() -> new RateLimiter(loop));
     ConnectionGroup connections =
         new ConnectionGroup(
             loop.getEventLoop(),
@@ -159,9 +159,8 @@ public final class WarmUp implements WarmUpRunner.Workload {
     ShardClient shardClient = new ShardClient(loop, loop.getRpc(), topology);
     shardClient.updateView(createView());
     SyntheticBackend backend = new SyntheticBackend(loop, loop.getRpc(), SHARD_COUNT);
-    AdmissionController admission = new AdmissionController(loop, MAX_REQUEST_COUNT);
+    AdmissionController admission = new AdmissionController(loop, SHARD_COUNT, MAX_REQUEST_COUNT);
     PaymentClient client = new PaymentClient(loop, shardClient, topology, lease, backend, backend);
-    client.setGrantDelayObserver(admission::recordIntent);
     ApiSettings settings = createSettings();
     RequestDispatcher dispatcher =
         new RequestDispatcher(

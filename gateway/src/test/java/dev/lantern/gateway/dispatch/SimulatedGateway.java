@@ -55,14 +55,13 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   final Lease lease;
   final RequestDispatcher dispatcher;
   final List<MerchantResponse> responses = new ArrayList<>();
-  private final AdmissionController admission;
   FindOperationResponse findResponse = FindOperationResponse.getDefaultInstance();
   int submissionCount;
   int connectionCloseCount;
 
   SimulatedGateway(SimulatedProcess process, Topology topology, boolean isLiveMode) {
     this.process = process;
-    this.admission = new AdmissionController(process, MAX_REQUEST_COUNT);
+    AdmissionController admission = new AdmissionController(process, 1, MAX_REQUEST_COUNT);
     this.lease = new Lease(process::getMonotonicNanos);
     Network network = process.getNetwork(1);
     String node = network.getLocalAddress().node();
@@ -128,13 +127,14 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   }
 
   @Override
-  public void submitOperation(Operation request, AuthorizeCall card, Consumer<Answer> onAnswer) {
+  public void submitOperation(
+      Operation request, AuthorizeCall card, Runnable onIntent, Consumer<Answer> onAnswer) {
     submissionCount++;
     if (request.getKind() == OperationKind.REFUND) {
       onAnswer.accept(new Answer.Unavailable(Answer.Reason.NO_ACQUIRER));
       return;
     }
-    admission.recordIntent(0);
+    onIntent.run();
     Operation approval = request.toBuilder().setOutcome(Outcome.APPROVED).build();
     process.schedule(
         TimeUnit.SECONDS.toNanos(1),

@@ -11,10 +11,17 @@ public interface OperationSubmitter {
    *
    * @param request the fields of {@link Operation} that are set by the gateway
    * @param card the card fields for a SALE or AUTHORIZATION; the default instance otherwise
+   * @param onIntent called when the intent has committed; never for a replay or a refusal
    * @param onAnswer called exactly once, possibly from within this method. Any answer other than
    *     {@link Answer.Unavailable} follows a lease check in the same task.
    */
-  void submitOperation(Operation request, AuthorizeCall card, Consumer<Answer> onAnswer);
+  void submitOperation(
+      Operation request, AuthorizeCall card, Runnable onIntent, Consumer<Answer> onAnswer);
+
+  /** The same, for a caller that needs only the answer. */
+  default void submitOperation(Operation request, AuthorizeCall card, Consumer<Answer> onAnswer) {
+    submitOperation(request, card, () -> {}, onAnswer);
+  }
 
   /**
    * Returns the number of unanswered submissions plus the outcomes that no leader has accepted. A

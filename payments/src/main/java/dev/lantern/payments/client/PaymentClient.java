@@ -21,13 +21,10 @@ import dev.lantern.payments.proto.Rejection;
 import dev.lantern.replication.cluster.Lease;
 import dev.lantern.replication.shard.ShardClient;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class PaymentClient implements OperationSubmitter {
   /** How long routing avoids an acquirer after a leader refused it as draining. */
   private static final long DRAINING_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /** Shared equally by the shards. It allows 30,000 intents a second that take 135 ms each. */
-  private static final int OPEN_INTENT_REQUEST_LIMIT = 4_096;
 
   private static final long BUSY_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long BUSY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -53,11 +47,9 @@ public final class PaymentClient implements OperationSubmitter {
   private final AcquirerPort acquirerPort;
   private final AcquirerRouter router;
   private final OutcomeReporter reporter;
-  private final List<IntentWindow> windows;
   private final KeyHash keyHash = new KeyHash();
   private final Map<String, Long> drainingUntilNanos = new HashMap<>();
   private final Predicate<String> isDraining = this::isDraining;
-  private LongConsumer grantDelayObserver = nanos -> {};
   private int unansweredCount;
 
   /** Creates the client, and makes it the handler of {@code acquirerPort}'s late results. */
@@ -75,27 +67,18 @@ public final class PaymentClient implements OperationSubmitter {
     this.acquirerPort = acquirerPort;
     this.router = router;
     this.reporter = new OutcomeReporter(shardClient, paymentShardCount);
-    int slotCount = Math.ceilDiv(OPEN_INTENT_REQUEST_LIMIT, paymentShardCount);
-    this.windows =
-        Stream.generate(() -> new IntentWindow(scheduler::getMonotonicNanos, slotCount))
-            .limit(paymentShardCount)
-            .toList();
     acquirerPort.setLateResultHandler(
         (acquirer, reference, result) -> reporter.reportLateResult(reference, result));
   }
 
-  /** Reports the nanoseconds from each BeginIntent to its grant, for admission control. */
-  public void setGrantDelayObserver(LongConsumer observer) {
-    grantDelayObserver = observer;
-  }
-
   @Override
-  public void submitOperation(Operation request, AuthorizeCall card, Consumer<Answer> onAnswer) {
+  public void submitOperation(
+      Operation request, AuthorizeCall card, Runnable onIntent, Consumer<Answer> onAnswer) {
     if (request.getIdempotencyKey().isEmpty()) {
       throw new IllegalArgumentException("kind=" + request.getKind() + " has no idempotency_key");
     }
     unansweredCount++;
-    new Submission(request, card, onAnswer).beginAttempt();
+    new Submission(request, card, onIntent, onAnswer).beginAttempt();
   }
 
   @Override
@@ -109,7 +92,6 @@ public final class PaymentClient implements OperationSubmitter {
    * the new leaders in their first second.
    */
   public void abandonWaitingAttempts() {
-    windows.forEach(IntentWindow::refuseWaitingRequests);
     shardClient.expireRequests(BeginIntent.class);
   }
 
@@ -122,8 +104,9 @@ public final class PaymentClient implements OperationSubmitter {
    * One merchant request. After a refusal it can begin another attempt, under a new attempt id, so
    * that a delayed copy of the refused BeginIntent can never be granted to it.
    */
-  private final class Submission implements IntentWindow.Request {
+  private final class Submission {
     private final Operation request;
+    private final Runnable onIntent;
     private final Consumer<Answer> onAnswer;
     private final long hash;
     private final int shard;
@@ -134,9 +117,11 @@ public final class PaymentClient implements OperationSubmitter {
     private @Nullable String reservedAcquirer;
     private boolean isKeyClaimed;
 
-    private Submission(Operation request, AuthorizeCall card, Consumer<Answer> onAnswer) {
+    private Submission(
+        Operation request, AuthorizeCall card, Runnable onIntent, Consumer<Answer> onAnswer) {
       this.request = request;
       this.card = card;
+      this.onIntent = onIntent;
       this.onAnswer = onAnswer;
       this.hash = keyHash.hashKey(request.getMerchant(), request.getIdempotencyKey());
       this.shard =
@@ -170,40 +155,25 @@ public final class PaymentClient implements OperationSubmitter {
               .setIsKeyClaimed(isKeyClaimed)
               .build();
       beginNanos = scheduler.getMonotonicNanos();
-      getWindow().submitRequest(this);
-    }
-
-    private IntentWindow getWindow() {
-      return windows.get(shard - 1);
-    }
-
-    @Override
-    public void refuseRequest() {
-      refuseSubmission(Reason.SHARD_TIMEOUT);
-    }
-
-    @Override
-    public void sendRequest() {
-      long sentNanos = scheduler.getMonotonicNanos();
       shardClient.call(
           shard,
           begin,
           BeginIntentResponse.getDefaultInstance(),
-          Operations.SEND_DEADLINE_NANOS - (sentNanos - beginNanos),
-          response -> {
-            getWindow().releaseSlot(scheduler.getMonotonicNanos() - sentNanos);
-            handleBeginResponse(response);
-          },
-          () -> {
-            getWindow().releaseSlot(scheduler.getMonotonicNanos() - sentNanos);
-            abandonAttempt();
-          });
+          Operations.SEND_DEADLINE_NANOS,
+          this::handleBeginResponse,
+          this::abandonAttempt);
     }
 
     private void handleBeginResponse(BeginIntentResponse response) {
       switch (response.getStatus()) {
-        case GRANTED -> sendIntent(response);
-        case COMPLETED -> deliverAnswer(new Answer.Completed(response.getView(), false, 0));
+        case GRANTED -> {
+          sendIntent(response);
+          onIntent.run();
+        }
+        case COMPLETED -> {
+          onIntent.run();
+          deliverAnswer(new Answer.Completed(response.getView(), false, 0));
+        }
         case EXISTING -> handleExistingOperation(response.getView());
         case REJECTED -> deliverAnswer(new Answer.Rejected(response.getRejection()));
         case CLAIM_KEY_FIRST -> claimKey();
@@ -221,7 +191,6 @@ public final class PaymentClient implements OperationSubmitter {
     }
 
     private void sendIntent(BeginIntentResponse response) {
-      grantDelayObserver.accept(getAttemptNanos());
       Operation intent = begin.getOperation().toBuilder().mergeFrom(response.getGrant()).build();
       long epoch = intent.getIntentEpoch();
       acquirerPort.send(

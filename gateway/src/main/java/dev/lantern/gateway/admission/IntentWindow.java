@@ -1,0 +1,150 @@
+package dev.lantern.gateway.admission;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides how many requests one loop may have open at one shard: enough to keep the shard busy, and
+ * so few that they wait there for only {@link #TARGET_DELAY_NANOS}. This is delay-based congestion
+ * control, and an intent's latency includes every queue from the gateway to the standby's disk.
+ *
+ * <p>The signal is the lowest latency of an interval. If the bottleneck was idle at any time, some
+ * intent was fast, so pauses and bursts do not shrink the window below the shard's capacity.
+ */
+final class IntentWindow {
+  private static final int MIN_SIZE = 8;
+
+  /** A shorter queue gives a store smaller batches, which lowers its capacity. */
+  private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A window of the largest size, with room, ignores the delays of a busy but healthy cluster. */
+  private static final long ENTRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** No latency above this is accepted as a baseline: intents would miss their send deadline. */
+  static final long MAX_BASELINE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** Longer than an interval at a dead shard, which lasts for up to two timeouts of 4 s. */
+  private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final double GROWTH_FACTOR = 1.25;
+  private static final double MIN_SHRINK_FACTOR = 0.5;
+  private static final double MAX_SHRINK_FACTOR = 0.9;
+
+  /** Other loops' windows need this many intervals to react to the same delay. */
+  private static final int MIN_FIXED_DELAY_INTERVAL_COUNT = 5;
+
+  /**
+   * A window that has only seen a standing queue overestimates the baseline, and displaces the
+   * others. All gateways therefore shrink their full windows at the same wall-clock time, which
+   * drains the queue as BBR's ProbeRTT does. Clock skew only makes that less effective.
+   */
+  private static final long DRAIN_PERIOD_MILLIS = 10_000;
+
+  private static final double DRAIN_FACTOR = 0.7;
+
+  private final int maxSize;
+  private double size;
+  private long baselineNanos = MAX_BASELINE_NANOS;
+  private long intervalStartNanos;
+  private long intervalLatencyNanos = Long.MAX_VALUE;
+  private long previousLatencyNanos;
+  private boolean wasFull;
+  private long drainNumber;
+
+  // The current run of consecutive intervals that shrank the window.
+  private int shrinkCount;
+  private double sizeBeforeShrinking;
+  private long lowestShrinkingLatencyNanos;
+
+  IntentWindow(int maxSize, long nowNanos) {
+    this.maxSize = Math.max(maxSize, MIN_SIZE);
+    this.size = this.maxSize;
+    this.intervalStartNanos = nowNanos;
+  }
+
+  int getSize() {
+    return (int) size;
+  }
+
+  /** Reports that a request has to wait for a slot. */
+  void recordFull() {
+    wasFull = true;
+  }
+
+  /** Reports an intent that was requested at {@code startNanos} and ended at {@code nowNanos}. */
+  void recordIntent(long startNanos, long nowNanos, int openCount) {
+    // An older intent shows the effect of an earlier size.
+    if (startNanos - intervalStartNanos < 0) {
+      return;
+    }
+    intervalLatencyNanos = Math.min(intervalLatencyNanos, nowNanos - startNanos);
+    if (startNanos - intervalStartNanos >= INTERVAL_NANOS) {
+      adjustSize(Math.max(1, intervalLatencyNanos), openCount);
+      previousLatencyNanos = intervalLatencyNanos;
+      startInterval(nowNanos);
+    }
+  }
+
+  /** Forgets a size that no recent intent supports, and starts each drain. */
+  void runTick(long nowNanos, long wallClockMillis) {
+    if (nowNanos - intervalStartNanos >= IDLE_TIMEOUT_NANOS) {
+      size = maxSize;
+      shrinkCount = 0;
+      startInterval(nowNanos);
+    }
+    long newDrainNumber = wallClockMillis / DRAIN_PERIOD_MILLIS;
+    if (newDrainNumber != drainNumber && wasFull && size < maxSize) {
+      size = Math.max(MIN_SIZE, DRAIN_FACTOR * size);
+    }
+    drainNumber = newDrainNumber;
+  }
+
+  private void startInterval(long nowNanos) {
+    intervalStartNanos = nowNanos;
+    intervalLatencyNanos = Long.MAX_VALUE;
+    wasFull = false;
+  }
+
+  private void adjustSize(long latencyNanos, int openCount) {
+    baselineNanos = Math.min(baselineNanos, latencyNanos);
+    long allowedLatencyNanos =
+        baselineNanos + (wasFull || size < maxSize ? TARGET_DELAY_NANOS : ENTRY_DELAY_NANOS);
+    double ratio = (double) allowedLatencyNanos / latencyNanos;
+    if (ratio >= 1) {
+      shrinkCount = 0;
+      // A small window gains the larger share, so windows at one bottleneck converge to one size.
+      boolean isQueueShort = latencyNanos - baselineNanos < TARGET_DELAY_NANOS / 2;
+      size = Math.min(maxSize, Math.sqrt(size) + (isQueueShort ? GROWTH_FACTOR * size : size));
+      return;
+    }
+    if (latencyNanos > MAX_BASELINE_NANOS) {
+      // Intervals are now long, and none should be spent on removing slots that nobody uses.
+      size = Math.clamp(openCount, MIN_SIZE, size);
+    }
+    if (shrinkCount++ == 0) {
+      sizeBeforeShrinking = size;
+      lowestShrinkingLatencyNanos = latencyNanos;
+    }
+    lowestShrinkingLatencyNanos = Math.min(lowestShrinkingLatencyNanos, latencyNanos);
+    if (isFixedDelay(latencyNanos)) {
+      baselineNanos = lowestShrinkingLatencyNanos;
+      size = sizeBeforeShrinking;
+      shrinkCount = 0;
+    } else {
+      size = Math.max(MIN_SIZE, size * Math.clamp(ratio, MIN_SHRINK_FACTOR, MAX_SHRINK_FACTOR));
+    }
+  }
+
+  /**
+   * Returns whether the delay has outlasted the window, and so is no queue but a rerouted link or a
+   * slow disk. Steering against it would only lower the throughput. A test that a single window
+   * could pass sooner would mistake the other loops' queue for it (journal/admission-control.md).
+   */
+  private boolean isFixedDelay(long latencyNanos) {
+    return size == MIN_SIZE
+        && shrinkCount >= MIN_FIXED_DELAY_INTERVAL_COUNT
+        && latencyNanos > MAX_SHRINK_FACTOR * previousLatencyNanos
+        && latencyNanos <= MAX_BASELINE_NANOS;
+  }
+}

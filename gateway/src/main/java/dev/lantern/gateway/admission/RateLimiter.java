@@ -1,0 +1,126 @@
+package dev.lantern.gateway.admission;
+
+import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.gateway.http.OverloadControl;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Refuses the heaviest merchants' requests while one loop lacks something for which a request
+ * cannot queue: the loop's own time, or an acquirer. It sets one rate limit for all merchants, and
+ * only after the shortage has lasted, so bursts and pauses cost no refusals.
+ */
+public final class RateLimiter implements OverloadControl {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long ENTRY_READ_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  // Counted in ticks, so that one long pause of the process is not a lasting shortage.
+  private static final int ENTRY_TICK_COUNT = 10;
+  private static final int EXIT_TICK_COUNT = 20;
+
+  /** While a limit is in force, a shorter backlog is taken for a burst. */
+  private static final long MIN_READ_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /**
+   * The share of requests that is admitted while input waits in the sockets. A refusal costs a
+   * saturated loop time and retries have no bound, so draining the sockets with refusals would
+   * leave no time for payments. These few identify the connections to leave unread.
+   */
+  private static final double READ_BACKLOG_ADMITTED_SHARE = 0.8;
+
+  /** Full acquirers limit only merchants above this rate; other requests need no acquirer. */
+  private static final double FULL_ACQUIRERS_MIN_RATE_LIMIT = 32;
+
+  private static final double FULL_ACQUIRERS_FACTOR = 0.95;
+  private static final double SERVED_COUNT_SMOOTHING = 0.25;
+  private static final double GROWTH_FACTOR_PER_TICK = 1.4;
+
+  private final Scheduler scheduler;
+  private final MerchantRates rates = new MerchantRates(TICK_NANOS / 1e9);
+  private long requestCount;
+  private long refusalCount;
+  private long readBacklogNanos;
+  private int tickAdmittedCount;
+  private int tickFullAcquirersCount;
+  private double meanServedCount;
+  private int shortageTickCount;
+  private int ticksUntilExit;
+  private volatile double rateLimit = Double.POSITIVE_INFINITY;
+
+  public RateLimiter(Scheduler scheduler) {
+    this.scheduler = scheduler;
+    scheduler.schedulePeriodically(TICK_NANOS, this::finishTick);
+  }
+
+  @Override
+  public long getRequestCount() {
+    return requestCount;
+  }
+
+  @Override
+  public long getRefusalCount() {
+    return refusalCount;
+  }
+
+  @Override
+  public void recordReadBacklog(long durationNanos) {
+    readBacklogNanos = durationNanos;
+  }
+
+  /** Reports that a payment was refused because every acquirer is at its in-flight cap. */
+  public void recordFullAcquirers() {
+    tickFullAcquirersCount++;
+  }
+
+  /** Returns the requests a second that a merchant may send to this loop. Any thread may ask. */
+  public double getRateLimit() {
+    return rateLimit;
+  }
+
+  /** Counts one request and returns its merchant's rate, in requests a second. */
+  double recordRequest(int merchantNumber) {
+    requestCount++;
+    return rates.recordRequest(merchantNumber);
+  }
+
+  /** Decides on the request just recorded. A merchant above the limit is admitted at the limit. */
+  boolean tryAdmit(double merchantRate) {
+    double limit = rateLimit;
+    if (merchantRate > limit && scheduler.getRandom().nextDouble() * merchantRate > limit) {
+      refusalCount++;
+      return false;
+    }
+    tickAdmittedCount++;
+    return true;
+  }
+
+  private void finishTick() {
+    int servedCount = Math.max(0, tickAdmittedCount - tickFullAcquirersCount);
+    meanServedCount += SERVED_COUNT_SMOOTHING * (servedCount - meanServedCount);
+    boolean hasShortage =
+        readBacklogNanos >= ENTRY_READ_BACKLOG_NANOS || tickFullAcquirersCount > 0;
+    shortageTickCount = hasShortage ? Math.min(ENTRY_TICK_COUNT, shortageTickCount + 1) : 0;
+    if (shortageTickCount == ENTRY_TICK_COUNT || rateLimit < rates.getHighestRate()) {
+      ticksUntilExit = EXIT_TICK_COUNT;
+    } else if (ticksUntilExit > 0) {
+      ticksUntilExit--;
+    }
+    rateLimit = ticksUntilExit > 0 ? computeRateLimit() : Double.POSITIVE_INFINITY;
+    rates.startTick();
+    tickAdmittedCount = 0;
+    tickFullAcquirersCount = 0;
+  }
+
+  private double computeRateLimit() {
+    if (readBacklogNanos >= MIN_READ_BACKLOG_NANOS) {
+      return rates.findRateLimit(READ_BACKLOG_ADMITTED_SHARE * rates.getMeanRequestCount());
+    }
+    if (tickFullAcquirersCount > 0) {
+      return Math.max(
+          FULL_ACQUIRERS_MIN_RATE_LIMIT,
+          rates.findRateLimit(FULL_ACQUIRERS_FACTOR * meanServedCount));
+    }
+    return Math.max(
+        GROWTH_FACTOR_PER_TICK * rateLimit,
+        rates.findRateLimit(GROWTH_FACTOR_PER_TICK * meanServedCount));
+  }
+}

@@ -1,0 +1,158 @@
+package dev.lantern.gateway.admission;
+
+import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.gateway.admission.AdmissionRequest.Refusal;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Starts one loop's requests for one shard as its {@link IntentWindow} has room. The excess waits
+ * here, undecoded and in fair order. At the store it would delay every merchant, and be written
+ * after its deadline.
+ */
+final class ShardQueue {
+  /**
+   * Outlasts a leader change, and the time for which the heaviest merchant then yields to others.
+   */
+  static final long WAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** A shard without a commit for this long is unavailable, and not just overloaded. */
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A quarter of the weight of the lightest waiting request. */
+  private static final int BYPASS_LEVEL_DISTANCE = 6;
+
+  private static final double BYPASS_WINDOW_FACTOR = 1.5;
+
+  private final Scheduler scheduler;
+  private final RequestBudget budget;
+  private final IntentWindow window;
+  private final int maxWaitingCount;
+  private final FairQueue waitingRequests;
+  private int openCount;
+  private long lastCommitNanos;
+  private boolean isStarting;
+
+  /** Creates a queue that releases each request's share of {@code budget} when the request ends. */
+  ShardQueue(Scheduler scheduler, RequestBudget budget, int maxOpenCount, int maxWaitingCount) {
+    this.scheduler = scheduler;
+    this.budget = budget;
+    this.lastCommitNanos = scheduler.getMonotonicNanos();
+    this.window = new IntentWindow(maxOpenCount, lastCommitNanos);
+    this.waitingRequests = new FairQueue(scheduler.getRandom());
+    this.maxWaitingCount = maxWaitingCount;
+  }
+
+  int getWaitingCount() {
+    return waitingRequests.getSize();
+  }
+
+  /** Returns the number of free slots, or the negated number of requests that lack one. */
+  int getFreeSlotCount() {
+    return window.getSize() - openCount - getWaitingCount();
+  }
+
+  void submitRequest(AdmissionRequest request, double merchantRate) {
+    if (getFreeSlotCount() > 0) {
+      request.start(new Slot(request.getSizeBytes()));
+      return;
+    }
+    window.recordFull();
+    int level = waitingRequests.drawLevel(merchantRate);
+    if (mayExceedWindow(level)) {
+      request.start(new Slot(request.getSizeBytes()));
+      return;
+    }
+    long deadlineNanos = scheduler.getMonotonicNanos() + WAIT_TIMEOUT_NANOS;
+    waitingRequests.addEntry(new FairQueue.Entry(request, merchantRate, level, deadlineNanos));
+    if (getWaitingCount() > maxWaitingCount) {
+      shedEntry(waitingRequests.removeHeaviest());
+    }
+  }
+
+  /** Refuses the requests that have waited for the timeout. */
+  void runTick() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    waitingRequests.removeExpired(nowNanos, this::shedEntry);
+    window.runTick(nowNanos, scheduler.getWallClockMillis());
+    startWaitingRequests();
+  }
+
+  void refuseWaitingRequests() {
+    while (getWaitingCount() > 0) {
+      refuseRequest(waitingRequests.removeLightest().request(), Refusal.UNAVAILABLE);
+    }
+  }
+
+  /** A busy store frees slots in bursts. A light merchant takes the next one in advance. */
+  private boolean mayExceedWindow(int level) {
+    return getWaitingCount() > 0
+        && level <= waitingRequests.getLightestLevel() - BYPASS_LEVEL_DISTANCE
+        && openCount < BYPASS_WINDOW_FACTOR * window.getSize();
+  }
+
+  private void startWaitingRequests() {
+    // A request that ends as soon as it starts, such as an invalid one, calls this method again.
+    if (isStarting) {
+      return;
+    }
+    isStarting = true;
+    while (openCount < window.getSize() && getWaitingCount() > 0) {
+      window.recordFull();
+      AdmissionRequest request = waitingRequests.removeLightest().request();
+      request.start(new Slot(request.getSizeBytes()));
+    }
+    isStarting = false;
+  }
+
+  private void shedEntry(FairQueue.Entry entry) {
+    boolean isStalled = scheduler.getMonotonicNanos() - lastCommitNanos >= STALL_NANOS;
+    refuseRequest(
+        entry.request(),
+        isStalled ? Refusal.UNAVAILABLE : Refusal.ofOverload(entry.merchantRate()));
+  }
+
+  private void refuseRequest(AdmissionRequest request, Refusal refusal) {
+    budget.release(request.getSizeBytes());
+    request.refuse(refusal);
+  }
+
+  /** Occupies the window from its creation until the request's intent or response. */
+  private final class Slot implements AdmissionRequest.Permit {
+    private final int requestBytes;
+    private final long startNanos = scheduler.getMonotonicNanos();
+    private boolean isOpen = true;
+
+    private Slot(int requestBytes) {
+      this.requestBytes = requestBytes;
+      openCount++;
+    }
+
+    @Override
+    public void recordIntent() {
+      if (isOpen) {
+        lastCommitNanos = scheduler.getMonotonicNanos();
+        window.recordIntent(startNanos, lastCommitNanos, openCount);
+        releaseSlot();
+      }
+    }
+
+    @Override
+    public void release() {
+      budget.release(requestBytes);
+      if (isOpen) {
+        // A fast replay or read says nothing about commits. A slow one does, as does a timeout.
+        long nowNanos = scheduler.getMonotonicNanos();
+        if (nowNanos - startNanos > IntentWindow.MAX_BASELINE_NANOS) {
+          window.recordIntent(startNanos, nowNanos, openCount);
+        }
+        releaseSlot();
+      }
+    }
+
+    private void releaseSlot() {
+      isOpen = false;
+      openCount--;
+      startWaitingRequests();
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package dev.lantern.gateway.admission;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.lantern.gateway.admission.AdmissionRequest.Refusal;
+import dev.lantern.testkit.SimulatedProcess;
+import dev.lantern.testkit.SimulatedWorld;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.HdrHistogram.Histogram;
+
+/** Sends requests through gateway loops to shards that share one first-in, first-out bottleneck. */
+final class SimulatedTraffic {
+  static final int CAPACITY = 10_000;
+  static final int SHARD_COUNT = 4;
+  static final int MAX_REQUEST_COUNT = 65_536;
+
+  private static final int FLASH_SALE_MERCHANT = 1;
+  private static final int MERCHANT_COUNT = 40_000;
+  private static final int FIRST_SMALL_MERCHANT = 1_000;
+  private static final long ROUND_TRIP_NANOS = MILLISECONDS.toNanos(60);
+  private static final long INTENT_TIMEOUT_NANOS = SECONDS.toNanos(4);
+
+  /** What happened during one call of {@link #offerTraffic}. */
+  static final class Figures {
+    final Histogram smallLatencyMillis = new Histogram(3);
+    final Set<Refusal> refusals = EnumSet.noneOf(Refusal.class);
+    double goodput;
+    int refusedCount;
+    int smallRefusedCount;
+    int zipfRefusedCount;
+  }
+
+  final List<AdmissionController> loops;
+  int capacity = CAPACITY;
+  long burstPeriodNanos = 1;
+  int fixedDelayMillis;
+  int deadShard = -1;
+  int acquirerSlotCount = Integer.MAX_VALUE;
+
+  private final SimulatedWorld world = new SimulatedWorld(1);
+  private Figures figures = new Figures();
+  private long bottleneckFreeNanos;
+  private int acquirerCallCount;
+
+  SimulatedTraffic(int loopCount) {
+    SimulatedProcess process = world.startProcess("gateway");
+    loops =
+        Stream.generate(() -> new AdmissionController(process, SHARD_COUNT, MAX_REQUEST_COUNT))
+            .limit(loopCount)
+            .toList();
+  }
+
+  void stallBottleneck(int millis) {
+    bottleneckFreeNanos =
+        Math.max(bottleneckFreeNanos, world.getNowNanos()) + MILLISECONDS.toNanos(millis);
+  }
+
+  /**
+   * Offers Poisson arrivals from Zipf merchants on all loops, and from a flash sale on the first.
+   * The rates are multiples of {@link #CAPACITY}.
+   */
+  Figures offerTraffic(double zipfLoad, double flashSaleLoad, double seconds) {
+    figures = new Figures();
+    double totalLoad = zipfLoad + flashSaleLoad;
+    long endNanos = world.getNowNanos() + (long) (seconds * 1e9);
+    while (world.getNowNanos() < endNanos) {
+      world.runFor((long) (world.getRandom().nextExponential() / totalLoad / CAPACITY * 1e9));
+      boolean isFlashSale = world.getRandom().nextDouble(totalLoad) < flashSaleLoad;
+      int zipfMerchant = 1 + (int) Math.pow(MERCHANT_COUNT, world.getRandom().nextDouble());
+      Request request =
+          new Request(
+              loops.get(isFlashSale ? 0 : world.getRandom().nextInt(loops.size())),
+              isFlashSale ? FLASH_SALE_MERCHANT : zipfMerchant);
+      request.loop.submitRequest(request, request.shard);
+    }
+    figures.goodput /= seconds;
+    return figures;
+  }
+
+  private final class Request implements AdmissionRequest {
+    private final AdmissionController loop;
+    private final int merchant;
+    private final int shard = 1 + world.getRandom().nextInt(SHARD_COUNT);
+    private final long arrivalNanos = world.getNowNanos();
+
+    private Request(AdmissionController loop, int merchant) {
+      this.loop = loop;
+      this.merchant = merchant;
+    }
+
+    @Override
+    public int getMerchantNumber() {
+      return merchant;
+    }
+
+    @Override
+    public int getSizeBytes() {
+      return 0;
+    }
+
+    @Override
+    public void start(Permit permit) {
+      if (shard == deadShard) {
+        world.schedule(INTENT_TIMEOUT_NANOS, permit::release);
+      } else if (acquirerCallCount >= acquirerSlotCount) {
+        loop.getRateLimiter().recordFullAcquirers();
+        permit.release();
+        refuse(Refusal.UNAVAILABLE);
+      } else {
+        acquirerCallCount++;
+        long acquirerMillis = world.getRandom().nextLong(200, 1_800);
+        world.schedule(MILLISECONDS.toNanos(acquirerMillis), () -> acquirerCallCount--);
+        writeIntent(permit);
+      }
+    }
+
+    @Override
+    public void refuse(Refusal refusal) {
+      figures.refusals.add(refusal);
+      figures.refusedCount++;
+      figures.smallRefusedCount += merchant >= FIRST_SMALL_MERCHANT ? 1 : 0;
+      figures.zipfRefusedCount += merchant == FLASH_SALE_MERCHANT ? 0 : 1;
+    }
+
+    private void writeIntent(Permit permit) {
+      long nowNanos = world.getNowNanos();
+      bottleneckFreeNanos = Math.max(bottleneckFreeNanos, nowNanos) + SECONDS.toNanos(1) / capacity;
+      long commitNanos = Math.ceilDiv(bottleneckFreeNanos, burstPeriodNanos) * burstPeriodNanos;
+      long latencyNanos =
+          commitNanos - nowNanos + ROUND_TRIP_NANOS + MILLISECONDS.toNanos(fixedDelayMillis);
+      if (latencyNanos > INTENT_TIMEOUT_NANOS) {
+        world.schedule(INTENT_TIMEOUT_NANOS, permit::release);
+        return;
+      }
+      world.schedule(
+          latencyNanos,
+          () -> {
+            permit.recordIntent();
+            permit.release();
+            figures.goodput++;
+            if (merchant >= FIRST_SMALL_MERCHANT) {
+              figures.smallLatencyMillis.recordValue(
+                  (world.getNowNanos() - arrivalNanos) / 1_000_000);
+            }
+          });
+    }
+  }
+}
