@@ -91,7 +91,7 @@ to the shard was rejected too: a lookup cannot see an intent that is still on it
 | Tests that set one node's clock, which the cluster now corrects | They would have passed without testing anything. They now set every clock, as do half of the simulator's clock faults. |
 | The audit's 30 s check ends each interval 2.5 s before the next fault | Slightly looser, and accepted. A payment in flight when a fault starts fails because of that fault, and 2.5 s is the longest normal payment. Those 2.5 s now count for no interval, so a refusal there goes unseen, and a recovery that the next fault follows within 33.5 s cannot fail the check (31 s before). The limit and the safety checks are unchanged, and a new planted violation covers the boundary. Excusing only the responses that arrived after the fault began would be exact. |
 | The adoption test reads the epoch in process, after a 34 s outage on an overloaded machine | Accepted. The assertion, the wait before it and the 30 s limit are unchanged. The epoch is read one JVM start earlier, and that time was the test's own. |
-| The journal's recovery property no longer requires a damaged log to start at or below its commit index | Loosened by this review, for the finding under "Not fixed". Crashes without damage still require it. |
+| The journal's recovery property no longer requires a damaged log to start at or below its commit index | Loosened by this review, and restored with the fix under "Fixed afterwards". |
 
 The product and test changes that others landed during this review were read too, except the audit's
 JavaScript, which was skimmed. None had a safety bug, and only the audit's check above was loosened.
@@ -100,8 +100,7 @@ a key out of order (each of its users has increasing keys), and reconciliation b
 
 `Election.bridgeGap` is safe by reading. A sealed log that ends in the best log's last term is a
 prefix of it, so copying from it replaces nothing that copying from the best log would keep. Adoption
-still requires the best log's last position, and each log is tried once. Its only test is one
-simulator seed, which will stop reaching that code, unnoticed, when the schedules change.
+still requires the best log's last position, and each log is tried once.
 
 ### Fuzzing
 
@@ -113,7 +112,7 @@ Only form decoding had a fuzzer. Each run took three minutes on one core of a vi
 | ISO 8583 responses | 8,536,860 | None |
 | HTTP/2 frames from an acquirer | 1,527,808 | None |
 | The peer preamble and frames | 3,028,646 | None |
-| Overwritten journal segments | 483,777 | One, after 318,145 runs of an earlier attempt: see "Not fixed" |
+| Overwritten journal segments | 483,777 | One, after 318,145 runs of an earlier attempt: see "Fixed afterwards" |
 
 ### Assumptions checked
 
@@ -132,15 +131,26 @@ Only form decoding had a fuzzer. Each run took three minutes on one core of a vi
   keys, peer certificates and request limits each have a test. One for a peer without any
   certificate was added.
 
+### Fixed afterwards
+
+The review left these open. Other models fixed them. The test marked * was also run without its fix, and failed.
+
+| Severity | Finding | Fix | Test |
+| --- | --- | --- | --- |
+| Medium | The merchant and peer ports had no limit on connections for each client. | At most 1,024 unauthenticated peer connections from one address. A gateway sees only its load balancer, so the limit of 4,000 for a merchant's address is in the global one. | `PeerTransportTest`, `GlobalLoadBalancerIT` |
+| Medium | A request or response that did not parse halted its receiver. | It counts as lost. | `MalformedRpcTest` |
+| Medium | Nothing read cold data in the background, so two replicas could be damaged before either was noticed. | [A scrub](storage-engine.md#scrub). | |
+| Low | If damage erased a journal's last frame, and that was a truncation which had already freed a segment, the recovered log started at an uncommitted entry. | A segment is kept until the truncation is behind the first frame of a later segment, whose loss recovery detects. The open segment ends early if that frees space. The recovery property is strict again. | `JournalRecoveryTest`* |
+| Low | An unknown field in an ISO response closed the connection. | 29 common response fields are skipped. Their lengths were compared with jPOS's ISO 8583:1987 packager. | `IsoMessageTest` |
+| Low | `Stripe-Account` was ignored. | Status 400. | `MerchantListenerTest` |
+| Test | `Election.bridgeGap` had only a simulator seed. | Four direct cases replace it. | `ElectionTest` |
+| Design | The parser of a site's name, the lookup of a merchant and the pacing of scans were each written twice. | Shared. Ledger audits now count towards their loop's limit on scans. | |
+
 ### Not fixed
 
-| Severity | Finding |
-| --- | --- |
-| Medium | Two locations whose clocks are wrong by the same amount are believed. |
-| Medium, fixed later | Nothing read cold data in the background, so two replicas could be damaged before either was noticed. See [the scrub](storage-engine.md#scrub). |
-| Medium | The merchant and peer ports have no limit on connections for each client. |
-| Medium | Nodes trust each other. A malformed message from an authenticated peer can halt a node, and a running node sees the admin token of each request that it serves. |
-| Low | If damage erases a journal's last frame, and that was a truncation which had already freed a segment, the recovered log starts at an uncommitted entry. By reading, the replica then halts or takes a snapshot; no test follows it that far. Freeing the segment later would keep an idle log replica's disk space. |
-| Low | A real ISO host needs more fields, such as 12, 32 and 42, and an unknown field in a response closes the connection. |
-| Low | The `Stripe-Account` header is ignored and not refused. The API guide says so. |
-| Design | `MemoryShardStorage` stays in the `replication` module, because a store's warm-up uses it. |
+| Severity | Finding | Why |
+| --- | --- | --- |
+| Medium | Two locations whose clocks are wrong by the same amount are believed. | There are only three locations, and no outcome changes. |
+| Medium | Nodes trust each other. A well-formed message that contradicts a node's state halts it, and a running node sees the admin token of each request that it serves. | Replication tolerates crashes, not lies. A node that continued could not know which side is wrong. |
+| Low | A real ISO host needs more request fields, such as 12, 32 and 42. A response field of the host's own format closes the connection. | Both come from that host's specification, so each acquirer needs its own link. |
+| Design | `MemoryShardStorage` stays in the `replication` module. | A store's warm-up uses it. |

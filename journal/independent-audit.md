@@ -106,14 +106,15 @@ No run lost an approval, charged a customer twice or gave a wrong answer.
    without the optimizing compiler. A storm of 4,500 retries/s saturated it, and the client's own
    backlog of retries kept it so for another 40 s. It went on serving 2,000 to 6,000 requests/s, and
    answered the rest with 429. The 30 s limit holds only with capacity for four times the normal rate.
-3. **Recovery from a power loss everywhere can take over 30 s (run 5, not fixed).** Approvals resumed about 10 s
+3. **Recovery from a power loss everywhere can take over 30 s (run 5).** Approvals resumed about 10 s
    after the restart, but the backlog of retries met cold JVMs, and over 1% of the new payments were
    refused until 41 s, at the end with 429. Run 3 took 25 s. The brief's limit is for takeovers, which
-   this is not.
-4. **The acquirers received 615 inquiries in one second (run 5, not fixed).** That was 2 s after
+   this is not. [Later measurements](start-up.md) of a restart of every process were shorter.
+4. **The acquirers received 615 inquiries in one second (run 5).** That was 2 s after
    the deposed site's acquirer links had healed. About 140 arrived at once on top of the new site's 475/s,
    probably ones that TCP had held since the cut. The acquirers rate-limited 124, and no outcome was affected.
    Run 7 repeated it, with 626 in the second in which the link proxy delivered the held requests.
+   Inquiries now [stop when a connection stops delivering](resolution-policy.md#inquiries-that-the-network-holds).
 5. **In-doubt backlogs add up (runs 3 and 5).** Acquirer `f` allows 25 inquiries/s. After several
    takeovers and power losses within a few minutes, a payment was pending for 302 s, half of the limit.
 6. **`dev acquirer-log` prints `batch_closed` lines, which have no `reference`.** They are documented;

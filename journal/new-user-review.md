@@ -85,9 +85,8 @@ direct request to a gateway of site a failed after 5 s in both.
 
 ## Left as it is
 
-- Every command costs 1 to 3 s on this machine, although `curl` gets `/v1/status` in 0.14 s. The
-  likely cause is class loading in a new JVM. A class data archive was not tried.
-- `settlement report --merchant` prints only the header for a well-formed id that does not exist.
+- Every command costs 1 to 3 s on this machine, although `curl` gets `/v1/status` in 0.14 s. A class data
+  archive [did not help enough](start-up.md).
 - The console was checked only with `curl` and from its screenshot, since the machine had no browser.
   `ConsoleIT` drives it in Chromium.
 - Installing the JDK and Maven with micromamba, and `lantern dev soak`, were not run.

@@ -1,0 +1,56 @@
+# Starting a process, and the whole cluster
+
+## Problem
+
+In one [audit](independent-audit.md) run, refusals lasted 41 s after a power loss everywhere. Every
+command also cost 1 to 3 s, and each test with a real cluster starts 17 JVMs. The guess was class loading.
+
+## Where a start goes
+
+A profile of a sandbox's start on one 8-core virtual machine, as the mean over its processes. They
+compete for the cores, so each figure is higher than for a process alone.
+
+| | CPU, ms |
+| --- | --- |
+| The first 22 s of a process | 7,900 |
+| The main thread | 3,000 |
+| of which building the command line | 600 |
+| of which reading the configuration | 490 |
+| of which the TLS contexts | 390 |
+| The JIT compiler | 1,600 |
+| Loading classes, on all threads | 1,060 |
+
+Class loading is 13%, so the guess was wrong. The command line built all 20 subcommands for every
+start, and now builds the one that is named.
+
+## A class data archive
+
+The archive held the 8,158 classes that a sandbox and its commands load, linked ahead of time. One run each,
+on the same machine:
+
+| | `dev up`, s | CPU of its 17 processes, s | `--version`, s | To build |
+| --- | --- | --- | --- | --- |
+| No archive | 18.5 and 21.2 | 102 and 110 | 0.65 | |
+| Classes | 17.0 | 86 | 1.1 | 10 s, 76 MB |
+| Classes and lambdas | 18.0 | 95 | 1.1 | 17 s, 80 MB |
+
+It saves about a sixth of a start, slows the shortest commands, is valid for only one build of the JDK, and
+needs a training run in every build. It was not adopted.
+
+## Every process killed at 12,000/s
+
+Twelve virtual machines joined by tunnels, with 60 ms between the sites: two 8-core gateways at the active
+site and three 4-core stores at each, 12 shards and 40,000 merchants. Every node got `SIGKILL` at the same time and
+was started 2 s later. Unlike a power loss, that keeps the page cache and resets connections. Commit `031ea8f`,
+one run each. Times are seconds from the kill.
+
+| JVM options of gateways and stores | A store's ports open | First approvals | Refusals end |
+| --- | --- | --- | --- |
+| Default | 5.7 | 9 | 13 |
+| No `AlwaysPreTouch` | 5.4 | 11 | 18 |
+| As many pre-touching threads as cores | 7.7 | 11 | 22 |
+| First compiler only | 6.6 | 9 | 14 |
+
+No option beat the default. Touching an 8 GB heap takes 2.2 s by itself, but without it the page faults
+come under load. Earlier runs on similar machines needed 20 to 28 s. The difference is the backlog, which cold gateways now
+serve at up to 75,000 payments a second. The likely cause is the cheaper HTTP/2 codec, but the earlier commit was not run here.
