@@ -54,3 +54,8 @@ one run each. Times are seconds from the kill.
 No option beat the default. Touching an 8 GB heap takes 2.2 s by itself, but without it the page faults
 come under load. Earlier runs on similar machines needed 20 to 28 s. The difference is the backlog, which cold gateways now
 serve at up to 75,000 payments a second. The likely cause is the cheaper HTTP/2 codec, but the earlier commit was not run here.
+
+With a retry storm of 36,000/s from the kill on, the same cluster reproduced the audit's finding three times
+out of three. First approvals came after 9 to 10 s, and the median added latency was under 260 ms again after 17 to 25 s.
+But 45 s after the kill the gateways still refused 0, 1,900 and 10,000 requests a second. So the long tail is not
+start-up: [admission control](admission-control.md) lowered its limit during the cold burst, and was slow to raise it.
