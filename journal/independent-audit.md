@@ -109,7 +109,8 @@ No run lost an approval, charged a customer twice or gave a wrong answer.
 3. **Recovery from a power loss everywhere can take over 30 s (run 5).** Approvals resumed about 10 s
    after the restart, but the backlog of retries met cold JVMs, and over 1% of the new payments were
    refused until 41 s, at the end with 429. Run 3 took 25 s. The brief's limit is for takeovers, which
-   this is not. [Later measurements](start-up.md) of a restart of every process were shorter.
+   this is not. The cause was admission control, which was slow to lift its limit. After its redesign,
+   [refusals ended within 27 s](start-up.md#every-process-killed-at-12000s) of killing every process, under a storm.
 4. **The acquirers received 615 inquiries in one second (run 5).** That was 2 s after
    the deposed site's acquirer links had healed. About 140 arrived at once on top of the new site's 475/s,
    probably ones that TCP had held since the cut. The acquirers rate-limited 124, and no outcome was affected.

@@ -59,3 +59,6 @@ With a retry storm of 36,000/s from the kill on, the same cluster reproduced the
 out of three. First approvals came after 9 to 10 s, and the median added latency was under 260 ms again after 17 to 25 s.
 But 45 s after the kill the gateways still refused 0, 1,900 and 10,000 requests a second. So the long tail is not
 start-up: [admission control](admission-control.md) lowered its limit during the cold burst, and was slow to raise it.
+
+With the shard queues that replaced that limit (commit `c3a3c72`, new machines of the same sizes), the same three
+restarts under the storm gave first approvals after 10 to 11 s, and the last refusal after 26, 24 and 27 s.
