@@ -21,7 +21,9 @@ import dev.lantern.payments.proto.ShardImage;
 import dev.lantern.payments.shard.PaymentLifecycle.Admission;
 import dev.lantern.payments.webhook.WebhookOutbox;
 import dev.lantern.replication.storage.ShardStorage;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -91,9 +93,14 @@ final class AppliedState implements ShardState {
             .setJournalTimeMs(journalTimeMs)
             .setLedger(ledger.captureImage())
             .setEventLog(eventLog.captureImage());
-    operations.captureImage(image);
+    operations.captureCounters(image);
+    // Only references are copied here: reading thousands of intents would stall the loop.
+    List<OpenOperation> openOperations = new ArrayList<>(operations.getOpenOperations());
     Message settlementImage = settlement.captureImage();
-    return () -> image.setSettlement(settlementImage.toByteString()).build().toByteString();
+    return () -> {
+      openOperations.forEach(open -> image.addOpenOperations(open.getIntent()));
+      return image.setSettlement(settlementImage.toByteString()).build().toByteString();
+    };
   }
 
   @Override

@@ -152,11 +152,11 @@ final class OperationTable {
     return tombstone;
   }
 
-  void captureImage(ShardImage.Builder image) {
+  /** Fills {@code image} except for the pending operations. */
+  void captureCounters(ShardImage.Builder image) {
     image
         .setLastSequence(lastSequence)
         .setOperationCount(operationCount)
         .addAllReservedSequences(reservedSequences);
-    openOperations.values().forEach(open -> image.addOpenOperations(open.getIntent()));
   }
 }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One replica of one payment shard: the entry point for a store and for the simulator. */
 public final class PaymentShard implements CheckpointedStateMachine.State {
-  private static final int ACCOUNTS_PER_FLUSH = 256;
+  private static final int ACCOUNTS_PER_FLUSH = 128;
 
   /** What the payment shards of one store loop have in common. */
   public record Environment(

@@ -121,8 +121,9 @@ final class LogIndex {
           "index=%d is outside the log (%d, %d]"
               .formatted(index, start.getIndex(), getLastIndex()));
     }
-    int low = 0;
     int high = extents.size() - 1;
+    // Appends ask about the last extent, and each step of the search is a cache miss.
+    int low = index >= extents.get(high).firstIndex() ? high : 0;
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (extents.get(middle).lastIndex() < index) {

@@ -44,7 +44,7 @@ final class Follower {
 
   void handleTick() {
     silentTicks = Math.min(silentTicks + 1, ReplicationSettings.FAILURE_TIMEOUT_TICKS);
-    applyCommittedEntries();
+    context.replicatedLog().applyCommittedEntries();
   }
 
   void handleAppend(String leaderNode, Append append) {
@@ -79,18 +79,19 @@ final class Follower {
           Math.max(durableIndex, range.getPrevious().getIndex() + range.getEntriesCount());
       durableVersion = Math.max(durableVersion, append.getVersion());
       sendResult(leaderNode, createResult(append));
+      scheduleApplyIfDue(range);
     });
-    for (Entry entry : range.getEntriesList()) {
+  }
+
+  /** Runs after the acknowledgement has been written, when the loop is likeliest to be idle. */
+  private void scheduleApplyIfDue(EntryRange acknowledgedRange) {
+    for (Entry entry : acknowledgedRange.getEntriesList()) {
       commandCountSinceApply += entry.getCommandsCount();
     }
     if (commandCountSinceApply >= APPLY_BATCH_COMMAND_COUNT) {
-      applyCommittedEntries();
+      commandCountSinceApply = 0;
+      context.loop().scheduler().execute(context.replicatedLog()::applyCommittedEntries);
     }
-  }
-
-  private void applyCommittedEntries() {
-    commandCountSinceApply = 0;
-    context.replicatedLog().applyCommittedEntries();
   }
 
   /** Makes a log replica start at the base (R4), or returns false if it starts after it. */
