@@ -135,3 +135,17 @@ the gain is not attributable to the machines alone.
 
 62,000/s is where the slowest acquirer's share reaches its in-flight cap. Higher rates are admitted by routing more
 to the faster acquirers, up to about 250,000/s by arithmetic, and were not tested. No store was moved with a large ledger.
+
+## 32 stores, second round
+
+Commit 0b7932a, 64 shards, 400,000 merchants, site a killed at 12,000/s. Site b had a 3-core machine for each store and
+two 8-core gateways.
+
+| Log replicas | Result |
+| --- | --- |
+| 2 cores each | No recovery within 40 s: p50 1.5 s and 359,000 refusals. No invalid response. |
+| 6 cores each | Gap 1.8 s. Every shard had a leader after 2.0 s. No refusal after that. |
+
+After a site loss each log replica takes packets from all 32 leaders, in code that it has not compiled yet. On 2 cores,
+which the tunnels share, both were saturated. The witnesses then replaced 206 leaders that made no progress, which could
+not help, and installed 1,051 in-sync sets.

@@ -91,6 +91,31 @@ The change moved the byte that a test overwrites in RocksDB's manifest onto a re
 RocksDB took that for an interrupted write, and opened an earlier checkpoint without an error. Replication copes with
 an old disk, but nobody would have learnt of the damage. The file `COMMITTED` now reveals it.
 
+## Options that gained too little
+
+After the index, a replica's compactions cost about 1.0 µs for `records`, which stays flat, and 0.5 to 1.5 µs for
+`entries`, which rises and then levels off. The guess was that listing pages cause that, so that a column family of
+their own would cure it. But tiered compaction of the whole table, which hardly rewrites old pages, saved at most 0.3 µs.
+The cost is the accounts, whose newest pages fill during the first 20 million payments, and whose number is bounded.
+
+`PaymentShardBenchmark`, three variants side by side on an 8-core virtual machine, one run each. The first two groups
+are 20 million payments at 5,000/s, and the third is 12 million at 10,000/s. `entries` is for the last quarter.
+
+| Variant | `entries`: bytes written, compaction µs | A replica's background µs | Disk bytes |
+| --- | --- | --- | --- |
+| Unchanged | 202, 1.5 | 6.5 | 167 |
+| Universal compaction for `entries`; no compression in level 0 | 221, 1.2 | 6.2 | 170 |
+| Base level of 128 MiB, 16 flushes, files split by prefix, 16 KiB blocks | 186, 1.2 | 6.1 | 166 |
+| Unchanged | 199, 1.4 | 6.5 | 168 |
+| Base level of 128 MiB and 16 flushes alone | 199, 1.4 | 6.6 | 169 |
+| A checkpoint every 30 s or 32 MiB | 128, 0.9 | 6.7 | 167 |
+| Unchanged | 142, 0.9 | 5.4 | 167 |
+| No compression for `entries` | 318, 1.0 | 5.3 | 171 |
+| No compression at all | 318, 1.2 | 4.7 | 194 |
+
+None was adopted. Rarer checkpoints doubled the collector's time. The 16 KiB blocks doubled the time of a list page.
+Dropping LZ4 saves 0.7 µs a replica, but takes 16% more disk for ever.
+
 ## Scrub
 
 The scrub verifies whole files, not rows: that needs no snapshot, no decompression and no lock on a database. It

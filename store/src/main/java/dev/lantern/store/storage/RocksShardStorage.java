@@ -30,6 +30,9 @@ final class RocksShardStorage implements ShardStorage {
   /** The buffer that takes writes, followed by that of the checkpoint in progress, if any. */
   private List<WriteBuffer> buffers = List.of(new WriteBuffer(0));
 
+  /** Allocated on the storage thread, because that takes a millisecond at a high rate. */
+  private WriteBuffer spareBuffer = new WriteBuffer(0);
+
   private Database database;
   private LogPosition checkpointPosition;
   private @Nullable StoredBlock lastRead;
@@ -177,15 +180,17 @@ final class RocksShardStorage implements ShardStorage {
     }
     Database target = getDatabase();
     WriteBuffer frozenBuffer = buffers.getFirst();
-    buffers = List.of(new WriteBuffer(frozenBuffer.sequencesByHash.size()), frozenBuffer);
+    buffers = List.of(spareBuffer, frozenBuffer);
     long startGeneration = generation;
     thread.executeTask(() -> {
       target.writeCheckpoint(frozenBuffer, position, image.get());
       storedBytes = target.getStoredBytes();
+      WriteBuffer nextSpare = new WriteBuffer(frozenBuffer.sequencesByHash.size());
       completeOnLoop(
           startGeneration,
           () -> {
             buffers = List.of(buffers.getFirst());
+            spareBuffer = nextSpare;
             checkpointPosition = position;
             // On the loop, so that no merge passes the header that a new snapshot reader has read.
             target.startIndexMerges();
@@ -264,6 +269,7 @@ final class RocksShardStorage implements ShardStorage {
     database = installed;
     installed.startIndexMerges();
     buffers = List.of(new WriteBuffer(0));
+    spareBuffer = new WriteBuffer(0);
     checkpointPosition = position;
     thread.executeTask(() -> {
       openDatabases.remove(replaced);

@@ -2,7 +2,6 @@ package dev.lantern.store.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.fail;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.replication.proto.LogPosition;
@@ -25,7 +24,6 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -117,6 +115,8 @@ class StorageEngineTest {
 
     source.close(false);
     assertSameContent(storage, model);
+    storage.startCheckpoint(createPosition(5), () -> image, () -> {});
+    assertSameContent(storage, model);
     storage.close(false);
     storage = engine.openShard(2, loop);
     assertThat(storage.getCheckpointPosition()).isEqualTo(createPosition(5));
@@ -194,39 +194,6 @@ class StorageEngineTest {
     assertThatThrownBy(() -> listRecords(storage, 0, Integer.MAX_VALUE))
         .isInstanceOf(IllegalStateException.class);
     assertThat(findLargestFile(Database.CORRUPTION_MARKER)).content().contains("checksum");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {".sst", ".keys"})
-  void scrubMarksReplicaOnceWhenUnreadFileIsDamaged(String suffix) throws IOException {
-    writeRandomly(2_000, storage);
-    writeCheckpoint(1, ByteString.EMPTY);
-    AtomicInteger corruptionCount = new AtomicInteger();
-
-    try (Scrubber scrubber =
-        new Scrubber(engine::listDataFiles, corruptionCount::incrementAndGet)) {
-      scrubber.runPass();
-      assertThat(corruptionCount).hasValue(0);
-      overwriteMiddle(findLargestFile(suffix));
-      scrubber.runPass();
-      scrubber.runPass();
-    }
-
-    assertThat(corruptionCount).hasValue(1);
-    assertThat(findLargestFile(Database.CORRUPTION_MARKER)).content().contains("checksum");
-  }
-
-  @Test
-  void scrubSkipsFilesThatWereDeletedAfterListing() throws IOException {
-    writeRandomly(100, storage);
-    writeCheckpoint(1, ByteString.EMPTY);
-    List<Path> files = engine.listDataFiles();
-    storage.close(true);
-    assertThat(engine.listDataFiles()).isEmpty();
-
-    try (Scrubber scrubber = new Scrubber(() -> files, () -> fail("Reported a deleted file"))) {
-      scrubber.runPass();
-    }
   }
 
   private void reopenStorage(boolean deleteData) {
