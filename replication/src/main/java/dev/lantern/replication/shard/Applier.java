@@ -62,7 +62,7 @@ final class Applier {
   }
 
   void applyThrough(long commitIndex) {
-    targetIndex = commitIndex;
+    targetIndex = Math.max(targetIndex, commitIndex);
     if (isInApplyLoop) {
       return;
     }

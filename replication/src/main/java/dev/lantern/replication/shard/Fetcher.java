@@ -77,7 +77,6 @@ final class Fetcher {
     Outcome outcome =
         result.getRange().getEntriesCount() > 0 ? Outcome.COPIED_ENTRIES : Outcome.UP_TO_DATE;
     context.log().sync(() -> completeRequest(completedId, outcome));
-    context.replicatedLog().applyCommittedEntries();
   }
 
   void serveRequest(String requesterNode, Fetch fetch) {

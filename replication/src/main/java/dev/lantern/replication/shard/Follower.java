@@ -3,7 +3,6 @@ package dev.lantern.replication.shard;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.Append;
 import dev.lantern.replication.proto.AppendResult;
-import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.ShardMessage;
@@ -11,12 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts the appends of one term, and acknowledges them once they are fsynced (R1). */
 final class Follower {
-  /**
-   * No commit waits for a follower to apply, so it applies after this many commands, or at the next
-   * tick. A batch shares its cache misses, and holds the loop for under a millisecond.
-   */
-  private static final int APPLY_BATCH_COMMAND_COUNT = 128;
-
   private final ShardContext context;
   private final @Nullable Applier applier;
   private final long term;
@@ -25,7 +18,6 @@ final class Follower {
   private long newestRound;
   private @Nullable LogPosition base;
   private int silentTicks;
-  private int commandCountSinceApply;
 
   Follower(ShardContext context, @Nullable Applier applier) {
     this.context = context;
@@ -44,7 +36,6 @@ final class Follower {
 
   void handleTick() {
     silentTicks = Math.min(silentTicks + 1, ReplicationSettings.FAILURE_TIMEOUT_TICKS);
-    context.replicatedLog().applyCommittedEntries();
   }
 
   void handleAppend(String leaderNode, Append append) {
@@ -79,19 +70,7 @@ final class Follower {
           Math.max(durableIndex, range.getPrevious().getIndex() + range.getEntriesCount());
       durableVersion = Math.max(durableVersion, append.getVersion());
       sendResult(leaderNode, createResult(append));
-      scheduleApplyIfDue(range);
     });
-  }
-
-  /** Runs after the acknowledgement has been written, when the loop is likeliest to be idle. */
-  private void scheduleApplyIfDue(EntryRange acknowledgedRange) {
-    for (Entry entry : acknowledgedRange.getEntriesList()) {
-      commandCountSinceApply += entry.getCommandsCount();
-    }
-    if (commandCountSinceApply >= APPLY_BATCH_COMMAND_COUNT) {
-      commandCountSinceApply = 0;
-      context.loop().scheduler().execute(context.replicatedLog()::applyCommittedEntries);
-    }
   }
 
   /** Makes a log replica start at the base (R4), or returns false if it starts after it. */

@@ -33,6 +33,11 @@ final class ReplicatedLog {
     return commitIndex;
   }
 
+  /** Returns the commit index on a log replica, which has nothing to apply. */
+  long getAppliedIndex() {
+    return applier == null ? commitIndex : applier.getAppliedIndex();
+  }
+
   LogSummary getSummary() {
     return LogSummary.newBuilder().setLast(log.getLast()).setCommitIndex(commitIndex).build();
   }
@@ -54,7 +59,8 @@ final class ReplicatedLog {
 
   /**
    * Merges {@code range}, replacing conflicting entries. It must come from a log that has every
-   * committed entry up to its end. Applying is left to {@link #applyCommittedEntries}.
+   * committed entry up to its end. Newly committed entries are left to the {@link
+   * BackgroundApplier}, unless this replica is catching up.
    *
    * @return false if the log lacks the range's predecessor
    */
@@ -77,6 +83,11 @@ final class ReplicatedLog {
       log.appendEntry(entry);
     }
     commitIndex = Math.max(commitIndex, Math.min(range.getCommitIndex(), index));
+    // No commit has waited for such a range. Applying it now keeps the sender to this node's pace.
+    boolean isCatchingUp = range.getCommitIndex() > range.getPrevious().getIndex();
+    if (isCatchingUp || applier == null) {
+      applyThrough(commitIndex);
+    }
     return true;
   }
 
@@ -88,15 +99,15 @@ final class ReplicatedLog {
 
   void advanceCommitIndex(long index) {
     commitIndex = Math.max(commitIndex, index);
-    applyCommittedEntries();
+    applyThrough(commitIndex);
   }
 
-  /** Applies the committed entries, and lets them leave memory. */
-  void applyCommittedEntries() {
+  /** Applies the entries through the committed {@code index}, and lets them leave memory. */
+  void applyThrough(long index) {
     if (applier != null) {
-      applier.applyThrough(commitIndex);
+      applier.applyThrough(index);
     }
-    log.releaseThrough(log.getCacheBytes() > MAX_CACHE_BYTES ? log.getLastIndex() : commitIndex);
+    log.releaseThrough(log.getCacheBytes() > MAX_CACHE_BYTES ? log.getLastIndex() : index);
   }
 
   private void requireUncommitted(long index) {

@@ -20,8 +20,8 @@ final class RoundTimer {
 
   private static final int REMOTE_PERIODS_PER_ROUND_TRIP = 24;
   private static final long MAX_REMOTE_PERIOD_NANOS = 1 << 21;
-  private static final int LOCAL_PERIODS_PER_ROUND_TRIP = 6;
-  private static final long MAX_LOCAL_PERIOD_NANOS = 1 << 23;
+  private static final int LOCAL_PERIODS_PER_ROUND_TRIP = 3;
+  private static final long MAX_LOCAL_PERIOD_NANOS = 1 << 24;
   private static final long MIN_PERIOD_NANOS = 1 << 21;
 
   private final Scheduler scheduler;

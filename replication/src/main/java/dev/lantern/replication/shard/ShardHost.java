@@ -24,6 +24,7 @@ final class ShardHost {
   private final Journal journal;
   private final @Nullable IntFunction<StateMachine> stateMachineOpener;
   private final SortedMap<Integer, ShardReplica> replicasByShard = new TreeMap<>();
+  private final BackgroundApplier backgroundApplier;
   private volatile Reports reports;
   private boolean isClosed;
 
@@ -33,6 +34,7 @@ final class ShardHost {
     this.loop = loop;
     this.journal = journal;
     this.stateMachineOpener = stateMachineOpener;
+    this.backgroundApplier = new BackgroundApplier(loop.scheduler());
     this.reports = new Reports(List.of(), loop.scheduler().getMonotonicNanos());
   }
 
@@ -105,6 +107,8 @@ final class ShardHost {
         replica.handleTick();
       }
     }
+    backgroundApplier.startPass(
+        replicasByShard.values().stream().map(ShardReplica::getReplicatedLog).toList());
     publishReports();
   }
 

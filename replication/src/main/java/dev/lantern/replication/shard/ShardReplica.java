@@ -138,6 +138,10 @@ final class ShardReplica {
         && !configuration.getLeader().getNode().equals(node);
   }
 
+  ReplicatedLog getReplicatedLog() {
+    return context.replicatedLog();
+  }
+
   Optional<BackupSource> findBackupSource() {
     return Optional.ofNullable(applier).map(it -> new BackupSource(context, it.getStateMachine()));
   }

@@ -32,7 +32,7 @@ class RoundTimerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 10})
+  @ValueSource(ints = {0, 5})
   void delaysNothingWhenTheRoundTripLeavesNoSlack(int roundTripMillis) {
     Shard shard = new Shard(roundTripMillis);
 
@@ -51,7 +51,7 @@ class RoundTimerTest {
     runTick(50, shard, otherShard);
 
     assertThat(shard.remoteTimes).hasSize(100);
-    assertThat(shard.localTimes).hasSizeBetween(11, 12).isEqualTo(otherShard.localTimes);
+    assertThat(shard.localTimes).hasSizeBetween(5, 6).isEqualTo(otherShard.localTimes);
   }
 
   @Test
@@ -81,7 +81,7 @@ class RoundTimerTest {
 
     world.runFor(MILLISECONDS.toNanos(3));
     assertThat(shard.remoteTimes).hasSize(1);
-    world.runFor(MILLISECONDS.toNanos(9));
+    world.runFor(MILLISECONDS.toNanos(17));
     assertThat(shard.localTimes).hasSize(1);
   }
 
