@@ -57,17 +57,18 @@ final class HistoryRecorder {
         writer.appendBlock(block);
         block.forEach(report::addExchange);
       }
-      if (blocks.isEmpty()) {
-        reportProgress(report.getTimeline());
-      }
+      // Behind a backlog, the oldest waiting block tells which seconds are complete.
+      List<Exchange> nextBlock = blocks.peek();
+      reportProgress(
+          report.getTimeline(),
+          nextBlock == null ? clock.getNowUs() : nextBlock.getFirst().getReceivedAtUs());
     }
   }
 
-  private void reportProgress(Timeline timeline) {
-    long elapsedUs = clock.getNowUs() - timeline.getStartMs() * 1000 - PROGRESS_DELAY_US;
+  private void reportProgress(Timeline timeline, long recordedUntilUs) {
+    long elapsedUs = recordedUntilUs - timeline.getStartMs() * 1000 - PROGRESS_DELAY_US;
     for (; reportedSecondCount < elapsedUs / MICROS_PER_SECOND; reportedSecondCount++) {
       Tally responses = timeline.sumByResponse(reportedSecondCount, reportedSecondCount + 1);
-
       progressListener.accept(
           new LoadProgress(reportedSecondCount, responses, timeline.getOpenOperationCount()));
     }
