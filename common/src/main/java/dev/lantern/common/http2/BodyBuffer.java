@@ -31,12 +31,8 @@ public final class BodyBuffer {
   /** Returns the body, and empties this buffer. */
   public byte[] takeBody() {
     byte[] body = bytes.length == length ? bytes : Arrays.copyOf(bytes, length);
-    clear();
-    return body;
-  }
-
-  public void clear() {
     bytes = EMPTY_BODY;
     length = 0;
+    return body;
   }
 }

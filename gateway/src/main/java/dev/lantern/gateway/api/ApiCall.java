@@ -9,6 +9,7 @@ import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.parameters.ParameterTree;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.payments.merchants.Merchant;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,10 +21,10 @@ public final class ApiCall {
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiCall.class);
 
   private final Merchant merchant;
-  private final MerchantRequest.Head head;
   private final String pathId;
   private final Permit permit;
   private final Consumer<MerchantResponse> responder;
+  private MerchantRequest.@Nullable Head head;
   private @Nullable ParameterTree parameterTree;
   private boolean isAnswered;
 
@@ -45,7 +46,7 @@ public final class ApiCall {
   }
 
   public MerchantRequest.Head getHead() {
-    return head;
+    return requireRetained(head);
   }
 
   /** Returns the path segment that matched {@code {id}} in the route. */
@@ -102,14 +103,20 @@ public final class ApiCall {
   }
 
   ParameterTree getParameterTree() {
-    if (parameterTree == null) {
-      throw new IllegalStateException("The parameters are released once an operation is submitted");
-    }
-    return parameterTree;
+    return requireRetained(parameterTree);
   }
 
-  /** Sets the parameters, or releases them before a wait for an acquirer. */
-  void setParameterTree(@Nullable ParameterTree parameterTree) {
+  void setParameterTree(ParameterTree parameterTree) {
     this.parameterTree = parameterTree;
+  }
+
+  /** Drops the API key and the card before a wait for an acquirer. */
+  void releaseRequest() {
+    head = null;
+    parameterTree = null;
+  }
+
+  private static <T> T requireRetained(@Nullable T part) {
+    return Objects.requireNonNull(part, "The request is released once an operation is submitted");
   }
 }

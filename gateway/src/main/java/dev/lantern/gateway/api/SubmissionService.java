@@ -45,7 +45,7 @@ final class SubmissionService {
         .setMerchant(call.getMerchant().number())
         .setIdempotencyKey(IdempotencyKeys.encodeKey(submission.idempotencyKey()))
         .setFingerprint(computeFingerprint(submission));
-    call.setParameterTree(null);
+    call.releaseRequest();
     OperationKind kind = operation.getKind();
     // A short request can name a stored payment method with 100 KB of metadata.
     int detailBytes = operation.getDetails().size();

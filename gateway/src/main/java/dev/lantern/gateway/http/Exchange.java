@@ -2,6 +2,7 @@ package dev.lantern.gateway.http;
 
 import dev.lantern.common.http2.BodyBuffer;
 import io.netty.buffer.ByteBuf;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The progress of one request and its response, and the memory charged for them. */
@@ -15,15 +16,21 @@ final class Exchange {
     FINISHED
   }
 
-  private final MerchantRequest.Head head;
+  private record PartialRequest(MerchantRequest.Head head, BodyBuffer body) {}
+
+  private final boolean isHeadRequest;
   private final BufferBudget budget;
-  private final BodyBuffer body = new BodyBuffer();
+
+  /** Dropped once it is complete: the collector would trace it throughout the acquirer's time. */
+  private @Nullable PartialRequest request;
+
   private Phase phase = Phase.RECEIVING;
   private long phaseStartNanos;
   private int chargedBytes;
 
   Exchange(MerchantRequest.Head head, BufferBudget budget, long nowNanos) {
-    this.head = head;
+    this.isHeadRequest = head.method().equals("HEAD");
+    this.request = new PartialRequest(head, new BodyBuffer());
     this.budget = budget;
     this.phaseStartNanos = nowNanos;
     chargeBytes(OVERHEAD_BYTES + head.getSizeBytes());
@@ -33,26 +40,28 @@ final class Exchange {
     return phase;
   }
 
-  MerchantRequest.Head getHead() {
-    return head;
+  /** Returns whether the response must be sent without its body. */
+  boolean isHeadRequest() {
+    return isHeadRequest;
   }
 
   /** Copies {@code content} into the body, or returns the limit that this would exceed. */
   @Nullable Refusal appendBody(ByteBuf content, boolean isLast) {
+    BodyBuffer body = getRequest().body();
     if (body.getLength() + content.readableBytes() > HttpLimits.MAX_BODY_BYTES) {
       return Refusal.BODY_TOO_LARGE;
     }
     body.appendData(content);
-    chargeBytes(OVERHEAD_BYTES + head.getSizeBytes() + body.getCapacity());
+    chargeBytes(OVERHEAD_BYTES + getRequest().head().getSizeBytes() + body.getCapacity());
     // A complete request is about to release its memory, so slow clients cannot block it.
     return !isLast && budget.isExceeded() ? Refusal.BUFFERS_FULL : null;
   }
 
   /** Ends the receiving phase. Admission control bounds the requests that are being processed. */
   MerchantRequest startProcessing() {
-    byte[] completeBody = body.takeBody();
+    PartialRequest received = getRequest();
     enterPhase(Phase.PROCESSING, 0);
-    return new MerchantRequest(head, completeBody);
+    return new MerchantRequest(received.head(), received.body().takeBody());
   }
 
   /**
@@ -82,9 +91,13 @@ final class Exchange {
     };
   }
 
+  private PartialRequest getRequest() {
+    return Objects.requireNonNull(request, "The receiving phase has ended");
+  }
+
   private void enterPhase(Phase newPhase, int bufferedBytes) {
     phase = newPhase;
-    body.clear();
+    request = null;
     chargeBytes(bufferedBytes);
   }
 

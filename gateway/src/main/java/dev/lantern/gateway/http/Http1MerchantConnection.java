@@ -203,7 +203,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     }
     MerchantResponse response =
         current.startSending(offeredResponse, group.getHandler(), System.nanoTime());
-    boolean hasBody = !current.getHead().method().equals("HEAD");
+    boolean hasBody = !current.isHeadRequest();
     FullHttpResponse message =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,

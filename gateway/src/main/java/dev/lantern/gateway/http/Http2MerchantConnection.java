@@ -225,13 +225,11 @@ final class Http2MerchantConnection extends Http2Server<Http2MerchantConnection.
   final class MerchantStream extends Http2Stream implements Consumer<MerchantResponse> {
     private final Exchange exchange;
     private final @Nullable Refusal headerRefusal;
-    private final boolean isHeadRequest;
 
     private MerchantStream(int id, Exchange exchange, @Nullable Refusal headerRefusal) {
       super(id);
       this.exchange = exchange;
       this.headerRefusal = headerRefusal;
-      this.isHeadRequest = exchange.getHead().method().equals("HEAD");
     }
 
     @Override
@@ -246,7 +244,7 @@ final class Http2MerchantConnection extends Http2Server<Http2MerchantConnection.
               false,
               HttpResponseStatus.valueOf(response.getStatus()).codeAsText(),
               response.getHeaderNamesAndValues().toArray(new AsciiString[0]));
-      writeResponse(this, headers, isHeadRequest ? new byte[0] : response.getBody());
+      writeResponse(this, headers, exchange.isHeadRequest() ? new byte[0] : response.getBody());
       chargeUnsentBytes();
       scheduleFlush();
     }

@@ -105,12 +105,12 @@ public final class PaymentClient implements OperationSubmitter {
    * that a delayed copy of the refused BeginIntent can never be granted to it.
    */
   private final class Submission {
-    private final Operation request;
     private final Runnable onIntent;
     private final Consumer<Answer> onAnswer;
     private final long hash;
     private final int shard;
     private final long submittedNanos = scheduler.getMonotonicNanos();
+    private Operation request;
     private AuthorizeCall card;
     private BeginIntent begin = BeginIntent.getDefaultInstance();
     private long beginNanos;
@@ -193,11 +193,15 @@ public final class PaymentClient implements OperationSubmitter {
     private void sendIntent(BeginIntentResponse response) {
       Operation intent = begin.getOperation().toBuilder().mergeFrom(response.getGrant()).build();
       long epoch = intent.getIntentEpoch();
+      OperationView intentView = response.getView();
       acquirerPort.send(
           Operations.createCall(intent, card),
           () -> lease.isValid(epoch) && getAttemptNanos() < Operations.SEND_DEADLINE_NANOS,
-          result -> commitResult(intent, response.getView(), result));
+          result -> commitResult(intent, intentView, result));
+      // There is no further attempt, and the collector would trace these until the response.
       card = AuthorizeCall.getDefaultInstance();
+      request = Operation.getDefaultInstance();
+      begin = BeginIntent.getDefaultInstance();
     }
 
     private void handleExistingOperation(OperationView view) {
