@@ -19,6 +19,14 @@ final class IntentWindow {
   /** A window of the largest size, with room, ignores the delays of a busy but healthy cluster. */
   private static final long ENTRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  // Jitter, as of a slow disk, is no queue. The target grows with it, as TCP's timeout does.
+  private static final double JITTER_FACTOR = 3;
+  private static final double JITTER_SMOOTHING = 0.125;
+  private static final long MAX_JITTER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** The window shrinks from this many consecutive slow intervals on, or at twice the target. */
+  private static final int MIN_SLOW_INTERVAL_COUNT = 3;
+
   /** No latency above this is accepted as a baseline: intents would miss their send deadline. */
   static final long MAX_BASELINE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -32,7 +40,7 @@ final class IntentWindow {
   private static final double MAX_SHRINK_FACTOR = 0.9;
 
   /** Other loops' windows need this many intervals to react to the same delay. */
-  private static final int MIN_FIXED_DELAY_INTERVAL_COUNT = 5;
+  private static final int MIN_FIXED_DELAY_INTERVAL_COUNT = 7;
 
   /**
    * A window that has only seen a standing queue overestimates the baseline, and displaces the
@@ -49,13 +57,14 @@ final class IntentWindow {
   private long intervalStartNanos;
   private long intervalLatencyNanos = Long.MAX_VALUE;
   private long previousLatencyNanos;
+  private double jitterNanos;
   private boolean wasFull;
   private long drainNumber;
 
-  // The current run of consecutive intervals that shrank the window.
-  private int shrinkCount;
+  // The current run of consecutive intervals above the target.
+  private int slowIntervalCount;
   private double sizeBeforeShrinking;
-  private long lowestShrinkingLatencyNanos;
+  private long lowestSlowLatencyNanos;
 
   IntentWindow(int maxSize, long nowNanos) {
     this.maxSize = Math.max(maxSize, MIN_SIZE);
@@ -90,7 +99,7 @@ final class IntentWindow {
   void runTick(long nowNanos, long wallClockMillis) {
     if (nowNanos - intervalStartNanos >= IDLE_TIMEOUT_NANOS) {
       size = maxSize;
-      shrinkCount = 0;
+      slowIntervalCount = 0;
       startInterval(nowNanos);
     }
     long newDrainNumber = wallClockMillis / DRAIN_PERIOD_MILLIS;
@@ -108,13 +117,17 @@ final class IntentWindow {
 
   private void adjustSize(long latencyNanos, int openCount) {
     baselineNanos = Math.min(baselineNanos, latencyNanos);
-    long allowedLatencyNanos =
-        baselineNanos + (wasFull || size < maxSize ? TARGET_DELAY_NANOS : ENTRY_DELAY_NANOS);
-    double ratio = (double) allowedLatencyNanos / latencyNanos;
+    long changeNanos = Math.min(MAX_JITTER_NANOS, Math.abs(latencyNanos - previousLatencyNanos));
+    jitterNanos += JITTER_SMOOTHING * (changeNanos - jitterNanos);
+    double allowedDelayNanos =
+        Math.max(
+            wasFull || size < maxSize ? TARGET_DELAY_NANOS : ENTRY_DELAY_NANOS,
+            JITTER_FACTOR * jitterNanos);
+    double ratio = (baselineNanos + allowedDelayNanos) / latencyNanos;
     if (ratio >= 1) {
-      shrinkCount = 0;
+      slowIntervalCount = 0;
       // A small window gains the larger share, so windows at one bottleneck converge to one size.
-      boolean isQueueShort = latencyNanos - baselineNanos < TARGET_DELAY_NANOS / 2;
+      boolean isQueueShort = latencyNanos - baselineNanos < allowedDelayNanos / 2;
       size = Math.min(maxSize, Math.sqrt(size) + (isQueueShort ? GROWTH_FACTOR * size : size));
       return;
     }
@@ -122,16 +135,16 @@ final class IntentWindow {
       // Intervals are now long, and none should be spent on removing slots that nobody uses.
       size = Math.clamp(openCount, MIN_SIZE, size);
     }
-    if (shrinkCount++ == 0) {
+    if (slowIntervalCount++ == 0) {
       sizeBeforeShrinking = size;
-      lowestShrinkingLatencyNanos = latencyNanos;
+      lowestSlowLatencyNanos = latencyNanos;
     }
-    lowestShrinkingLatencyNanos = Math.min(lowestShrinkingLatencyNanos, latencyNanos);
+    lowestSlowLatencyNanos = Math.min(lowestSlowLatencyNanos, latencyNanos);
     if (isFixedDelay(latencyNanos)) {
-      baselineNanos = lowestShrinkingLatencyNanos;
+      baselineNanos = lowestSlowLatencyNanos;
       size = sizeBeforeShrinking;
-      shrinkCount = 0;
-    } else {
+      slowIntervalCount = 0;
+    } else if (slowIntervalCount >= MIN_SLOW_INTERVAL_COUNT || ratio < MIN_SHRINK_FACTOR) {
       size = Math.max(MIN_SIZE, size * Math.clamp(ratio, MIN_SHRINK_FACTOR, MAX_SHRINK_FACTOR));
     }
   }
@@ -143,7 +156,7 @@ final class IntentWindow {
    */
   private boolean isFixedDelay(long latencyNanos) {
     return size == MIN_SIZE
-        && shrinkCount >= MIN_FIXED_DELAY_INTERVAL_COUNT
+        && slowIntervalCount >= MIN_FIXED_DELAY_INTERVAL_COUNT
         && latencyNanos > MAX_SHRINK_FACTOR * previousLatencyNanos
         && latencyNanos <= MAX_BASELINE_NANOS;
   }

@@ -22,10 +22,10 @@ public final class RateLimiter implements OverloadControl {
 
   /**
    * The share of requests that is admitted while input waits in the sockets. A refusal costs a
-   * saturated loop time and retries have no bound, so draining the sockets with refusals would
-   * leave no time for payments. These few identify the connections to leave unread.
+   * saturated loop a fifth of a payment and retries have no bound, so draining the sockets with
+   * refusals would leave no time for payments. These few identify the connections to leave unread.
    */
-  private static final double READ_BACKLOG_ADMITTED_SHARE = 0.8;
+  private static final double READ_BACKLOG_ADMITTED_SHARE = 0.9;
 
   /** Full acquirers limit only merchants above this rate; other requests need no acquirer. */
   private static final double FULL_ACQUIRERS_MIN_RATE_LIMIT = 32;

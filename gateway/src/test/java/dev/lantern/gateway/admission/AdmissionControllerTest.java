@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.gateway.admission.AdmissionRequest.Refusal;
 import dev.lantern.gateway.admission.SimulatedTraffic.Figures;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,13 +50,14 @@ final class AdmissionControllerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1.2, 0", "0.5, 1.5", "0.5, 5"})
-  void keepsGoodputAndSmallMerchantsLatencyUnderOverload(double zipfLoad, double flashSaleLoad) {
+  @CsvSource({"1.2, 0, 300", "0.5, 1.5, 200", "0.5, 5, 200"})
+  void keepsGoodputAndSmallMerchantsLatencyUnderOverload(
+      double zipfLoad, double flashSaleLoad, int maxLatencyMillis) {
     traffic.offerTraffic(zipfLoad, flashSaleLoad, 8);
     Figures figures = traffic.offerTraffic(zipfLoad, flashSaleLoad, 15);
 
     assertThat(figures.goodput).isGreaterThan(0.97 * CAPACITY);
-    assertThat(figures.smallLatencyMillis.getValueAtPercentile(99)).isLessThan(300);
+    assertThat(figures.smallLatencyMillis.getValueAtPercentile(99)).isLessThan(maxLatencyMillis);
     assertThat(figures.smallRefusedCount).isZero();
     assertThat(figures.refusals).contains(Refusal.MERCHANT_EXCESS);
   }
@@ -103,6 +105,17 @@ final class AdmissionControllerTest {
     assertThat(traffic.offerTraffic(0.4, 0.1, 40).refusedCount).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"50, 250", "80, 160", "100, 500"})
+  void refusesNothingWhenSuchADelayVaries(int minMillis, int maxMillis) {
+    Random random = new Random(1);
+    traffic.stallBottleneck(1_000);
+    for (int step = 0; step < 160; step++) {
+      traffic.fixedDelayMillis = random.nextInt(minMillis, maxMillis);
+      assertThat(traffic.offerTraffic(0.4, 0.1, 0.25).refusedCount).isZero();
+    }
+  }
+
   @Test
   void controlsAnOverloadDuringAndAfterAFixedDelay() {
     traffic.fixedDelayMillis = 240;
@@ -110,12 +123,26 @@ final class AdmissionControllerTest {
     traffic.offerTraffic(0.5, 1.5, 10);
     Figures figures = traffic.offerTraffic(0.5, 1.5, 20);
     assertThat(figures.goodput).isGreaterThan(0.9 * CAPACITY);
-    assertThat(figures.smallLatencyMillis.getValueAtPercentile(99)).isLessThan(60 + 240 + 400);
+    assertThat(figures.smallLatencyMillis.getValueAtPercentile(99)).isLessThan(60 + 240 + 250);
 
     traffic.fixedDelayMillis = 0;
-    traffic.offerTraffic(0.5, 1.5, 30);
+    traffic.offerTraffic(0.5, 0, 20);
+    traffic.offerTraffic(0.5, 1.5, 8);
     assertThat(traffic.offerTraffic(0.5, 1.5, 10).smallLatencyMillis.getValueAtPercentile(99))
-        .isLessThan(400);
+        .isLessThan(200);
+  }
+
+  @Test
+  void lowersTheBaselineWhenAFixedDelayEndsDuringAnOverload() {
+    traffic.fixedDelayMillis = 240;
+    traffic.offerTraffic(0.5, 0, 10);
+    traffic.offerTraffic(0.5, 1.5, 10);
+    traffic.fixedDelayMillis = 0;
+    traffic.offerTraffic(0.5, 1.5, 30);
+
+    // With the old baseline, the queue would replace the delay: 60 + 240 + 100 ms.
+    assertThat(traffic.offerTraffic(0.5, 1.5, 10).smallLatencyMillis.getValueAtPercentile(50))
+        .isLessThan(360);
   }
 
   @Test
@@ -125,7 +152,7 @@ final class AdmissionControllerTest {
     Figures figures = traffic.offerTraffic(0.5, 1.5, 10);
 
     assertThat(figures.goodput).isGreaterThan(0.9 * CAPACITY);
-    assertThat(figures.smallLatencyMillis.getValueAtPercentile(99)).isLessThan(600);
+    assertThat(figures.smallLatencyMillis.getValueAtPercentile(99)).isLessThan(450);
   }
 
   @ParameterizedTest
@@ -186,7 +213,7 @@ final class AdmissionControllerTest {
   }
 
   @Test
-  void refusesAFifthOfTheRequestsFromTheHeaviestMerchantWhileInputWaitsInTheSockets() {
+  void refusesATenthOfTheRequestsFromTheHeaviestMerchantWhileInputWaitsInTheSockets() {
     RateLimiter limiter = traffic.loops.getFirst().getRateLimiter();
     limiter.recordReadBacklog(MILLISECONDS.toNanos(900));
     assertThat(traffic.offerTraffic(0.1, 0.5, 5).refusedCount).isZero();
@@ -197,7 +224,7 @@ final class AdmissionControllerTest {
     long initialRefusalCount = limiter.getRefusalCount();
     Figures figures = traffic.offerTraffic(0.1, 0.5, 10);
     assertThat((double) figures.refusedCount / (limiter.getRequestCount() - initialRequestCount))
-        .isBetween(0.18, 0.22);
+        .isBetween(0.09, 0.11);
     assertThat(limiter.getRefusalCount() - initialRefusalCount).isEqualTo(figures.refusedCount);
     assertThat(figures.zipfRefusedCount).isZero();
 

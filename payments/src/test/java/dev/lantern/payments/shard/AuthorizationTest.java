@@ -42,6 +42,7 @@ final class AuthorizationTest {
     assertThat(first.getOperation().getOutcome()).isEqualTo(Outcome.APPROVED);
     assertThat(cluster.submitOperation(SALE)).isEqualTo(new Answer.Completed(first, true, 0));
     assertThat(cluster.getCommandCount()).isEqualTo(2);
+    assertThat(cluster.reportedIntentCount).isOne();
     assertThat(cluster.acquirers.calls).hasSize(1);
     assertThat(cluster.acquirers.reservationCount).isZero();
   }

@@ -59,6 +59,7 @@ final class SimulatedShards {
   final TestAcquirers acquirers;
   final Lease lease;
   final PaymentClient client;
+  int reportedIntentCount;
   final PaymentQueries queries;
   final List<TestShardGroup> shards = new ArrayList<>();
   final ShardClient shardClient;
@@ -132,6 +133,7 @@ final class SimulatedShards {
     client.submitOperation(
         request,
         AuthorizeCall.getDefaultInstance(),
+        () -> reportedIntentCount++,
         value -> assertThat(answer.complete(value)).as("first answer").isTrue());
     return answer;
   }
