@@ -116,6 +116,14 @@ are 20 million payments at 5,000/s, and the third is 12 million at 10,000/s. `en
 None was adopted. Rarer checkpoints doubled the collector's time. The 16 KiB blocks doubled the time of a list page.
 Dropping LZ4 saves 0.7 µs a replica, but takes 16% more disk for ever.
 
+## Replicas compacted together
+
+All replicas grow at the same rate, so they reached the same thresholds at the same moment. At 120,000/s on one 32-core
+machine, the 24 replicas took over four cores for 15 s, about 150 s into a run, and p99 rose to 800 ms with refusals.
+Each database now draws its thresholds between 0.5 and 1.5 times the old ones (the merge ratio's mean went from 2 to 2.5),
+and a store runs one compaction at a time instead of five. One thread is enough for about 400,000 writes a second.
+RocksDB's rate limiter was not used: a fixed rate would also slow flushes, and stall a store that outgrows it.
+
 ## Scrub
 
 The scrub verifies whole files, not rows: that needs no snapshot, no decompression and no lock on a database. It

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
@@ -53,12 +54,20 @@ final class Database implements AutoCloseable {
       throws IOException, RocksDBException {
     this.directory = directory;
     this.options = options;
-    this.rocks = RocksDB.open(openOptions, directory.toString(), options.getFamilies(), families);
+    List<ColumnFamilyDescriptor> descriptors = options.createFamilies();
+    try {
+      this.rocks = RocksDB.open(openOptions, directory.toString(), descriptors, families);
+    } finally {
+      // RocksDB has copied them.
+      descriptors.forEach(descriptor -> descriptor.getOptions().close());
+    }
     try {
       CheckpointHeader header =
           parseHeader(rocks.get(getFamily(Table.CHECKPOINT), latest, Numbers.encodeKey(0)));
       CommitMarker.checkHeader(directory, header);
-      this.index = KeyIndex.openIndex(directory, header.getIndexBatchCount());
+      this.index =
+          KeyIndex.openIndex(
+              directory, header.getIndexBatchCount(), DatabaseOptions.drawMergeRatio());
     } catch (IOException | RocksDBException | OperationException e) {
       closeRocks();
       throw e;

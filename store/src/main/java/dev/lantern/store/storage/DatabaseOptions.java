@@ -1,7 +1,8 @@
 package dev.lantern.store.storage;
 
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -22,32 +23,47 @@ import org.rocksdb.WriteOptions;
 final class DatabaseOptions {
   private static final long MIB = 1 << 20;
   private static final long BLOCK_CACHE_BYTES = 256 * MIB;
-  private static final int BACKGROUND_JOB_COUNT = 6;
+
+  /** One flush and one compaction for the whole store. Compactions need 2.5 µs for each payment. */
+  private static final int BACKGROUND_JOB_COUNT = 2;
+
   private static final int FILTER_BITS_PER_KEY = 12;
   private static final int RECORD_FLUSH_COUNT = 16;
   private static final int ENTRY_FLUSH_COUNT = 8;
+  private static final double INDEX_MERGE_RATIO = 2.5;
   private static final long SMALL_FILE_BYTES = 16 * MIB;
 
   private final Cache blockCache = new LRUCache(BLOCK_CACHE_BYTES);
   private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
   private final StringAppendOperator concatenation = new StringAppendOperator("");
-  private final List<ColumnFamilyDescriptor> families = new ArrayList<>();
 
   final DBOptions forExistingDatabase = createDatabaseOptions();
   final DBOptions forNewDatabase =
       createDatabaseOptions().setCreateIfMissing(true).setCreateMissingColumnFamilies(true);
   final WriteOptions forWrites = new WriteOptions().setDisableWAL(true);
 
-  DatabaseOptions() {
-    for (Table table : Table.values()) {
-      families.add(
-          new ColumnFamilyDescriptor(table.encodeFamilyName(), createFamilyOptions(table)));
-    }
+  /**
+   * Returns the column families of one database, in the order of {@link Table}. The caller closes
+   * their options.
+   */
+  List<ColumnFamilyDescriptor> createFamilies() {
+    return Stream.of(Table.values())
+        .map(table ->
+            new ColumnFamilyDescriptor(table.encodeFamilyName(), createFamilyOptions(table)))
+        .toList();
   }
 
-  /** Returns the column families in the order of {@link Table}. */
-  List<ColumnFamilyDescriptor> getFamilies() {
-    return families;
+  /** Returns the ratio at which one database's key index merges its runs. */
+  static double drawMergeRatio() {
+    return drawThreshold(INDEX_MERGE_RATIO);
+  }
+
+  /**
+   * Returns between 0.5 and 1.5 times {@code mean}. All replicas grow at the same rate, so with
+   * equal thresholds they would all compact and merge at once.
+   */
+  private static double drawThreshold(double mean) {
+    return mean * ThreadLocalRandom.current().nextDouble(0.5, 1.5);
   }
 
   private static DBOptions createDatabaseOptions() {
@@ -99,11 +115,13 @@ final class DatabaseOptions {
     return options.setTableFormatConfig(format);
   }
 
-  /** Starts a compaction at {@code fileCount} files, and stalls writes only far above that. */
+  /**
+   * Starts a compaction at about {@code fileCount} files, and stalls writes only far above that.
+   */
   private static ColumnFamilyOptions setLevel0FileCount(
       ColumnFamilyOptions options, int fileCount) {
     return options
-        .setLevel0FileNumCompactionTrigger(fileCount)
+        .setLevel0FileNumCompactionTrigger((int) Math.round(drawThreshold(fileCount)))
         .setLevel0SlowdownWritesTrigger(4 * fileCount)
         .setLevel0StopWritesTrigger(6 * fileCount);
   }

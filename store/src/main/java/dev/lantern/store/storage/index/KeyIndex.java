@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * adds the batches. The monitor guards {@code runs}, and is never held during a write.
  */
 public final class KeyIndex implements AutoCloseable {
-  /** A run is merged once the newer ones hold this many times its entries. */
-  private static final int MERGE_RATIO = 2;
-
   /** Bounds a merge's time and temporary space: a run of this size has 4.8 GB. */
   private static final int MAX_RUN_ENTRY_COUNT = 1 << 28;
 
@@ -32,6 +29,7 @@ public final class KeyIndex implements AutoCloseable {
   private static final int SLICE_ENTRY_COUNT = 1 << 16;
 
   private final Path directory;
+  private final double mergeRatio;
   private final List<Run> runs = new ArrayList<>();
   private final ByteBuffer lookupBlock = ByteBuffer.allocateDirect(RunFile.BLOCK_BYTES);
   private final ExecutorService mergeThread =
@@ -40,13 +38,18 @@ public final class KeyIndex implements AutoCloseable {
   private volatile @Nullable IOException mergeFailure;
   private volatile boolean isClosed;
 
-  private KeyIndex(Path directory) {
+  private KeyIndex(Path directory, double mergeRatio) {
     this.directory = directory;
+    this.mergeRatio = mergeRatio;
   }
 
-  /** Opens the first {@code batchCount} batches in {@code directory}, and deletes later ones. */
-  public static KeyIndex openIndex(Path directory, long batchCount) throws IOException {
-    KeyIndex index = new KeyIndex(directory);
+  /**
+   * Opens the first {@code batchCount} batches in {@code directory}, and deletes later ones. A run
+   * is merged once the newer ones hold {@code mergeRatio} times its entries.
+   */
+  public static KeyIndex openIndex(Path directory, long batchCount, double mergeRatio)
+      throws IOException {
+    KeyIndex index = new KeyIndex(directory, mergeRatio);
     try {
       for (RunRange range : RunRange.recoverRanges(directory, batchCount)) {
         index.runs.add(Run.openRun(directory, range));
@@ -154,7 +157,7 @@ public final class KeyIndex implements AutoCloseable {
     long newerEntryCount = 0;
     for (int index = candidates.size() - 1; index >= 0; index--) {
       long entryCount = candidates.get(index).entryCount();
-      if (newerEntryCount >= MERGE_RATIO * entryCount
+      if (newerEntryCount >= mergeRatio * entryCount
           && newerEntryCount + entryCount <= MAX_RUN_ENTRY_COUNT) {
         firstIndex = index;
       }

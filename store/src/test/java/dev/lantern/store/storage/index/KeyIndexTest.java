@@ -22,6 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class KeyIndexTest {
+  private static final double MERGE_RATIO = 2;
+
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<Long, Long> model = new TreeMap<>();
   @TempDir private Path directory;
@@ -29,7 +31,7 @@ final class KeyIndexTest {
 
   @BeforeEach
   void openIndex() throws IOException {
-    index = KeyIndex.openIndex(directory, 0);
+    index = KeyIndex.openIndex(directory, 0, MERGE_RATIO);
   }
 
   @AfterEach
@@ -107,7 +109,7 @@ final class KeyIndexTest {
     addBatches(3, 300);
     mergeInto("1-3.keys");
 
-    assertThatThrownBy(() -> KeyIndex.openIndex(directory, batchCount))
+    assertThatThrownBy(() -> KeyIndex.openIndex(directory, batchCount, MERGE_RATIO))
         .isInstanceOf(CorruptIndexException.class);
     assertThat(directory.toFile().list()).containsExactly("1-3.keys");
   }
@@ -170,7 +172,7 @@ final class KeyIndexTest {
 
   private void reopenIndex(long batchCount) throws IOException {
     index.close();
-    index = KeyIndex.openIndex(directory, batchCount);
+    index = KeyIndex.openIndex(directory, batchCount, MERGE_RATIO);
   }
 
   private void assertFindsModel() throws IOException {
