@@ -1,11 +1,13 @@
 package dev.lantern.gateway;
 
 import dev.lantern.acquirer.AcquirerMetrics;
+import dev.lantern.acquirer.Acquirers;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.security.CardKeyRing;
 import dev.lantern.common.security.TlsContexts;
+import dev.lantern.common.warmup.ClassPreloader;
 import dev.lantern.common.warmup.WarmUpRunner;
 import dev.lantern.gateway.api.ApiSettings;
 import dev.lantern.gateway.card.CardKeyWatcher;
@@ -58,6 +60,12 @@ public final class GatewayProcess {
 
   /** Attaches a gateway to {@code runtime} and opens the merchant port. */
   public static void start(NodeRuntime runtime) {
+    ClassPreloader.initializeJars(
+        GatewayProcess.class,
+        Acquirers.class,
+        MerchantDirectory.class,
+        Lease.class,
+        NodeLoop.class);
     GatewayProcess process = new GatewayProcess(runtime);
     for (NodeLoop loop : runtime.getWorkerLoops()) {
       process.workers.add(loop.callAndWait(() -> new GatewayWorker(runtime, loop, process)));
@@ -114,6 +122,10 @@ public final class GatewayProcess {
 
   boolean isReady() {
     return witnessClient.isReady() && !isStopping;
+  }
+
+  boolean reachesWitnesses() {
+    return witnessClient.reachesWitnesses();
   }
 
   boolean isStopping() {

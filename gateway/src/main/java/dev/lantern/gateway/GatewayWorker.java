@@ -196,6 +196,11 @@ public final class GatewayWorker {
     }
 
     @Override
+    public boolean reachesWitnesses() {
+      return process.reachesWitnesses();
+    }
+
+    @Override
     public boolean isStopping() {
       return process.isStopping();
     }

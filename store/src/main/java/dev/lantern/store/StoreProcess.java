@@ -4,19 +4,19 @@ import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.common.warmup.ClassPreloader;
 import dev.lantern.common.warmup.WarmUpRunner;
 import dev.lantern.payments.merchants.SystemShard;
 import dev.lantern.payments.settlement.ShardSettlement;
 import dev.lantern.payments.shard.BulkReadQueue;
 import dev.lantern.payments.shard.PaymentShard;
-import dev.lantern.replication.proto.ReplicaReport;
-import dev.lantern.replication.proto.ReplicaRole;
 import dev.lantern.replication.shard.ReplicaNode;
 import dev.lantern.replication.shard.StateMachine;
 import dev.lantern.replication.storage.ShardStorage;
 import dev.lantern.store.backup.BackupRoutes;
 import dev.lantern.store.storage.StorageEngine;
 import dev.lantern.store.warmup.LeaderWarmUp;
+import dev.lantern.store.warmup.RoleObserver;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -39,24 +39,18 @@ public final class StoreProcess {
   public static void start(NodeRuntime runtime) throws IOException {
     StorageEngine storageEngine =
         new StorageEngine(runtime.getNode().dataDirectory().resolve(SHARDS_DIRECTORY));
+    ClassPreloader.initializeJars(
+        StoreProcess.class, PaymentShard.class, ReplicaNode.class, NodeRuntime.class);
     storageEngine.registerMetrics(runtime.getMetrics());
     runtime.addShutdownHook(storageEngine::close);
     ReplicaNode node =
         ReplicaProcess.startReplicas(runtime, new StoreProcess(runtime, storageEngine)::openShard);
     new BackupRoutes(runtime, node).addRoutes();
+    RoleObserver roles = new RoleObserver();
     WarmUpRunner.startThread(
         () -> new LeaderWarmUp(runtime.getConfiguration().acquirers()),
-        () -> isOnlyFollowing(node),
-        () -> false);
-  }
-
-  private static boolean isOnlyFollowing(ReplicaNode node) {
-    List<ReplicaReport> replicas = node.createReport().getReplicasList();
-    return !replicas.isEmpty()
-        && replicas.stream()
-            .allMatch(replica ->
-                replica.getRole() == ReplicaRole.REPLICA_ROLE_FOLLOWER
-                    && replica.getCommitIndex() > 0);
+        () -> roles.observeReplicas(node.createReport().getReplicasList()),
+        roles::isWarm);
   }
 
   private StateMachine openShard(int shard, ReplicaNode.Loop loop) {

@@ -120,7 +120,7 @@ public final class WarmUpRunner {
     }
   }
 
-  private static boolean hasOptimizingCompiler() {
+  static boolean hasOptimizingCompiler() {
     return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
         .getVMOption("TieredStopAtLevel")
         .getValue()

@@ -5,6 +5,7 @@ import dev.lantern.gateway.admission.RequestBudget;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
+import dev.lantern.replication.cluster.GatewayMode;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -14,30 +15,34 @@ import java.util.function.Predicate;
 /**
  * A bounded queue of requests that wait for the gateway's lease (E3). Nothing is written yet.
  *
- * <p>New requests do not join the queue once the lease is there, and the queue is released with the
- * loop's spare time. A backlog therefore delays only itself (journal/takeover-gap.md).
+ * <p>New requests do not join the queue once the lease is there. The queue is released in the
+ * loop's spare time, at a rate that starts low, while the shards elect leaders and the JIT
+ * compiles, and then rises. A backlog therefore delays only itself (journal/takeover-gap.md).
  */
 final class HeldRequests {
-  /** The loop serves its sockets between two batches. */
-  private static final int BATCH_SIZE = 32;
+  private static final long BATCH_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
-  private static final int BUSY_LOOP_BATCH_SIZE = 2;
+  /** A loop that starts a batch this late has no time to spare. */
+  private static final long BUSY_LOOP_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-  /** A loop whose other work between two batches takes this long has no time to spare. */
-  private static final long BUSY_LOOP_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+  /** A batch grows by one request in this time. */
+  private static final long BATCH_GROWTH_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
 
+  private static final int MIN_BATCH_SIZE = 2;
   private static final int MAX_EXPIRIES_PER_BATCH = 256;
 
   /**
    * A request that has not been served.
    *
    * @param isForwarded whether it came from a gateway of the other site
+   * @param arrivalMode the gateway's mode when it arrived
    * @param deadlineNanos when it is refused, if it is still held
    */
   record Entry(
       MerchantRequest request,
       Consumer<MerchantResponse> responder,
       boolean isForwarded,
+      GatewayMode arrivalMode,
       long deadlineNanos) {}
 
   private final Scheduler scheduler;
@@ -45,6 +50,7 @@ final class HeldRequests {
   private final Queue<Entry> entries = new ArrayDeque<>();
   private final RequestBudget budget;
   private boolean isBatchScheduled;
+  private long releaseStartNanos;
 
   /** {@code dispatcher} serves, forwards or refuses an entry, or returns false to keep it. */
   HeldRequests(Scheduler scheduler, int maxCount, Predicate<Entry> dispatcher) {
@@ -58,10 +64,11 @@ final class HeldRequests {
     return budget.tryAcquire(entry.request().getSizeBytes()) && entries.add(entry);
   }
 
-  /** Dispatches entries, oldest first, until one has to stay. */
+  /** Starts to dispatch entries, oldest first, until one has to stay. */
   void dispatchRequests() {
     if (!isBatchScheduled) {
-      dispatchBatch(BATCH_SIZE);
+      releaseStartNanos = scheduler.getMonotonicNanos();
+      dispatchBatch(MIN_BATCH_SIZE);
     }
   }
 
@@ -69,34 +76,35 @@ final class HeldRequests {
     return entries.size();
   }
 
-  private void dispatchBatch(int batchSize) {
+  private void dispatchBatch(long batchSize) {
     isBatchScheduled = false;
-    refuseExpiredEntries();
-    for (int count = 0; count < batchSize; count++) {
-      if (entries.isEmpty() || !dispatcher.test(entries.element())) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    int releasedCount = 0;
+    int expiredCount = 0;
+    while (releasedCount < batchSize && expiredCount < MAX_EXPIRIES_PER_BATCH) {
+      if (entries.isEmpty()) {
         return;
       }
-      removeEntry();
+      if (nowNanos - entries.element().deadlineNanos() >= 0) {
+        expiredCount++;
+        removeEntry().responder().accept(ApiError.NOT_ACTIVE.createResponse());
+      } else if (dispatcher.test(entries.element())) {
+        releasedCount++;
+        removeEntry();
+      } else {
+        return;
+      }
     }
     isBatchScheduled = true;
-    long endNanos = scheduler.getMonotonicNanos();
-    // A timer, unlike a plain task, runs only after the loop has polled its sockets.
-    scheduler.schedule(
-        1,
-        () -> {
-          boolean isBusy = scheduler.getMonotonicNanos() - endNanos >= BUSY_LOOP_NANOS;
-          dispatchBatch(isBusy ? BUSY_LOOP_BATCH_SIZE : BATCH_SIZE);
-        });
+    long dueNanos = scheduler.getMonotonicNanos() + BATCH_PERIOD_NANOS;
+    scheduler.schedule(BATCH_PERIOD_NANOS, () -> dispatchBatch(computeBatchSize(dueNanos)));
   }
 
-  private void refuseExpiredEntries() {
+  private long computeBatchSize(long dueNanos) {
     long nowNanos = scheduler.getMonotonicNanos();
-    for (int count = 0; count < MAX_EXPIRIES_PER_BATCH; count++) {
-      if (entries.isEmpty() || nowNanos - entries.element().deadlineNanos() < 0) {
-        return;
-      }
-      removeEntry().responder().accept(ApiError.NOT_ACTIVE.createResponse());
-    }
+    return nowNanos - dueNanos >= BUSY_LOOP_LAG_NANOS
+        ? MIN_BATCH_SIZE
+        : MIN_BATCH_SIZE + (nowNanos - releaseStartNanos) / BATCH_GROWTH_NANOS;
   }
 
   private Entry removeEntry() {

@@ -28,6 +28,9 @@ public final class RequestDispatcher implements MerchantHandler {
      */
     boolean isReady();
 
+    /** Returns whether a majority of the witnesses has responded lately. */
+    boolean reachesWitnesses();
+
     /** Returns whether the process is shutting down. */
     boolean isStopping();
 
@@ -53,6 +56,12 @@ public final class RequestDispatcher implements MerchantHandler {
   private static final long FORWARDING_GRACE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final long CONNECTION_CLOSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /**
+   * Lets the load balancer notice that an outgoing gateway is not ready before merchants reconnect.
+   * A takeover that is withdrawn within this time costs no connection.
+   */
+  private static final long OUTGOING_CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final Scheduler scheduler;
   private final Lease lease;
@@ -103,8 +112,11 @@ public final class RequestDispatcher implements MerchantHandler {
         && (mode == GatewayMode.DRAINING || mode == GatewayMode.INCOMING)) {
       forwardingEndNanos = scheduler.getMonotonicNanos() + FORWARDING_GRACE_NANOS;
     }
+    if (newMode == GatewayMode.OUTGOING) {
+      nextConnectionCloseNanos = scheduler.getMonotonicNanos() + OUTGOING_CLOSE_DELAY_NANOS;
+    }
     mode = newMode;
-    hasMisdirectedConnections = newMode == GatewayMode.STANDBY;
+    hasMisdirectedConnections = isOtherSitePreferred();
     if (newMode == GatewayMode.STANDBY) {
       refuseServedRequests();
     }
@@ -121,7 +133,7 @@ public final class RequestDispatcher implements MerchantHandler {
       responder.accept(headers.addHeaders(response, null));
     } else {
       requestCount++;
-      hasMisdirectedConnections |= mode == GatewayMode.STANDBY;
+      hasMisdirectedConnections |= isOtherSitePreferred();
       acceptRequest(request, responder, false);
     }
   }
@@ -147,6 +159,10 @@ public final class RequestDispatcher implements MerchantHandler {
     return unansweredCount;
   }
 
+  private boolean isOtherSitePreferred() {
+    return mode == GatewayMode.STANDBY || mode == GatewayMode.OUTGOING;
+  }
+
   private void acceptRequest(
       MerchantRequest request, Consumer<MerchantResponse> responder, boolean isForwarded) {
     long arrivalNanos = scheduler.getMonotonicNanos();
@@ -162,26 +178,20 @@ public final class RequestDispatcher implements MerchantHandler {
         };
     long timeoutNanos = isForwarded ? FORWARDED_HOLD_TIMEOUT_NANOS : HOLD_TIMEOUT_NANOS;
     HeldRequests.Entry entry =
-        new HeldRequests.Entry(request, finisher, isForwarded, arrivalNanos + timeoutNanos);
+        new HeldRequests.Entry(request, finisher, isForwarded, mode, arrivalNanos + timeoutNanos);
     if (!dispatchRequest(entry) && !heldRequests.holdRequest(entry)) {
       finisher.accept(ApiError.NOT_ACTIVE.createResponse());
     }
   }
 
-  /** Returns false if {@code entry} should wait. A forwarded request is never forwarded again. */
+  /** Returns false if {@code entry} should wait. */
   private boolean dispatchRequest(HeldRequests.Entry entry) {
     long epoch = lease.getValidEpoch();
     if (mode == GatewayMode.SERVING && epoch != Lease.NO_EPOCH && api.isLoaded()) {
       serveRequest(entry.request(), entry.responder(), epoch);
       return true;
     }
-    long nowNanos = scheduler.getMonotonicNanos();
-    boolean isForwarding =
-        mode == GatewayMode.DRAINING
-            || (mode == GatewayMode.STANDBY && nowNanos - forwardingEndNanos < 0);
-    if (isForwarding
-        && !entry.isForwarded()
-        && forwarder.forwardRequest(entry.request(), entry.responder())) {
+    if (shouldForward(entry) && forwarder.forwardRequest(entry.request(), entry.responder())) {
       return true;
     }
     // A forwarded request can arrive before the view that makes this site the incoming one.
@@ -190,6 +200,19 @@ public final class RequestDispatcher implements MerchantHandler {
       entry.responder().accept(ApiError.NOT_ACTIVE.createResponse());
     }
     return !mayWait;
+  }
+
+  /** No approval may leave a site that has lost the witnesses, not even the other site's (E1). */
+  private boolean shouldForward(HeldRequests.Entry entry) {
+    return !entry.isForwarded()
+        && switch (mode) {
+          case DRAINING -> true;
+          case STANDBY ->
+              entry.arrivalMode() == GatewayMode.OUTGOING
+                  ? host.reachesWitnesses()
+                  : scheduler.getMonotonicNanos() - forwardingEndNanos < 0;
+          case SERVING, OUTGOING, INCOMING -> false;
+        };
   }
 
   private void serveRequest(
@@ -212,7 +235,8 @@ public final class RequestDispatcher implements MerchantHandler {
 
   /**
    * A client that keeps its connection to a standby gateway would never reach the active site, so
-   * the connections are closed when the gateway is deposed and whenever one of them is used.
+   * the connections are closed when the gateway is outgoing or deposed, and whenever one of them is
+   * used.
    */
   private void runTick() {
     heldRequests.dispatchRequests();

@@ -22,6 +22,7 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.OutcomeResponse;
 import dev.lantern.payments.proto.RecordOutcome;
+import dev.lantern.payments.proto.Rejection;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BooleanSupplier;
@@ -30,17 +31,20 @@ import java.util.function.Predicate;
 
 /**
  * Answers in place of the shard leaders and the acquirers during the warm-up, with the mixture of
- * results that follows a takeover: grants, replays, pending payments, declines and voids.
+ * results that follows a takeover: grants, replays, pending payments, declines, voids and reused
+ * keys.
  */
 final class SyntheticBackend implements AcquirerPort, AcquirerRouter {
   private static final String APPROVAL_CODE = "123456";
   private static final String ISO_DECLINE_CODE = "05";
+  private static final int REJECTION_INTERVAL = 100;
   private static final Outcome[] REPLAYED_OUTCOMES = {
     Outcome.APPROVED, Outcome.PENDING, Outcome.APPROVED, Outcome.DECLINED, Outcome.VOIDED
   };
 
   private final Scheduler scheduler;
   private long sequence;
+  private long intentCount;
 
   SyntheticBackend(Scheduler scheduler, Rpc rpc, int paymentShardCount) {
     this.scheduler = scheduler;
@@ -110,6 +114,12 @@ final class SyntheticBackend implements AcquirerPort, AcquirerRouter {
   }
 
   private Message answerIntent(int shard, BeginIntent request) {
+    if (++intentCount % REJECTION_INTERVAL == 0) {
+      return BeginIntentResponse.newBuilder()
+          .setStatus(BeginIntentResponse.Status.REJECTED)
+          .setRejection(Rejection.KEY_REUSED)
+          .build();
+    }
     Operation grant =
         Operation.newBuilder()
             .setReference(References.createReference(shard, ++sequence))

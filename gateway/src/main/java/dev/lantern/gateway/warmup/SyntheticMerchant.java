@@ -26,6 +26,10 @@ import java.util.function.IntConsumer;
 /** Sends made-up payments over one connection, in the encodings that merchants use. */
 final class SyntheticMerchant {
   private static final int MAX_RESPONSE_BYTES = 64 * 1024;
+
+  /** A connection starts with a burst that exceeds the loop's time slice, as after a takeover. */
+  private static final int BURST_STREAM_COUNT = 200;
+
   private static final int STREAM_COUNT = 16;
   private static final String FORM_BODY =
       """
@@ -124,14 +128,15 @@ final class SyntheticMerchant {
   private final class Http2Merchant extends Http2Client {
     @Override
     protected void handleHandshake() {
-      for (int count = 0; count < STREAM_COUNT && unsentCount > 0; count++) {
+      for (int count = 0; count < BURST_STREAM_COUNT && unsentCount > 0; count++) {
         sendRequest();
       }
     }
 
     @Override
     protected void handleResponse(int streamId, Http2Headers headers, byte[] body) {
-      if (recordResponse(Integer.parseInt(headers.status().toString()))) {
+      if (recordResponse(Integer.parseInt(headers.status().toString()))
+          && unansweredCount - unsentCount < STREAM_COUNT) {
         sendRequest();
       }
     }

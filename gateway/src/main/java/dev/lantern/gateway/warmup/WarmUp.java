@@ -219,6 +219,11 @@ public final class WarmUp implements WarmUpRunner.Workload {
     }
 
     @Override
+    public boolean reachesWitnesses() {
+      return false;
+    }
+
+    @Override
     public boolean isStopping() {
       return false;
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.gateway.http.MerchantRequest;
+import dev.lantern.replication.cluster.GatewayMode;
 import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.ArrayList;
@@ -11,14 +12,14 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class HeldRequestsTest {
-  private static final int REQUEST_COUNT = 200;
+  private static final int REQUEST_COUNT = 10_000;
 
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedProcess process = world.startProcess("gateway");
   private final List<HeldRequests.Entry> dispatchedEntries = new ArrayList<>();
   private final List<Integer> refusalStatuses = new ArrayList<>();
   private final HeldRequests held =
-      new HeldRequests(process, REQUEST_COUNT, this::dispatchAndPause);
+      new HeldRequests(process, REQUEST_COUNT, dispatchedEntries::add);
 
   HeldRequestsTest() {
     MerchantRequest.Head head = new MerchantRequest.Head("POST", "/", null, null, null, null);
@@ -28,38 +29,51 @@ final class HeldRequestsTest {
               new MerchantRequest(head, new byte[0]),
               response -> refusalStatuses.add(response.getStatus()),
               false,
+              GatewayMode.INCOMING,
               process.getMonotonicNanos() + MILLISECONDS.toNanos(5_000)));
     }
     held.dispatchRequests();
   }
 
   @Test
+  void releasesSlowlyAtFirstAndEverythingWithinThreeSeconds() {
+    runFor(500);
+    assertThat(dispatchedEntries).hasSizeBetween(250, 500);
+
+    runFor(2_500);
+    assertThat(dispatchedEntries).hasSize(REQUEST_COUNT);
+  }
+
+  @Test
   void releasesLessWhileTheLoopIsBusy() {
-    assertThat(dispatchedEntries).hasSize(32);
-    runBatchAfter(10);
-    assertThat(dispatchedEntries).hasSize(34);
-    runBatchAfter(1);
-    assertThat(dispatchedEntries).hasSize(66);
+    runFor(1_201);
+    dispatchedEntries.clear();
+
+    keepLoopBusyFor(10);
+    assertThat(dispatchedEntries).hasSize(2);
+    runFor(4);
+    assertThat(dispatchedEntries).hasSize(2 + 12);
   }
 
   @Test
   void refusesWhatABusyLoopHasNotReleasedByItsDeadline() {
-    runBatchAfter(5_000);
+    keepLoopBusyFor(5_000);
+    runFor(200);
 
-    assertThat(dispatchedEntries).hasSize(32);
-    assertThat(refusalStatuses).hasSize(REQUEST_COUNT - 32).containsOnly(503);
+    assertThat(dispatchedEntries).hasSize(2);
+    assertThat(refusalStatuses).hasSize(REQUEST_COUNT - 2).containsOnly(503);
     assertThat(held.getCount()).isZero();
   }
 
   /** Pausing the process stands for the loop's other work, which delays the next batch. */
-  private boolean dispatchAndPause(HeldRequests.Entry entry) {
+  private void keepLoopBusyFor(long millis) {
     process.pause();
-    return dispatchedEntries.add(entry);
-  }
-
-  private void runBatchAfter(long delayMillis) {
-    world.runFor(MILLISECONDS.toNanos(delayMillis));
+    runFor(millis);
     process.resume();
     world.runFor(1);
+  }
+
+  private void runFor(long millis) {
+    world.runFor(MILLISECONDS.toNanos(millis));
   }
 }

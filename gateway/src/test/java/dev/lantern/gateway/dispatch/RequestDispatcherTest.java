@@ -130,7 +130,7 @@ final class RequestDispatcherTest {
     assertThat(standby.submissionCount).isZero();
 
     standby.startServing(2);
-    runFor(1_100);
+    runFor(2_000);
     assertThat(standby.getStatuses().stream().filter(status -> status == 200).count())
         .isEqualTo(SimulatedGateway.MAX_REQUEST_COUNT);
     assertThat(standby.dispatcher.getUnansweredCount()).isZero();
@@ -147,6 +147,51 @@ final class RequestDispatcherTest {
     assertThat(standby.getStatuses()).containsExactly(200);
     assertThat(active.submissionCount).isEqualTo(1);
     assertThat(standby.connectionCloseCount).isEqualTo(1);
+  }
+
+  @Test
+  void anOutgoingGatewayForwardsWhatItHeldOnceDeposedAndRefusesLaterRequests() {
+    active.dispatcher.updateMode(GatewayMode.OUTGOING);
+    active.sendPayment();
+    runFor(900);
+    assertThat(active.responses).isEmpty();
+    assertThat(active.connectionCloseCount).isEqualTo(1);
+
+    active.stopServing();
+    active.sendPayment();
+    runFor(200);
+    standby.startServing(2);
+    otherStandby.startServing(2);
+    runFor(1_200);
+
+    assertThat(active.getStatuses()).containsExactly(503, 200);
+    assertThat(active.submissionCount).isZero();
+  }
+
+  @Test
+  void anOutgoingGatewayWithoutWitnessesForwardsNothing() {
+    standby.startServing(2);
+    otherStandby.startServing(2);
+    active.dispatcher.updateMode(GatewayMode.OUTGOING);
+    active.sendPayment();
+    active.reachesWitnesses = false;
+    active.stopServing();
+
+    assertThat(active.getStatuses()).containsExactly(503);
+  }
+
+  @Test
+  void aTakeoverThatIsSoonWithdrawnCostsTheActiveSiteNoRequestAndNoConnection() {
+    active.sendPayment();
+    active.dispatcher.updateMode(GatewayMode.OUTGOING);
+    active.sendPayment();
+    runFor(150);
+    active.dispatcher.updateMode(GatewayMode.SERVING);
+    runFor(1_200);
+
+    assertThat(active.getStatuses()).containsExactly(200, 200);
+    assertThat(active.submissionCount).isEqualTo(2);
+    assertThat(active.connectionCloseCount).isZero();
   }
 
   @Test

@@ -58,6 +58,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   FindOperationResponse findResponse = FindOperationResponse.getDefaultInstance();
   int submissionCount;
   int connectionCloseCount;
+  boolean reachesWitnesses = true;
 
   SimulatedGateway(SimulatedProcess process, Topology topology, boolean isLiveMode) {
     this.process = process;
@@ -149,6 +150,11 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   @Override
   public boolean isReady() {
     throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public boolean reachesWitnesses() {
+    return reachesWitnesses;
   }
 
   @Override

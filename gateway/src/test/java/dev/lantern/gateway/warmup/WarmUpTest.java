@@ -21,7 +21,7 @@ final class WarmUpTest {
       warmUp.runRound();
 
       Map<Integer, Integer> responseCounts = warmUp.getResponseCountsByStatus();
-      assertThat(responseCounts).containsOnlyKeys(200, 202, 402);
+      assertThat(responseCounts).containsOnlyKeys(200, 202, 400, 402);
       assertThat(responseCounts.values().stream().mapToInt(count -> count).sum()).isEqualTo(900);
     }
   }

@@ -44,6 +44,7 @@ public final class GatewayWitnessClient {
   private final Lease lease;
   private final ResponseTracker storeResponses = new ResponseTracker(MAX_UNANSWERED_PROBE_PERIODS);
   private final Map<String, Long> shareExpiryNanosByWitness = new HashMap<>();
+  private int nextStoreIndex;
   private long shareEpoch;
   // Shares of epochs up to revokedEpoch are ignored; stoppedEpoch follows once the loops agree.
   private long revokedEpoch;
@@ -53,6 +54,7 @@ public final class GatewayWitnessClient {
   private long pendingTakeoverEndNanos;
   private volatile GatewayMode mode = GatewayMode.STANDBY;
   private volatile boolean isReady;
+  private volatile boolean reachesWitnesses;
 
   /**
    * Starts to report. {@code scheduler} and {@code network} belong to the control loop, and {@code
@@ -93,13 +95,32 @@ public final class GatewayWitnessClient {
     return isReady;
   }
 
+  /** Returns whether a majority of the witnesses has responded lately. */
+  public boolean reachesWitnesses() {
+    return reachesWitnesses;
+  }
+
   private void runPeriod() {
     for (Topology.Node store : topology.getNodes(Role.STORE, site)) {
       storeResponses.recordPeriod(store.name());
       network.send(Address.ofControlLoop(store.name()), StoreProbe.getDefaultInstance());
     }
+    if (!link.reachesMajority()) {
+      requestViewFromOtherSite();
+    }
     refreshMode();
     sendReport();
+  }
+
+  /** The results of the payments in flight must reach the next epoch's leaders (P4). */
+  private void requestViewFromOtherSite() {
+    List<Topology.Node> stores = topology.getNodes(Role.STORE, site.getOtherSite());
+    if (!stores.isEmpty()) {
+      nextStoreIndex = (nextStoreIndex + 1) % stores.size();
+      network.send(
+          Address.ofControlLoop(stores.get(nextStoreIndex).name()),
+          StoreProbe.newBuilder().setViewRevision(link.getView().getRevision()).build());
+    }
   }
 
   private void sendReport() {
@@ -175,12 +196,13 @@ public final class GatewayWitnessClient {
   private void refreshMode() {
     ClusterView view = link.getView();
     GatewayMode previousMode = mode;
+    reachesWitnesses = link.reachesMajority();
     mode = selectMode(view);
     isReady =
         switch (mode) {
           case SERVING, DRAINING -> !view.getIsolatedGatewaysList().contains(node);
           case INCOMING -> view.getPhase() != EpochPhase.EPOCH_PHASE_DRAINING;
-          case STANDBY -> false;
+          case OUTGOING, STANDBY -> false;
         };
     if (mode != previousMode) {
       host.updateMode(mode);
@@ -189,16 +211,19 @@ public final class GatewayWitnessClient {
 
   private GatewayMode selectMode(ClusterView view) {
     EpochPhase phase = view.getPhase();
+    boolean expectsTakeover =
+        isTakeoverPending && scheduler.getMonotonicNanos() - pendingTakeoverEndNanos < 0;
     if (lease.isValid(view.getEpoch())) {
-      return phase == EpochPhase.EPOCH_PHASE_DRAINING ? GatewayMode.DRAINING : GatewayMode.SERVING;
+      if (phase == EpochPhase.EPOCH_PHASE_DRAINING) {
+        return GatewayMode.DRAINING;
+      }
+      return expectsTakeover ? GatewayMode.OUTGOING : GatewayMode.SERVING;
     }
     boolean expectsLease =
         isOwnSite(view.getActiveSite())
             ? phase != EpochPhase.EPOCH_PHASE_REVOKING
-            : isOwnSite(view.getIncomingSite())
-                || (isTakeoverPending
-                    && scheduler.getMonotonicNanos() - pendingTakeoverEndNanos < 0);
-    return expectsLease && link.reachesMajority() ? GatewayMode.INCOMING : GatewayMode.STANDBY;
+            : isOwnSite(view.getIncomingSite()) || expectsTakeover;
+    return expectsLease && reachesWitnesses ? GatewayMode.INCOMING : GatewayMode.STANDBY;
   }
 
   private boolean isOwnSite(String label) {

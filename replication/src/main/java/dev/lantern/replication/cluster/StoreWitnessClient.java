@@ -9,6 +9,7 @@ import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.StoreProbe;
 import dev.lantern.replication.proto.StoreProbeResponse;
 import dev.lantern.replication.proto.StoreReport;
+import dev.lantern.replication.proto.ViewUpdate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -29,7 +30,12 @@ public final class StoreWitnessClient {
     this.link = new WitnessLink(scheduler, network, topology, onView, (_, _) -> {});
     network.register(
         StoreProbe.getDefaultInstance(),
-        (source, _) -> network.send(source, StoreProbeResponse.getDefaultInstance()));
+        (source, probe) -> {
+          network.send(source, StoreProbeResponse.getDefaultInstance());
+          if (probe.hasViewRevision() && probe.getViewRevision() < link.getView().getRevision()) {
+            network.send(source, ViewUpdate.newBuilder().setView(link.getView()).build());
+          }
+        });
     scheduler.schedulePeriodically(
         WitnessLink.REPORT_PERIOD_NANOS,
         () -> link.sendReport(NodeReport.newBuilder().setStore(reportSupplier.get())));

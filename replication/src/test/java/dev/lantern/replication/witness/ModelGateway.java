@@ -17,6 +17,7 @@ final class ModelGateway implements GatewayHost {
   final GatewayWitnessClient client;
   final List<GatewayMode> modes = new ArrayList<>();
   List<String> reachableAcquirers = ACQUIRERS;
+  ClusterView view = ClusterView.getDefaultInstance();
   boolean receivesRequests;
   int requestsPerReport = 1;
   int inFlightCount;
@@ -36,6 +37,7 @@ final class ModelGateway implements GatewayHost {
   @Override
   public void updateView(ClusterView view) {
     cluster.checker.recordView(view);
+    this.view = view;
   }
 
   @Override

@@ -204,6 +204,33 @@ class TakeoverTest {
   }
 
   @Test
+  void theActiveSiteHoldsRequestsOnlyWhileItsFaultIsBeingConfirmed() {
+    GatewayWitnessClient active = cluster.getGateway("a-gateway-1").client;
+    setAcquirers("a", List.of());
+    assertNoTakeoverFor(500);
+    assertThat(active.getMode()).isEqualTo(GatewayMode.OUTGOING);
+    assertThat(active.isReady()).isFalse();
+
+    setAcquirers("a", ModelGateway.ACQUIRERS);
+    assertNoTakeoverFor(400);
+    assertThat(active.getMode()).isEqualTo(GatewayMode.SERVING);
+    assertThat(active.isReady()).isTrue();
+  }
+
+  @Test
+  void aGatewayWithoutWitnessesLearnsTheNewLeadersFromTheOtherSite() {
+    ModelGateway deposed = cluster.getGateway("a-gateway-1");
+    deposed.modes.clear();
+    cluster.cutBothWays("a-", "witness");
+    assertTakeover(2000, "no gateway");
+
+    cluster.runFor(300);
+    assertThat(deposed.view).isEqualTo(cluster.getView());
+    assertThat(deposed.modes).containsExactly(GatewayMode.OUTGOING, GatewayMode.STANDBY);
+    assertThat(deposed.client.reachesWitnesses()).isFalse();
+  }
+
+  @Test
   void theStandbyStopsHoldingIfTheWitnessesCannotWithdrawAPendingTakeover() {
     GatewayWitnessClient standby = cluster.getGateway("b-gateway-1").client;
     cluster.pauseNodes("a-");
