@@ -36,8 +36,23 @@ slowest fault under 3 s, so it is the default.
 Overload at the default: 8,000/s (the machine's capacity was about 8,200/s) and 20,000/s offered, 45 s
 each, caused no takeover and no leader appointment. A later run of 30 minutes at 6,000/s saturated an 8-core
 machine (1.4 million refusals, p99 3.5 s). It had no takeover, and the standby's gateway never saw one pending.
-The other two lease lengths were not run at peak, where the default's new leaders serve 1.8 s after `kill`
-(takeover-gap.md).
+
+## At peak
+
+Each length once, on an 8-core virtual machine with one gateway and one store a site, 4 shards and
+`--direct-links true`: dd5b35a with other values in `WitnessTimings`. The load was 12,000/s for 290 s, then
+96,000/s for 100 s, about three times what the machine served, then 12,000/s and `kill`.
+
+| Lease, confirmation | Takeovers at peak | Served in the overload | Takeovers in it | Standby serving after `kill` |
+| --- | --- | --- | --- | --- |
+| 0.8 s, 0.2 s | 0 | 33,000/s | 0 | 0.90 s |
+| **1.5 s, 0.9 s** | 0 | 27,000/s | 0 | 1.76 s |
+| 2.5 s, 1.9 s | 0 | 35,000/s | 0 | 2.69 s |
+
+No run had even a pending takeover, a new leader or a lease that lapsed. The guess was that 0.8 s would fail
+under overload, but reports and renewals have their own thread, and load alone never silences them for 0.6 s.
+What separates the lengths is a stall of the whole site, as in the first table: 0.8 s would save 0.9 s in a real
+takeover, and put 10,000 payments in doubt after any stall of a second. The default stays.
 
 ## Other defences against false takeovers
 

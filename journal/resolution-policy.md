@@ -101,7 +101,36 @@ The first version had a 40 ms margin and ran at 90%. `BatchCloseTest` rejected i
 when the drain margin starts, the slower lane made the close void approved sales. At 94% the six lanes send at
 most 480 in any second, so the worst case is 495.
 
-## Check with real processes
+## At peak, with real processes
+
+The same policies (b839c8f's change, applied to dd5b35a) at the full 12,000/s, with the acquirers' real
+limits and lags. One run each on an 8-core virtual machine: one gateway and one store a site, 4 shards,
+`--direct-links true`, `kill a`. Merchants retried with their SDK's backoff, without a storm. Times are seconds
+from the fault to the decision in the ledger.
+
+| | Inquire first | Void first |
+| --- | --- | --- |
+| In doubt | 11,957 | 11,063 |
+| Final answer: mean, last | 29.6, 112.1 | 1.9, 1.9 |
+| Last answer at a, b, c, d, e, f | 18.1, 27.2, 41.5, 36.6, 53.3, 112.1 | 1.9 at each |
+| Last reversal that matched | None needed | 74.1 |
+| Approved by the acquirer, and lost | **0 of 10,678** | **9,816 of 9,816** |
+| Inquiries, none rate-limited | 14,368 | 2,045 |
+
+For the order, a second generator sent four fifths of the payments and was killed with the site, so that only
+a fifth of the payments in doubt were retried.
+
+| Mean wait | Retried payments | The others | Last answer |
+| --- | --- | --- | --- |
+| A fifth retry, arrival order | 28.0 | 28.0 | 109.6 |
+| A fifth retry, retried payments first | 17.0 | 31.9 | 111.5 |
+| All retry, arrival order | 29.6 | | 112.1 |
+| All retry, retried payments first | 29.3 | | 111.7 |
+
+Both agree with the simulation, and the choices stand. This small cluster needed 7.6 s and more to serve new
+payments promptly again when all the load continued.
+
+## An earlier check with real processes
 
 One run for each fault, on an otherwise idle 8-core VM with one store and one gateway a site. It
 cannot carry 12,000 payments a second, so both the load (4,800/s) and the acquirers' limits were
