@@ -7,19 +7,12 @@ import dev.lantern.sandbox.load.LoadProfile;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 
 /** {@code lantern bench throughput}. */
 @Command(
     name = "throughput",
     description = "Offer a fixed rate; measure added latency, and CPU and disk for each payment.")
 final class ThroughputCommand extends BenchmarkCommand {
-  /** Off by default because it needs 24 cores. It shortens the tail at high rates. */
-  @Option(
-      names = "--pin-loops",
-      description = "Give each worker loop of the stores and the active gateways a different core.")
-  private boolean shouldPinLoops;
-
   ThroughputCommand() {
     super(
         new LoadProfile()
@@ -30,6 +23,6 @@ final class ThroughputCommand extends BenchmarkCommand {
 
   @Override
   BenchmarkResult runBenchmark(BenchmarkRun run) throws IOException, InterruptedException {
-    return ThroughputBenchmark.run(run, shouldPinLoops);
+    return ThroughputBenchmark.run(run);
   }
 }

@@ -10,18 +10,11 @@ import java.util.Map;
 public final class ThroughputBenchmark {
   private ThroughputBenchmark() {}
 
-  /** Runs the benchmark, with {@link LoopPinning} if {@code shouldPinLoops}. */
-  public static BenchmarkResult run(BenchmarkRun run, boolean shouldPinLoops)
-      throws IOException, InterruptedException {
+  public static BenchmarkResult run(BenchmarkRun run) throws IOException, InterruptedException {
     ResourceUsage usageAtStart;
     ResourceUsage usageAtEnd;
     LoadReport report;
     try (LoadRun load = run.startLoad()) {
-      if (shouldPinLoops) {
-        // A thread inherits the cores of its creator, so the loops first start their I/O threads.
-        BenchmarkRun.sleepUntil((System.currentTimeMillis() + load.getMeasurementStartMs()) / 2);
-        LoopPinning.pinBusyLoops(run.cluster().getManifest());
-      }
       BenchmarkRun.sleepUntil(load.getMeasurementStartMs());
       usageAtStart = ResourceUsage.measure(run.cluster().getManifest());
       BenchmarkRun.sleepUntil(
@@ -33,7 +26,6 @@ public final class ThroughputBenchmark {
     Map<String, Object> figures = report.getFigures();
     figures.put("site_round_trip_ms", 2 * settings.siteLatencyMs());
     figures.put("direct_links", settings.directLinks());
-    figures.put("pinned_loops", shouldPinLoops);
     figures.put("acquirer_limit_scale", settings.acquirerLimitScale());
     figures.putAll(
         usageAtEnd.getFiguresSince(
