@@ -137,7 +137,7 @@ The review left these open. Other models fixed them. The test marked * was also 
 
 | Severity | Finding | Fix | Test |
 | --- | --- | --- | --- |
-| Medium | The merchant and peer ports had no limit on connections for each client. | At most 1,024 unauthenticated peer connections from one address. A gateway sees only its load balancer, so the limit of 4,000 for a merchant's address is in the global one. | `PeerTransportTest`, `GlobalLoadBalancerIT` |
+| Medium | The merchant and peer ports had no limit on connections for each client. | At most 1,024 unauthenticated peer connections from one address. A gateway sees only its load balancer, so the limit of 4,000 for a merchant's address is in the global one. | `PeerAcceptorTest`, `GlobalLoadBalancerIT` |
 | Medium | A request or response that did not parse halted its receiver. | It counts as lost. | `MalformedRpcTest` |
 | Medium | Nothing read cold data in the background, so two replicas could be damaged before either was noticed. | [A scrub](storage-engine.md#scrub). | |
 | Low | If damage erased a journal's last frame, and that was a truncation which had already freed a segment, the recovered log started at an uncommitted entry. | A segment is kept until the truncation is behind the first frame of a later segment, whose loss recovery detects. The open segment ends early if that frees space. The recovery property is strict again. | `JournalRecoveryTest`* |

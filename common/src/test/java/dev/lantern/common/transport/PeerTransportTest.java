@@ -28,8 +28,6 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -164,27 +162,6 @@ class PeerTransportTest {
         assertThat(input.available()).isZero();
         spared.getOutputStream().write(0);
         assertThat(input.read()).isEqualTo(TLS_HANDSHAKE_RECORD_TYPE);
-      }
-    }
-  }
-
-  @Test
-  void limitsTheUnauthenticatedConnectionsOfOneClient() throws Exception {
-    InetSocketAddress port = startNode("a-gateway").getNode().peer().listen().toSocketAddress();
-    InetAddress client = InetAddress.getByName("127.0.0.99");
-    List<Socket> sockets = new ArrayList<>();
-    try {
-      while (sockets.size() <= UnauthenticatedConnections.MAX_COUNT_PER_CLIENT) {
-        sockets.add(new Socket(port.getAddress(), port.getPort(), client, 0));
-      }
-
-      sockets.getLast().setSoTimeout(Dialer.HANDSHAKE_TIMEOUT_MILLIS / 2);
-      assertThat(sockets.getLast().getInputStream().read()).isEqualTo(-1);
-      NodeRuntime peer = startNode("b-store");
-      await().until(() -> isReachable(peer, "a-gateway"));
-    } finally {
-      for (Socket socket : sockets) {
-        socket.close();
       }
     }
   }
@@ -346,7 +323,7 @@ class PeerTransportTest {
     return delivery != null && delivery.bytes().isEmpty() ? pollNonEmptyDelivery() : delivery;
   }
 
-  private static boolean isReachable(NodeRuntime runtime, String peer) {
+  static boolean isReachable(NodeRuntime runtime, String peer) {
     var gauge =
         (GaugeSnapshot) runtime.getMetrics().scrape("lantern_peer_reachable"::equals).get(0);
     return gauge.getDataPoints().stream()
