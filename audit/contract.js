@@ -70,6 +70,30 @@ async function sendPayment(
   };
 }
 
+/**
+ * Sends one form-encoded payment. node:http2 uses Huffman coding and the HPACK dynamic table, which
+ * http2-connection.js does not.
+ * @param {import("node:http2").ClientHttp2Session} session
+ * @param {string} key
+ * @param {{headers?: Record<string, string>, bodySuffix?: string}} [options]
+ */
+async function sendHttp2Payment(session, key, { headers = {}, bodySuffix = "" } = {}) {
+  const stream = session.request(
+    {
+      ":method": "POST",
+      ":path": "/v1/payment_intents",
+      authorization: `Bearer ${cluster.readMerchants()[0].api_key}`,
+      "content-type": "application/x-www-form-urlencoded",
+      "idempotency-key": key,
+      ...headers,
+    },
+    { signal: AbortSignal.timeout(20_000) },
+  );
+  stream.end(`amount=1999&currency=usd&confirm=true&payment_method=pm_card_visa${bodySuffix}`);
+  const [responseHeaders] = await once(stream, "response");
+  return { status: responseHeaders[":status"], body: await text(stream) };
+}
+
 /** @param {string} site */
 const waitUntilServingFrom = (site) =>
   waitUntil(`site ${site} serves`, 30_000, async () => {
@@ -152,6 +176,32 @@ describe("a default sandbox", () => {
     assert.equal((await sendPayment("approved", { fields: { amount: 2000 } })).status, 400);
     assert.notEqual((await sendPayment("Approved")).document.id, first.document.id);
     assert.equal((await sendPayment("")).status, 400);
+  });
+
+  it("keeps an HTTP/2 connection usable after refusals, and leaves their key unused", async (t) => {
+    const session = connect(cluster.readManifest().url, { ca: readCertificate() });
+    t.after(() => session.destroy());
+    const [settings] = await once(session, "remoteSettings");
+    assert.equal(settings.maxConcurrentStreams, 16_384);
+    for (const [expectedStatus, options] of /** @type {const} */ ([
+      [400, { headers: { "stripe-account": "acct_1" } }],
+      [413, { bodySuffix: "&".repeat(256 * 1024) }],
+      [431, { headers: { "x-padding": "x".repeat(16 * 1024) } }],
+    ])) {
+      assert.equal((await sendHttp2Payment(session, "http2", options)).status, expectedStatus);
+    }
+    assert.ok((await readRows("ledger export")).every((row) => row.idempotency_key !== "http2"));
+    // Each body spans two DATA frames.
+    const entries = Array.from({ length: 50 }, (_, index) => [`k${index}`, "v".repeat(500)]);
+    const bodySuffix = entries.map(([name, value]) => `&metadata[${name}]=${value}`).join("");
+    const first = await sendHttp2Payment(session, "http2", { bodySuffix });
+    assert.equal(first.status, 200);
+    assert.deepEqual(JSON.parse(first.body).metadata, Object.fromEntries(entries));
+    const replays = Array.from({ length: 50 }, () =>
+      sendHttp2Payment(session, "http2", { bodySuffix }),
+    );
+    for (const replay of await Promise.all(replays)) assert.deepEqual(replay, first);
+    assert.equal((await sendHttp2Payment(session, "approved")).body, approvedBody);
   });
 
   it("takes card data as JSON, and holds a manual capture", async () => {

@@ -104,6 +104,7 @@ const TIMELINE_MUTATIONS = [
       ],
     }),
   ],
+  ["light-merchants-not-rate-limited", (e) => ({ exchanges: [{ ...e, status: 429 }] })],
   ["inquiries-within-limit", (e) => ({ inquiryTimes: Array(501).fill(e.sentAt) })],
 ];
 

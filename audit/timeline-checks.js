@@ -1,4 +1,4 @@
-// The promises that concern time: fencing, epochs, the length of a takeover and the inquiry limit.
+// The promises that concern time: fencing, epochs, the length of a takeover and the rate limits.
 
 /**
  * @typedef {import("./record.js").Exchange} Exchange
@@ -11,6 +11,7 @@ const MAX_FENCING_MS = 3000;
 const MAX_REFUSAL_MS = 30_000;
 const MAX_INQUIRIES_PER_SECOND = 500;
 const MAX_ADDED_LATENCY_MS = 500;
+const MERCHANT_RATE_INTERVAL_MS = 5000;
 const MAX_ACQUIRER_LATENCY_MS = 2000;
 const MAX_PAYMENT_DURATION_MS = MAX_ACQUIRER_LATENCY_MS + MAX_ADDED_LATENCY_MS;
 
@@ -72,6 +73,24 @@ function getServiceIntervals(timeline) {
     const repair = { type: "recovery", name, startedAt: episode.endedAt, endedAt };
     return [episode, repair].filter((e) => e.type !== "outage" && e.endedAt - e.startedAt >= 1000);
   });
+}
+
+/**
+ * Returns the requests for which no other one was open between MERCHANT_RATE_INTERVAL_MS before the
+ * request and its response.
+ * @param {Exchange[]} exchanges of one merchant
+ */
+function selectIsolatedRequests(exchanges) {
+  let lastReceivedAt = -Infinity;
+  return exchanges
+    .sort((a, b) => a.sentAt - b.sentAt)
+    .filter((e, index, sorted) => {
+      const isIsolated =
+        lastReceivedAt < e.sentAt - MERCHANT_RATE_INTERVAL_MS &&
+        (sorted[index + 1]?.sentAt ?? Infinity) > e.receivedAt;
+      lastReceivedAt = Math.max(lastReceivedAt, e.receivedAt);
+      return isIsolated;
+    });
 }
 
 /** @type {Record<string, (observations: Observations) => Result>} */
@@ -163,6 +182,20 @@ export const TIMELINE_CHECKS = {
       (isLate || hasNotResumed ? result.violations : result.measurements).push(text);
     }
     return result;
+  },
+
+  "light-merchants-not-rate-limited"({ exchanges }) {
+    const refusals = exchanges.filter((e) => e.status === 429);
+    /** @type {Map<string, Exchange[]>} */
+    const exchangesByMerchant = new Map(refusals.map((e) => [e.merchant, []]));
+    exchanges.forEach((e) => exchangesByMerchant.get(e.merchant)?.push(e));
+    const lightCount = [...exchangesByMerchant.values()]
+      .flatMap(selectIsolatedRequests)
+      .filter((e) => e.status === 429).length;
+    const text = `${refusals.length} responses with status 429 to ${exchangesByMerchant.size} merchants, ${lightCount} without another recent request`;
+    return lightCount > 0
+      ? { violations: [text], measurements: [] }
+      : { violations: [], measurements: [text] };
   },
 
   "inquiries-within-limit"({ inquiryTimes }) {
