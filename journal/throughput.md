@@ -160,8 +160,58 @@ Site a ran on three cores of an 8-core machine, and everything else on the other
 | Retired | 22,431, 21,822, 22,338, 22,000 | 22,200/s |
 | No delay | 22,552, 23,469, 21,233, 23,377 | 23,000/s |
 
+## Third round
+
+One sandbox stayed under load while a script switched a variant every 10 s, or gave each of four gateways
+other options. Figures are the medians of 8 s of per-second p50 and p99, in ms. The host took 0 to 22% of
+the CPU time, **which moved p99 more than any variant did**: the same build gave 138 and 167 at 50,000/s with
+1% stolen, and 284 and 506 with 22%. Only samples with at most 3% are quoted.
+
+### Where the time goes
+
+A throwaway build put the time of sending into every peer message.
+
+| Stage, mean and p99 in ms | Start of the round, 60,000/s | Midway, 110,000/s | End, 120,000/s |
+| --- | --- | --- | --- |
+| Gateway to leader | 2.1, 11.4 | 5.4, 34.8 | 1.5, 7.8 |
+| Proposal to commit, floor 60 | 67.3, 79.6 | 73.6, 101.4 | 65.0, 71.9 |
+| Of that, a standby's append to acknowledgement | 1.8, 7.1 | 2.5, 10.9 | 1.0, 4.5 |
+| Of that, its write and fsync | 0.6, 3.5 | 0.9, 5.2 | 0.5, 2.7 |
+| Leader to gateway | 2.5, 13.5 | 6.5, 28.8 | 1.9, 11.7 |
+| Whole payment, at the gateway | 145, 177 | 172, 231 | 138, 161 |
+
+The disk was never the cause. Messages waited for the receiving loop's current iteration, and followers applied
+committed entries before they started the fsync of new ones. [replica-cost.md](replica-cost.md) and
+[storage-engine.md](storage-engine.md) have the stores' changes, which were most of the gain.
+
+### Changes
+
+| Change | Effect |
+| --- | --- |
+| The merchant API uses the connectors' HTTP/2 layer, with a server's validation and flood limits | Writing, flushing and decoding fell from about 21% of a gateway's profile to 11%. The two profiles were at different rates; two gateways side by side differed by 5%, with uneven connections. |
+| A payment drops its request's headers and its attempt's messages while the acquirer works | About 15 fewer live objects a payment. Not measured by itself. |
+| Gateway heaps of 10 to 12 GiB in place of 6 | Marking or evacuation ran 40% of the time, and now 3%: with 7 s between cycles nearly every region is all garbage, and Shenandoah skips evacuation. With the row above and sliced follower apply, 120,000/s went from 190 and 434 to 139 and 158. |
+| Replicas compact at different times | All 24 reached their trigger together after 150 s: 4 cores for 15 s, p99 804 and refusals. Afterwards no sample showed over 0.7 cores. |
+| A multiple of the loop count as `--connections` | The earlier 16 became 18 on 12 loops, so half of the loops had twice the load. That was an error in the earlier method. |
+| The generator's scan for timeouts stops at the first young request | It visited every open request every 5 s. Not measured by itself. |
+
+### Rejected
+
+| Option | Result |
+| --- | --- |
+| Each busy loop pinned to its own core (commit b8c6dc1) | Gateway loops waited in run queues for 30 to 80% of their running time while a quarter of the cores were idle. Pinning took one sample at 110,000/s from 171 and 350 to 145 and 193. On the final build four alternating pairs gave a p99 of 157 to 206 unpinned and 167 to 258 pinned. |
+| Spinning in place of a paced loop's sleep | At 60,000/s, 139 and 160 against 141 and 174, for 4.5 more cores. No gain at 110,000/s. |
+| `SCHED_IDLE` for collector, compaction and compiler threads | No gain at 60,000/s. At 110,000/s it starved the generator's history writer. |
+| A connection for each pair of loops, without the relay | Within 2 ms at 50,000/s and 120,000/s. |
+| No pacing, or a period of 0.3 to 2 ms | Within the noise. |
+| 4 store workers; 8 gateway workers | 190 and 390, and 174 and 327, at 110,000/s, against 167 and 297. More loops wait longer for a core. |
+| `-XX:PerMethodTrapLimit=1` | A limit of 0 also disables intrinsics, and 1 saves 13% in a shard benchmark. Every process then recompiled for over 10 s after a takeover ([takeover-gap.md](takeover-gap.md)). |
+| Huge pages for `malloc`; less inlining | No change in a store's CPU time. |
+
+A comparison of four gateways' JVM options seemed to show 22% for speculation and 12% for a collector without
+barriers. It was void, because the gateways had four or five connections each.
+
 ## Not tried
 
-Busy-polling loops, which would remove the wake-ups and need a core for each loop; flat buffers in
-place of Protocol Buffers objects for payments in flight; an in-memory filter in front of the key index,
-whose lookups are 10% of an active store; `O_DIRECT` journal writes.
+Flat buffers in place of Protocol Buffers objects for payments in flight, and a request path that allocates
+almost nothing. A gateway's profile is flat, and its 25 KB a payment evict the caches.
