@@ -34,7 +34,7 @@ public final class AdmissionController {
         Stream.generate(() -> new ShardQueue(scheduler, budget, maxOpenCount, maxWaitingCount))
             .limit(paymentShardCount)
             .toList();
-    scheduler.schedulePeriodically(TICK_NANOS, () -> queues.forEach(ShardQueue::runTick));
+    scheduler.schedulePeriodically(TICK_NANOS, this::runTick);
   }
 
   /** Starts, queues or refuses {@code request}. {@code shard} counts from 1, or is ANY_SHARD. */
@@ -78,6 +78,15 @@ public final class AdmissionController {
 
   public int getWaitingRequestCount() {
     return queues.stream().mapToInt(ShardQueue::getWaitingCount).sum();
+  }
+
+  private void runTick() {
+    IntentWindow.equalizeWindows(
+        queues.stream()
+            .filter(queue -> queue.getWaitingCount() > 0)
+            .map(ShardQueue::getWindow)
+            .toList());
+    queues.forEach(ShardQueue::runTick);
   }
 
   /** Reads take slots as well, so that they cannot displace payments, but never a dead shard's. */

@@ -1,5 +1,6 @@
 package dev.lantern.gateway.admission;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -51,6 +52,12 @@ final class IntentWindow {
 
   private static final double DRAIN_FACTOR = 0.7;
 
+  /**
+   * A store answers some shards a few milliseconds later than others, and steering each window to
+   * the same latency would starve those. A full window keeps this share of its loop's mean.
+   */
+  private static final double MIN_SHARE_OF_MEAN_SIZE = 0.75;
+
   private final int maxSize;
   private double size;
   private long baselineNanos = MAX_BASELINE_NANOS;
@@ -95,6 +102,20 @@ final class IntentWindow {
     }
   }
 
+  /** Raises the smaller ones among {@code windows}, which are the full windows of one loop. */
+  static void equalizeWindows(List<IntentWindow> windows) {
+    double meanSize = windows.stream().mapToDouble(window -> window.size).average().orElse(0);
+    long baselineNanos = windows.stream().mapToLong(window -> window.baselineNanos).max().orElse(0);
+    for (IntentWindow window : windows) {
+      if (window.previousLatencyNanos <= MAX_BASELINE_NANOS
+          && window.size < MIN_SHARE_OF_MEAN_SIZE * meanSize) {
+        window.size = MIN_SHARE_OF_MEAN_SIZE * meanSize;
+        // It can no longer reach the minimum size, and so detect a fixed delay by itself.
+        window.baselineNanos = baselineNanos;
+      }
+    }
+  }
+
   /** Forgets a size that no recent intent supports, and starts each drain. */
   void runTick(long nowNanos, long wallClockMillis) {
     if (nowNanos - intervalStartNanos >= IDLE_TIMEOUT_NANOS) {
@@ -119,10 +140,8 @@ final class IntentWindow {
     baselineNanos = Math.min(baselineNanos, latencyNanos);
     long changeNanos = Math.min(MAX_JITTER_NANOS, Math.abs(latencyNanos - previousLatencyNanos));
     jitterNanos += JITTER_SMOOTHING * (changeNanos - jitterNanos);
-    double allowedDelayNanos =
-        Math.max(
-            wasFull || size < maxSize ? TARGET_DELAY_NANOS : ENTRY_DELAY_NANOS,
-            JITTER_FACTOR * jitterNanos);
+    double targetNanos = wasFull || size < maxSize ? TARGET_DELAY_NANOS : ENTRY_DELAY_NANOS;
+    double allowedDelayNanos = Math.max(targetNanos, JITTER_FACTOR * jitterNanos);
     double ratio = (baselineNanos + allowedDelayNanos) / latencyNanos;
     if (ratio >= 1) {
       slowIntervalCount = 0;

@@ -42,6 +42,10 @@ final class ShardQueue {
     this.maxWaitingCount = maxWaitingCount;
   }
 
+  IntentWindow getWindow() {
+    return window;
+  }
+
   int getWaitingCount() {
     return waitingRequests.getSize();
   }

@@ -38,6 +38,7 @@ final class SimulatedTraffic {
   int capacity = CAPACITY;
   long burstPeriodNanos = 1;
   int fixedDelayMillis;
+  double firstShardQueueingFactor = 1;
   int deadShard = -1;
   int acquirerSlotCount = Integer.MAX_VALUE;
 
@@ -130,8 +131,9 @@ final class SimulatedTraffic {
       long nowNanos = world.getNowNanos();
       bottleneckFreeNanos = Math.max(bottleneckFreeNanos, nowNanos) + SECONDS.toNanos(1) / capacity;
       long commitNanos = Math.ceilDiv(bottleneckFreeNanos, burstPeriodNanos) * burstPeriodNanos;
-      long latencyNanos =
-          commitNanos - nowNanos + ROUND_TRIP_NANOS + MILLISECONDS.toNanos(fixedDelayMillis);
+      long queueingNanos =
+          (long) ((commitNanos - nowNanos) * (shard == 1 ? firstShardQueueingFactor : 1));
+      long latencyNanos = queueingNanos + ROUND_TRIP_NANOS + MILLISECONDS.toNanos(fixedDelayMillis);
       if (latencyNanos > INTENT_TIMEOUT_NANOS) {
         world.schedule(INTENT_TIMEOUT_NANOS, permit::release);
         return;
