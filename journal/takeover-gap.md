@@ -83,22 +83,77 @@ load balancer can do the same, and gateways do not rebalance established connect
 | A shorter lease or detection | Not needed. Leaders serve 1.8 s after `kill`, and the misses below come later than that. |
 | Cheaper replays | Not built. The first guess was that the drain rate was the limit; the order and the compilers were. |
 
-## What still misses
+## Third round: the partly dead site
 
-**`cut-database` and `cut-acquirers`: 2.5 to 4.4 s.** The old site still accepts connections, so it refuses
-20,000 or so payments, and the storm resubmits them at 36,000/s. The new site cannot tell them from new payments,
-and must authorize about 48,000/s in its coldest second, on a machine that it shares with both sites and
-the load. The next step would be to move the merchants to the standby while the takeover is pending, so that
-these payments are held too. It would make a withdrawn takeover cost more.
+After the second round, `cut-database` and `cut-acquirers` still took 2.5 to 4.4 s. The old site accepted
+connections until it was deposed, and refused about 20,000 payments. The storm resubmitted them at 36,000/s, and
+the new site could not tell them from new payments. The machine was also full: 27 cores ran, 8 or 9 of them
+compilers, and 15 more threads waited for one.
 
-**The storm's p99.** The held requests drain for about 2 s after the gap, and new payments take 200 to 400 ms
-meanwhile. That is 7% of the storm, so it decides the p99. From the fourth second on, p99 is about 100 to 130 ms,
-with single seconds near 200 ms, in the runs with evenly spread connections.
+Each cell is one run with a storm of 9 to 12 s. The host's wait was under 55 s unless it is given.
 
-**`cut-witness` needs inquiries.** The failure model said that the old gateways report their results, as after
-`cut-database`. They cannot: without the witnesses they never learn the new leaders. Of the 6,779 payments in
-doubt that were resolved when the run stopped after 32 s, 17% took under 5 s. The new leaders could send
-their view to those gateways.
+| Change, each on top of those above | `kill`: gap, storm p99 | `cut-database` | `cut-acquirers` |
+| --- | --- | --- | --- |
+| None (dd5b35a) | 2.0 s, 344 ms | 7.0 s, first run on the machine | 3.6 s |
+| The outgoing mode; held requests released evenly over 3 s | 1.7 s, 296 ms | | |
+| The same, at a rising rate | 1.8 s, 250 ms | 6.1 s, first run | 5.6 s |
+| No type speculation, preloaded classes, log replicas without the optimizing compiler; a cheaper HTTP/2 codec from other work | 1.6 s, 113 ms | 1.7 s | 3.8 s |
+| The rate yields to a busy loop again | | | 4.3 s (wait 110 s) |
+| Deposed stores skip their warm-up; cheaper replicas from other work | | | 2.1 s |
+| The generator's whole heap resident (f27b30e) | | 1.8 s, 1.8 s | 2.2 s (first run), 2.6 s, 2.0 s, 2.1 s |
+
+**The outgoing mode** cut the first attempts that `cut-database` refuses after the fault from 23,000 to under 8,000, but
+gained no time while the machine was full. While a takeover is pending, the active site's gateways report not
+ready, hold new requests, and close their connections after 200 ms. So the merchants are at the standby, where their
+requests are held, before the epoch moves. The 200 ms let the load balancer notice first, and make a takeover
+that is withdrawn at once free. A deposed gateway forwards what it held, and refuses what comes later.
+
+This extends E3 and relaxes nothing. A held request has written nothing, and is later served under a lease as any
+other, here or at the other site. The cost is that a false alarm stops the active site for up to 0.9 s, and makes
+merchants reconnect twice. [Overload raised none](lease-length.md#at-peak). A gateway that has lost the witnesses
+forwards nothing, because E1 promises that no approval leaves its site.
+
+**Views from the other site.** After `cut-witness` the old gateways never learned the new leaders, so their
+results needed inquiries. A gateway that misses the witnesses now asks the other site's stores for their view,
+one store every 100 ms. Stores hold only committed views, and a view grants no lease, so this is as safe as a
+delayed message from a witness. It also shows the gateway the pending takeover. Refused first attempts fell
+from 15,400 to 5,900, and failed payments from 707 to 0.
+
+**Deoptimization, again.** The first round's options do not cover every trap. `-Xlog:deoptimization=debug` on
+8 cores showed what was still discarded in the 8 s after the fault, including the largest methods of Netty's TLS path:
+
+| Reason | Standby gateway, before and after | Standby store | Fix |
+| --- | --- | --- | --- |
+| `speculate_*` | 11 sites, 0 | 8, 0 | `-XX:-UseTypeSpeculation` |
+| `null_assert`: a field's class was not loaded | 2, 0 | 3, 0 | `ClassPreloader` |
+| `unloaded`, `uninitialized` | 7, 4 | 1, 2 | Only running the branch resolves its constant pool entry or lambda. The warm-up now has bursts and reused keys. |
+
+A log replica is idle until the takeover, and each then compiled 200 methods, on 0.7 to 1 core. With only the first
+compiler that is 0.1, and it runs on 0.9 in place of 0.75.
+
+**The deposed stores warmed up during the takeover.** A store started its warm-up when it first led no shard. After
+`cut-acquirers` and `cut-witness` that is the moment of the takeover, and the old site's stores, for which every commit
+waits, spent 1.5 cores on it and 2.6 on compiling it. This was the largest single cause, and went unseen because
+the script left site a's stores out. A store that has led 20,000 entries now skips it.
+
+**Releasing held requests.** They were released as fast as the loop allowed, from the moment of the lease, which is
+0.15 s before the shards have leaders. The rate now starts at 500/s a loop and rises by 2,000/s each second. The
+payments submitted during the gap pay for that: their added latency rose from 1.2 to 2.2 s, to about 3.1 s.
+
+**The first run on a new machine** had a generator lag of 0.7 to 1.2 s at p99, three times out of three, and gaps of 5.6 to
+7.0 s. The generator's heap grew by the held requests, into memory that the host had not yet backed.
+
+| Rejected | Result |
+| --- | --- |
+| Compiler threads at nice 19 | `cut-acquirers` 4.4 s against 3.8 s. They still got a core each. |
+| All optimizing compiler threads on two cores, with `taskset` | `cut-acquirers` 2.1 s against 4.3 s before the stores' fix. After it 2.1 s either way, with a p99 of 185 against 265 ms. It tunes the benchmark and not the product. |
+| Trap limits of 1, which save 13 to 20% of a node's CPU time | Gaps of 4.0 and 5.5 s, on a busy host (wait 903 and 273 s). Compilers still had 6 to 7 cores from 6 to 10 s after the fault, against under 2. With `-XX:-C1ProfileBranches` too, 5.6 s (923 s). |
+| Forwarding requests that had already started, in place of refusing them | Not built. It would keep every request's body, CVC included, until its answer. |
+| A warm-up with real connectors and replication | Not built. The JIT's log shows a long tail: a method is compiled again for each caller that the warm-up lacks. |
+
+**A busy host decides the result.** In runs in which the virtual CPUs waited 216 to 463 s for the host's, the gaps were 3.0 s
+(`cut-witness`), 3.4 s (`cut-database`) and 4.7 s (`cut-acquirers`). At 1,972 s, `cut-database` had not recovered
+after 12 s. A loop that is always busy releases few held requests, and the rest are refused after 5 s.
 
 ## Do retries write to the journal?
 
