@@ -15,7 +15,7 @@ a second, so each of those objects is a cache miss at the response, and is copie
 `Http2Endpoint` now uses only Netty's frame reader and HPACK. It keeps one small object for each
 stream, writes all frames of a flush into one buffer, and does its own flow control. The gateway's
 JSON connector, the simulators and the generator share it; it holds no payment logic. It is tested
-against Netty's complete codec, which the merchant API still uses.
+against Netty's complete codec. The merchant API [adopted it later](throughput.md#changes).
 
 | µs a payment at 120,000/s | Before | After |
 | --- | --- | --- |
