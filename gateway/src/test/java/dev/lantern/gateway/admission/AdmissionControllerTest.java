@@ -133,6 +133,19 @@ final class AdmissionControllerTest {
   }
 
   @Test
+  void lowersTheBaselineWhenAFixedDelayEndsDuringAnOverload() {
+    traffic.fixedDelayMillis = 240;
+    traffic.offerTraffic(0.5, 0, 10);
+    traffic.offerTraffic(0.5, 1.5, 10);
+    traffic.fixedDelayMillis = 0;
+    traffic.offerTraffic(0.5, 1.5, 30);
+
+    // With the old baseline, the queue would replace the delay: 60 + 240 + 100 ms.
+    assertThat(traffic.offerTraffic(0.5, 1.5, 10).smallLatencyMillis.getValueAtPercentile(50))
+        .isLessThan(360);
+  }
+
+  @Test
   void protectsSmallMerchantsAtAShardThatAnswersLaterThanTheOthers() {
     traffic.firstShardQueueingFactor = 1.3;
     traffic.offerTraffic(0.7, 0.8, 8);
