@@ -1,6 +1,6 @@
 # Code review
 
-Two model-run reviews, each by a model that wrote none of the code. No person has reviewed it.
+Three model-run reviews, each by a model that wrote none of the code that it read. No person has reviewed it.
 
 ## First review
 
@@ -154,3 +154,44 @@ The review left these open. Other models fixed them. The test marked * was also 
 | Medium | Nodes trust each other. A well-formed message that contradicts a node's state halts it, and a running node sees the admin token of each request that it serves. | Replication tolerates crashes, not lies. A node that continued could not know which side is wrong. |
 | Low | A real ISO host needs more request fields, such as 12, 32 and 42. A response field of the host's own format closes the connection. | Both come from that host's specification, so each acquirer needs its own link. |
 | Design | `MemoryShardStorage` stays in the `replication` module. | A store's warm-up uses it. |
+
+## Third review
+
+It read the product changes from `24fc0aa` to `0c18cc0` that other models had made: the merchants' HTTP/2
+codec, the key index and the scrub, the accounts' layout, the followers' deferred applying, admission
+control, and the outgoing site's handover. The same model made most of the fixes under "Fixed afterwards", and
+nobody else has reviewed those. The warm-up's synthetic traffic and the HTTP/2 client were not read.
+
+It found no violation of a numbered rule.
+
+| Severity | Finding | Fix | Test |
+| --- | --- | --- | --- |
+| Medium | An HTTP/2 connection kept up to 128 KiB of output buffer outside every budget. One burst of PINGs grew it, without an API key, so 4,000 idle connections held 512 MB. | The buffer is trimmed at each check of the timeouts. | `Http2ServerTest` |
+| Low | One-byte window updates turned an unread response into ten times as many bytes of frames, which were not charged. | Such updates count towards the flood limit, and unsent bytes are charged periodically. | `Http2ServerTest` |
+
+### Assumptions checked by reading
+
+- A crash at any step of a checkpoint, a merge or the conversion from 0.1.0 leaves the key index at the
+  committed batch count: a run is synced before the header that counts it, and a merge's inputs are deleted last.
+- A follower that has not applied its committed entries cannot answer from stale state. It applies them when it
+  adopts a log, before it leads.
+- A gateway that has lost the witnesses now takes views from the other site's stores. Those views are committed,
+  and grant nothing: a lease still needs the witnesses' shares (E1).
+- A response's headers fit one frame, because only a valid idempotency key is echoed.
+
+### Changed tests
+
+| Change | Verdict |
+| --- | --- |
+| `AdmissionControllerTest` was rewritten with the controller, and three p99 limits rose by 100 to 200 ms | Partly justified: they now include the wait in the gateway, and the queue's target is 100 ms on purpose. After the review, the author tightened four limits to what the design achieves. Still looser than before: 300 ms for 200 at 1.2 times the capacity, 200 for 130 under a flash sale, 550 for 500 behind a fixed delay, and at twice the capacity a twentieth of the refusals may be small merchants', for a fiftieth, with no latency limit. The case of a fixed delay on a third of the requests is gone, since windows are now for each shard. |
+| Its test of a fixed delay that ends during an overload was deleted with a later change | Restored. It passes. |
+| `RequestDispatcherTest` allows held requests 2 s, and not 1.1 s | Accepted. They are now released gradually on purpose, and `HeldRequestsTest` checks the rate. |
+| `RoundTimerTest` expects half as many local rounds | Accepted. It follows the changed period. |
+
+### Not fixed
+
+| Severity | Finding |
+| --- | --- |
+| Low | Streams that a saturated HTTP/2 connection refuses count towards its limit of 32,768 resets in 30 s. A legitimate client that exceeds it loses the connection, and must retry. |
+| Low | The key index's filters stay in memory and are read at every start: about 2 bytes for each stored payment, without a bound. |
+| Test | `ClassPreloader` has no test of its own, and does nothing in the light JVMs of most tests with a real cluster. The simulator's load is too low for the 2 ms spacing of busy shards, which only `RoundTimerTest` and the benchmarks reach. |
