@@ -176,24 +176,100 @@ Each of these failed in simulation, unless the row says otherwise:
 | --- | --- | --- |
 | A queue for each merchant, round-robin with new ones first (FQ-CoDel) | One of 16 or 96 windows sees too few of a merchant's requests to tell rank 100 from rank 10,000. On real processes 8 to 31% of small merchants' requests were refused. | A weight from the merchant's rate on the whole loop |
 | Weights rounded to powers of two | At 2 x from all merchants, the level that waits included small merchants: p50 of 2 s | Levels 25% apart: p50 146 ms |
-| Accepting a delay as fixed once shrinking by 40% leaves the latency unchanged | That is also what one window sees among others. It grew, the others then drew the same conclusion, and baselines rose to 270 ms on real processes. With a 240 ms delay, goodput was 67%. | Only a window at its minimum concludes that, and all windows drain together every 10 s |
+| Accepting a delay as fixed once shrinking by 40% leaves the latency unchanged | That is also what one window sees among others. It grew, the others then drew the same conclusion, and baselines rose to 270 ms on real processes. With a 240 ms delay, goodput was 67%. | Only a window at its minimum concludes that |
 | Growth by a factor | Windows at one bottleneck drifted apart, from 28 to 940 on real processes | Growth by the square root of the size |
 | Leaving every window with room alone | At 1.2 x the windows that once had room kept it, and the others refused even small merchants | Only a window of the largest size is left alone |
 | Restoring a fixed delay's window with 24 loops | The onset's 4 s of latency counted as fixed; goodput 69% | Above 1 s the window is cut to its use, and no delay is accepted |
 | A memory of 20 s for the merchants' rates | 10% fewer refusals of small merchants at 2 x from all merchants | 5 s, unchanged |
 
+### Jitter
+
+A run with a throttled disk showed intervals between 61 and 489 ms whatever the window's size. In simulation,
+such a delay kept the windows small without ever bringing them to their minimum, so nothing recognized it.
+The table has the goodput in percent, in the sixth 10 s after a stall, at half the capacity and at twice.
+
+| Delay, redrawn every 250 ms | Shrink after one slow interval | After three | Also a target of at least 3 x the jitter (chosen) |
+| --- | --- | --- | --- |
+| 50 to 250 ms | 22, 13 | 100, 54 | 100, 100 |
+| 80 to 160 ms | 44, 28 | 100, 47 | 100, 46 (74 to 89 before) |
+| 100 to 500 ms | 30, 11 | 100, 44 | 98, 92 |
+
+Adding twice the jitter to a target of 80 ms gave 95 in the second row, but each window then had its own
+target, and small merchants were refused at 1.2 x. Leaving out the jitter that the window's own steps explain
+brought refusals back in the third row.
+
+### Unequal windows
+
+With all merchants surging on real processes, 6 and 11% of small merchants' first attempts were refused,
+although the fair share was far above their rates. A trace showed one loop's windows between 9 and 690.
+
+- **Wrong guess: the minimum favors the window with more samples.** The mean latency, with a target of
+  140 ms, left them between 42 and 700, and refused 11%.
+- **The cause:** some shards of one store are always answered a little later, and a controller that
+  integrates amplifies any constant offset. A full window now keeps three quarters of its loop's mean: 0.0 to 0.3%.
+- A window that is held up never reaches its minimum, so at first a fixed delay caused lasting refusals. It now
+  adopts the others' baseline.
+
+All windows shrink together every 10 s so that a baseline that is too high comes down. The evidence for that is
+weak: without it, simulated loops that joined an overload did not raise the latency, and a baseline from a vanished
+delay fell just as far, while small merchants had about twice the refusals at 2 x (in a variant that also
+differed in its signal). Shrinking to a half, in place of 70%, raised their p99 at 1.2 x from 230 to 330 ms.
+
+### A cheaper codec
+
+The new HTTP/2 codec made payments cheaper too, so a refusal still costs a fifth of one. With the gateway's loop
+on 40% of a core, at twice its capacity, and all merchants on the same connections:
+
+| Requests refused | Goodput/s | Refusals/s | Small merchants' added p50 |
+| --- | --- | --- | --- |
+| 20% | 5,500 | 1,400 | 9.3 s |
+| 50% | 4,600 | 4,700 | 8.2 s |
+| 80% | 3,100 | 12,700 | 5.3 s |
+
+The payments that were never served are not in these medians. Even without retries, reading and refusing the
+excess at 2 x leaves a goodput of (1 - 2c) / (1 - c), which is 75% at a cost c of a fifth. Queueing the excess
+in the loop would only postpone that by the queue's 5 s, so it was not built. No share helps shared connections,
+so the share is now a tenth.
+
+### Cold starts
+
+Every node of the sandbox was killed at 12,000/s and restarted 2 s later, on one 8-core machine; one run each.
+With `dd5b35a` 214,000 payments were still unresolved 80 s later. With the window and the new codec all were
+served by then, as goodput rose with the JIT from 8,000 to 35,000/s. On 12 machines with 36,000 retries/s, the
+rate limit was still refusing 45 s after the restart in two of three runs, with idle gateways: it had been cut in the
+cold burst and never rose above the demand. With the window the last refusal came after 24 to 27 s.
+
+### On the final version
+
+docs/performance.md has the runs on `bf4be10`. Finding a capacity to compare with took three attempts:
+
+| Reference | Result | Fault |
+| --- | --- | --- |
+| Store, closed loop, window never shrunk | 4,570, 4,385 and 4,856/s | Far below the 7,297, 7,652 and 8,162/s that the window served between these runs, at 9,140/s offered. A very long queue makes a store slower; the cause was not found. |
+| Gateway, closed loop on 10 connections | 5,334, 5,896 and 5,344/s | The overload runs between them (4,812, 4,857 and 5,123/s) used 60 connections, and so more socket writes |
+| Closed loops on the same connections as the overload (published) | Store 5,830 to 6,025/s, gateway 4,628 to 4,869/s | The store's loop refused 700 requests a second, and is below the 7,300 to 8,200/s above. Whether the load or a drift of the host explains that is not known. |
+
+At 9,140/s, small merchants had no refusal, a p50 of 490 to 526 ms and a p99 of 773 to 860 ms.
+
+## Changed tests
+
+`AdmissionControllerTest` now measures small merchants' latency, including the wait in the gateway. Its limits
+follow the higher target: for a flash sale 200 ms (was 130), at 1.2 x 300 ms (was 200), and with a fixed delay
+550 ms (was 500). At 2 x from all merchants it has no latency limit, and a twentieth of the refusals may be small
+merchants' (was a fiftieth): their p99 is 4 s there, because a request at the margin waits where it was refused
+before. A delay for a third of the requests became tests of a dead shard and of jitter.
+
 ## Still open
 
-- The 30-minute runs, and the gateway rows of docs/performance.md, were not repeated on the final version.
-- With a starved store, the limit oscillates and small merchants are refused. A store is more efficient
-  with a long queue, and a target of 30 to 90 ms is below such a store's delay at half its capacity. An
-  intent window that serves the lightest merchants first would protect them without any estimate.
-- With the stores as the bottleneck, nothing bounds the CPU that refusals take: up to 106,000/s here.
-- A cheaper HTTP/2 codec would let a saturated gateway refuse more, and so protect small merchants on
-  shared connections.
+- A saturated gateway cannot protect merchants that share a connection with a heavy one.
+- With the stores as the bottleneck, unlimited retries eventually saturate the gateway too: at 77,000 refusals a
+  second, small merchants on shared connections had a p50 of 1.2 s.
+- Between 80 and 160 ms of varying extra delay, an overload's goodput is 46 to 89% in simulation. A constant 120 ms
+  takes 15 s to recognize during an overload, with goodput down to a third.
+- A disk that is the bottleneck has no valid measurement. With the active store's writes capped at 3 MB/s, throughput
+  swung between 900 and 15,000/s as background writes came and went, and in one of two overload runs a stall caused a
+  takeover to the uncapped site. Both runs predate the jitter term.
+- An idempotency key is hashed twice, once to find its queue. That cost was not measured by itself.
 - Rebalancing has a unit test only; no run restarted a gateway beside a saturated one. In a 60 s backlog
   its 30 s grace reset up to 2,200 unread requests a second, and 27 retries met "pending" for a reason
   that was not established.
-- A cold sandbox that reaches 9,000/s within 12 s still refuses for several seconds.
-- The hot path's cost was not compared. An admitted request gained a set entry and three counters, and
-  each socket read two clock readings.
