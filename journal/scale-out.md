@@ -149,3 +149,54 @@ two 8-core gateways.
 After a site loss each log replica takes packets from all 32 leaders, in code that it has not compiled yet. On 2 cores,
 which the tunnels share, both were saturated. The witnesses then replaced 206 leaders that made no progress, which could
 not help, and installed 1,051 in-sync sets.
+
+## Scaling and a large ledger, second round
+
+Commit a5a9c5c, which has the [new key index](storage-engine.md#an-own-key-index) and cheaper gateways and replicas. The
+standby's stores now had 4 cores and a 4 GiB heap, like the active ones. The code, the machines and the rate of the
+comparison all changed, so no gain below belongs to one change. The three clusters ran at the same time.
+
+| Stores | Rate | p50, p99 ms | Refusals | CPU %: gateways, active stores, standby stores, generators, simulators |
+| --- | --- | --- | --- | --- |
+| 3 | 45,000 | 184, 428 | 0 | 72, 58, 48, 49, 32 |
+| 3 | **50,000** | 208, 620 | 0 | 75, 58, 50, 49, 30 |
+| 3 | 55,000 | 234, 1,095 | 16,038 | 77, 57, 47, 51, 31 |
+| 3 | 70,000 | 743, 7,098 | 448,436 | 81, 54, 44, 54, 29 |
+| 6 | 100,000 | 212, 459 | 0 | 70, 65, 40, 52, 46 |
+| 6 | **110,000** | 217, 555 | 0 | 75, 61, 44, 50, 45 |
+| 6 | 120,000 | 234, 832 | 20,845 | 75, 65, 41, 54, 41 |
+| 12 | **180,000** | 201, 442 | 0 | 73, 63, 41, 44, 49 |
+| 12 | 200,000 | 202, 480 | 137,567 | 74, 66, 42, 49, 50 |
+| 12 | 220,000 | 228, 1,055 | 415,395 | 76, 63, 41, 49, 49 |
+| 12 | 240,000 | 358, 2,897 | 705,832 | 77, 63, 44, 50, 49 |
+
+Against the 6-store cluster, 12 stores reach only 82% of linear. Each generator sends to one gateway, so the slowest of
+eight machines ends the clean range, and the 12 stores held 208 to 241 million payments. The worst generator's scheduling lag at
+p99 was 100, 144 and 31 ms at the three clean rates, and is included in the latencies.
+
+| Million stored, runs of 280 s | Rate | p50, p99 ms | Refusals | CPU µs: active stores, standby stores |
+| --- | --- | --- | --- | --- |
+| 25 to 70 | 156,000 | 194, 461 | 27,481, at two gateways | 85, 63 |
+| to 115 | 156,000 | 186, 327 | 0 | 86, 65 |
+| to 159 | 156,000 | 187, 322 | 0 | 89, 66 |
+| to 204 | 156,000 | 185, 301 | 0 | 90, 69 |
+| 241 to 293 | 180,000 | 214, 491 | 41,726, and 549 pending responses | 82, 62 |
+
+The last run's misses began when simulator `a` did not respond for a moment. At 96,000/s, a store's compaction rose from 2 to 8%
+of a core between 25 and 300 million payments, and its index merges from 0.3 to 2%. In the first round, at 140,000/s, compaction
+reached 29% and the standby's collector 19%; the collector no longer appears among the busiest threads. An active store's lowest
+heap after a collection, in periods of five minutes, was 107, 201, 232, 272, 277, 308, 303 and 306 MB.
+
+The first round compared p99 at a rate that saturated the gateways, and timed old replays without a control. Alternating
+them with replays from memory shows that 17 of their 22 ms at p99 do not depend on the ledger. The lookup alone took 1.1 ms
+at p99; the host may have cached the guest's disk. The ledger was not exported or settled, so only the responses were checked.
+
+## Site loss at 62,000/s, second round
+
+Commit bf4be10, with the acquirers' real limits and lags, 16 shards, four 8-core gateways and stores a site, and 6-core log
+replicas. The gap was 1.65 s, against 6.3 s with three gateways and stores on the older code. 4,037 payments failed, and the
+longest was pending for 324 s.
+
+The machines had to be returned before settlement could be closed. `lantern verify` therefore exited with 1: its check that
+each approval is settled once failed for all 5,530,347 approvals, since none was settled. Eight checks passed, and seven were
+not exercised. Settlement after a loss at this rate was verified only in the first round. Higher rates remain untested.
