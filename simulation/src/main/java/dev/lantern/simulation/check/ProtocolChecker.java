@@ -34,6 +34,8 @@ public final class ProtocolChecker {
   private final Map<Replica, Acknowledgement> acknowledgements = new HashMap<>();
   private final Map<SiteShard, Long> highestIndexes = new HashMap<>();
   private final Set<Replica> erasedReplicas = new HashSet<>();
+  private final Map<Integer, Long> versionsByShard = new HashMap<>();
+  private final Map<Replica, Long> erasureVersions = new HashMap<>();
   private final Set<Proposal> proposals = new HashSet<>();
 
   public ProtocolChecker(Topology topology) {
@@ -60,6 +62,7 @@ public final class ProtocolChecker {
   /** Releases a replica whose shard moved away, until it is opened again. */
   public void observeErasure(String node, int shard) {
     erasedReplicas.add(new Replica(node, shard));
+    erasureVersions.put(new Replica(node, shard), versionsByShard.getOrDefault(shard, 0L));
   }
 
   /** Starts a new history for an erased replica. Any other keeps its promise through a restart. */
@@ -88,10 +91,13 @@ public final class ProtocolChecker {
 
   private void observeShardMessage(Topology.Node sender, ShardMessage message) {
     long durableIndex = message.getAppendResult().getDurableIndex();
-    if (durableIndex > 0 && sender.location() != Location.THIRD) {
-      acknowledgements.put(
-          new Replica(sender.name(), message.getShard()),
-          new Acknowledgement(message.getTerm(), durableIndex));
+    Replica replica = new Replica(sender.name(), message.getShard());
+    // An acknowledgement counts only for its version (R4). A slow fsync can delay one of an earlier
+    // version until the replica has been erased and opened again.
+    boolean isSuperseded =
+        message.getAppendResult().getDurableVersion() < erasureVersions.getOrDefault(replica, 0L);
+    if (durableIndex > 0 && sender.location() != Location.THIRD && !isSuperseded) {
+      acknowledgements.put(replica, new Acknowledgement(message.getTerm(), durableIndex));
     }
     EntryRange range = message.getAppend().getRange();
     long heldIndex =
@@ -106,6 +112,7 @@ public final class ProtocolChecker {
       return;
     }
     int shard = configuration.getShard();
+    versionsByShard.merge(shard, configuration.getVersion(), Math::max);
     if (!proposals.contains(new Proposal(shard, configuration.getInstalledTerm(), members))) {
       throw new InvariantViolation("a set comes from its term's leader", configuration.toString());
     }
