@@ -38,9 +38,16 @@ fsync appending, on one shared disk, p50 was 20 ms above the floor ([throughput.
 | 444a609 | 1 to 1,000,000, of which 990,000 were read | One shard without a leader, at seed 659446 |
 | 9903c08 | 1 to 1,000,000 | All passed |
 | 8f2c0cf | 1 to 1,000,000 | All passed: 1.02 million takeovers and 135 million operations |
+| 0c18cc0 | 1 to 1,000,000 | 999,999 passed: 1.02 million takeovers and 135 million operations. Seed 607285 was an error of the checker. |
 
-None of the three failures broke a safety rule; [replication-protocol.md](replication-protocol.md) has
+None of the first three failures broke a safety rule; [replication-protocol.md](replication-protocol.md) has
 their causes. Each later run took about 16 minutes on 160 cores.
+
+At seed 607285 a store's disk hung while one of its shards was moved away and back. When the fsync finished,
+the erased replica's acknowledgements went out, and the checker held the new, empty replica to them. They carried
+versions 2 and 3, and the erasure followed version 4. A leader counts an acknowledgement only for its version, so
+to the product they are like any delayed message. The checker now does the same for an erased replica, and the seed
+passes. The change only exempts those acknowledgements and alters no schedule, so the other seeds were not run again.
 
 ## An adoption that took too long
 

@@ -62,3 +62,19 @@ start-up: [admission control](admission-control.md) lowered its limit during the
 
 With the shard queues that replaced that limit (commit `c3a3c72`, new machines of the same sizes), the same three
 restarts under the storm gave first approvals after 10 to 11 s, and the last refusal after 26, 24 and 27 s.
+
+Gateways and stores have since begun to initialize all their classes at the start, which these runs do not include.
+
+## The test suite
+
+`.ci/run` took 27 minutes on a 32-core virtual machine, and takes 18 at `0c18cc0`, with more tests. One run each.
+
+| Change | Effect |
+| --- | --- |
+| Simulated tests run concurrently, and a planted bug's search stops at the first find. `findAny` had let every thread search on until it found a failure of its own. | Their module: 205 s to 47 s |
+| Four modules build at once. The simulator finishes before the real clusters start. | With the above, everything before `cli`: 7.6 to 3.4 minutes |
+| Five clusters at once, and not four, with the sequential classes first | `cli`: 19.8 to 14.9 minutes |
+
+Five clusters leave each 6.4 cores. As a check, the 19 tests of `TakeoverIT`, `StrayAuthorizationIT` and
+`AcquirerFailureIT` ran once on 6 cores, and passed. Forking each module's tests was rejected: fixtures in
+different JVMs could pick the same free port.
