@@ -160,7 +160,7 @@ The review left these open. Other models fixed them. The test marked * was also 
 It read the product changes from `24fc0aa` to `0c18cc0` that other models had made: the merchants' HTTP/2
 codec, the key index and the scrub, the accounts' layout, the followers' deferred applying, admission
 control, and the outgoing site's handover. The same model made most of the fixes under "Fixed afterwards", and
-nobody else has reviewed those. The warm-up's synthetic traffic and the HTTP/2 client were not read.
+another model read those to the inquiries, the journal, the calls and the peer port, without a finding. The warm-up's synthetic traffic and the HTTP/2 client were not read.
 
 It found no violation of a numbered rule.
 
@@ -186,6 +186,7 @@ It found no violation of a numbered rule.
 | `AdmissionControllerTest` was rewritten with the controller, and three p99 limits rose by 100 to 200 ms | Partly justified: they now include the wait in the gateway, and the queue's target is 100 ms on purpose. After the review, the author tightened four limits to what the design achieves. Still looser than before: 300 ms for 200 at 1.2 times the capacity, 200 for 130 under a flash sale, 550 for 500 behind a fixed delay, and at twice the capacity a twentieth of the refusals may be small merchants', for a fiftieth, with no latency limit. The case of a fixed delay on a third of the requests is gone, since windows are now for each shard. |
 | Its test of a fixed delay that ends during an overload was deleted with a later change | Restored. It passes. |
 | `RequestDispatcherTest` allows held requests 2 s, and not 1.1 s | Accepted. They are now released gradually on purpose, and `HeldRequestsTest` checks the rate. |
+| `ProtocolChecker` ignores an erased replica's acknowledgements of versions before the erasure | Accepted by a model that did not write it. A replica is erased only above every version that it accepted (R4), a leader admits a member only on an acknowledgement of the current version, and that one replaces the earlier index. |
 | `RoundTimerTest` expects half as many local rounds | Accepted. It follows the changed period. |
 
 ### Not fixed
