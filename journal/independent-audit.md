@@ -2,7 +2,8 @@
 
 This audit was model-run. A model that wrote none of the product listed the promises, and checked
 them with the client and checker in [audit/](../audit/README.md). A first model wrote that client and
-left no results; a second one extended it and made the runs below.
+left no results; a second one extended it and made runs 1 to 7. A third compared the promises with the
+docs after the last round of changes, extended the checks, and made the later runs.
 
 ## Promises and their checks
 
@@ -37,6 +38,9 @@ left no results; a second one extended it and made the runs below.
 | The balance is captures minus refunds; a list has each payment once | api, payments | `accounts-match-responses` |
 | Each event is delivered at least once and signed, also across a takeover | webhooks | `webhooks-match-responses`, in the sandbox only |
 | Which faults move the epoch; overload does not, and it never moves back by itself (E3) | failure model | `epoch-moves-as-documented` |
+| Only the heaviest merchants get 429 | api, gateway | `light-merchants-not-rate-limited`: no 429 to a merchant without another request in the preceding 5 s |
+| The HTTP/2 stream limit, 413, 431, and 400 for `Stripe-Account`; such a refusal leaves the key unused | api | `contract.js`, with `node:http2` against Lantern's own codec |
+| Keys never expire, now that the key index is in Lantern's own files | api, storage engine | `retry-returns-original` and `one-attempt`: a run ends by replaying at least 3% of its payments at the survivor |
 | Nothing confirmed is lost when power is lost everywhere (R1, R6) | failure model | All of the above, on separate machines |
 | A node with an empty disk catches up before it counts (R6) | failure model | The `wipe` episodes, followed by the loss of the other site |
 | Operator commands work with either site destroyed | operations | `contract.js`, and the end of each run |
@@ -55,15 +59,19 @@ check misses one.
 | Voids before a scheduled daily cutoff. The audit closes batches on command. | `ScheduledCutoffIT`, `StrayAuthorizationIT` |
 | "Failed" within 10 minutes while an acquirer stays down (P6); expiry after 7 days; three days of webhook retries | Tests on a simulated clock |
 | Old, corrupt, hung or full disks, and wrong clocks | `DiskRecoveryIT`, `NodeFailureIT`, the simulator |
+| The conversion of 0.1.0's databases; the background verification of data files | `FormatUpgradeTest`, `ScrubberTest` |
+| Max-min fairness, and the 5 s limits on holding and queueing, which a client cannot tell from other delays | `AdmissionControllerTest`, `RequestQueueingTest` |
+| The connection limits for one address | `GlobalLoadBalancerIT`, unit tests |
 | Backup and restore, retiring a site, adopting survivors, moving replicas | `BackupIT`, `OperatorCommandsIT` |
-| The Stripe SDKs, request limits, key revocation within 5 s, mutual TLS | `StripeSdkIT`, `PaymentApiIT`, `MerchantIT`, unit tests |
+| The Stripe SDKs, the other request limits, key revocation within 5 s, mutual TLS | `StripeSdkIT`, `PaymentApiIT`, `MerchantIT`, unit tests |
 
 ## Runs
 
 Every run had 30 ms one way between the sites, and all but run 6 ended with the loss of the active site. *One
 machine* is the sandbox on a 32-core virtual machine, with the acquirers' lags scaled by 0.2 and
 their rate limits unchanged. *Separate machines* are 19 virtual machines joined by tunnels, laid out as
-in [separate-machines.md](separate-machines.md), with HAProxy and unscaled acquirers. Runs at 12,000/s
+in [separate-machines.md](separate-machines.md), with HAProxy and unscaled acquirers. From run 8
+they are 20: the three load balancers and the client have 8 cores each. Runs at 12,000/s
 had 40,000 merchants, and the client held that rate.
 
 | Run | Commit | Where | Rate | Payments | Requests | Takeovers | Longest pending | Result |
@@ -75,10 +83,13 @@ had 40,000 merchants, and the client held that rate.
 | 5 | `8de8672` | Separate machines | 12,000/s | 3,897,046 | 8.4 million | 5 | 282 s | Safe. Findings 1, 3 and 4. |
 | 6 | `8de8672` | Separate machines | 12,000/s | 895,836 | 2.4 million | 1 | 4 s | Every check passed. |
 | 7 | `8f2c0cf` | One machine | 12,000/s | 1,811,316 | 4.1 million | 5 | 121 s | Safe. Findings 4 and 7. |
+| 8 | `a5a9c5c` | Separate machines | 12,000/s | 4,974,538 | 8.8 million | 7 | 193 s | Every check passed, and so did `contract.js`. |
+| 9 | `0c18cc0` | Separate machines | 12,000/s | 5,276,066 | 10.6 million | 7 | 195 s | Every check passed, and so did `contract.js`. Findings 8 and 9. |
+| 10 | `0c18cc0` | One machine | 12,000/s | 2,848,786 | 5.4 million | 8 | 102 s | Every check passed, and so did `contract.js`. |
 
 *Safe* means that no check failed except `service-within-30-seconds` (runs 1, 3 and 5) or
 `inquiries-within-limit` (runs 5 and 7). At 12,000/s a site that was cut off from the witnesses gave its last answer
-1.1 to 1.4 s after the command that cut it had returned. Run 3 produced no stray authorization, so run 5
+1.0 to 1.4 s after the command that cut it had returned. Run 3 produced no stray authorization, so run 5
 added a cut of the acquirer links; its 139 strays were all voided.
 
 | Run | Faults |
@@ -90,6 +101,37 @@ added a cut of the acquirer links; its 139 strays were all voided.
 | 5 | Database cut with a storm; acquirer links cut; witnesses cut; silent power loss on the active site; power loss everywhere |
 | 6 | Database cut with a storm, behind a larger load balancer. The deposed site was destroyed after the traffic. |
 | 7 | Database cut with a storm; acquirer links cut, with the requests delivered at the heal; witnesses cut; a site killed while every acquirer received each request twice |
+| 8 | Database cut with a storm; acquirer links cut; witnesses cut; power loss on a store; silent power loss on the active site; site paused; power loss everywhere; switchover |
+| 9 | As run 8, with a second storm at the site's power loss, and two cuts of the witnesses that ended before a takeover |
+| 10 | `cut-database` with a storm, `cut-acquirers-held`, `wipe-nodes`, `cut-witness-inbound`, `held-requests-of-dead-site`, `cut-ingress`, `loss-after-cut-sites`, `isolated-site` |
+
+### The final commit
+
+`0c18cc0` is the last commit that changed the product. Run 8 was the rehearsal for it. Each run was made
+once. Run 9's times count from the start of the command that injected the fault, which took 0.6 to 1.3 s.
+*Refused* and *slow* are the end of the last second in which over 1% of the new payments went unserved, or had
+over 500 ms added.
+
+| Fault in run 9 | First answer in the new epoch | Refused until | Slow until |
+| --- | --- | --- | --- |
+| Database cut, with a storm | 2.4 s | 2 s | 21 s (finding 9) |
+| Acquirer links cut | 2.8 s | 2 s | 3 s |
+| Witnesses cut | 2.3 s | 2 s | 3 s |
+| Power loss on a store | No takeover | Never | 1 s |
+| Silent power loss on the active site, with a storm | 2.1 s | 3 s | 3 s |
+| Site paused behind its live load balancer | 2.3 s | 5 s | 16 s (finding 9) |
+| Power loss everywhere, from the restart | No takeover | 15 s; 7 s in run 8 | 17 s |
+| Switchover | 5.6 s | Never | 6 s |
+| Sites cut, and the active site destroyed 3 s later | 5.1 s | 6 s | 6 s |
+
+| Figure | Run 8 | Run 9 | Run 10 |
+| --- | --- | --- | --- |
+| Failed payments | 4,878 | 3,426 | 2,719 |
+| Stray authorizations, all voided | 142 | 138 | 227 |
+| Most inquiries in one second; the limit is 500 | 489 | 481 | 482 |
+| Responses with status 429, and their merchants | 1,022 to 8 | 7,733 to 1 | None |
+
+Findings 1, 3 and 4 did not recur. No node logged an error. Webhooks were checked on one machine only.
 
 ## Findings
 
@@ -124,6 +166,14 @@ No run lost an approval, charged a customer twice or gave a wrong answer.
    strays at `e` and `f`, which allow 60 and 40 reversals/s. The close outlasted the time allotted on
    the machine, so the cluster was stopped and restarted 8 minutes later, and the lost site was killed and
    erased again. The close then took another 390 s. Every stray was voided, and none settled.
+8. **A fault that ends just before a takeover can still refuse payments (run 9).** The failure model said
+   that merchants then only wait, for up to 0.9 s, and reconnect. The first short cut of the witnesses refused
+   nothing, and added up to 1.2 s. In the second, of about 1.2 s, both gateways' leases expired under 0.1 s before
+   they were renewed. The epoch stayed, but 2,261 new payments got a retryable 503, and others waited for up to 1.5 s.
+9. **Latency rose again twice after a recovery (run 9).** 18 to 21 s after the database cut, during the
+   storm, up to 12% of a second's payments had 0.5 to 1.2 s added. 15 s into the pause, 2% had up to 0.7 s.
+   Nothing was refused, and run 8 showed neither. Other benchmarks were running on about 150 virtual machines
+   of the same provider at the time; the cause was not isolated.
 
 The audit had two errors of its own. The client took a URL without a port for port 0, which wasted
 a run. And the 30 s check blamed an interval for the payments that were in flight when the next fault
