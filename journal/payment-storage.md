@@ -55,5 +55,5 @@ The second was a wrong guess. `addFunds` led the profile with 8% of the samples,
 pointer chasing inside the account; more likely it is the first touch of an account that is not in the
 CPU cache.
 
-Not tried: a longer checkpoint period, a hand-written record codec (Protocol Buffers methods are about
-15% of the samples), and accounts outside the heap.
+[Later work](replica-cost.md) put each account in one array, and tried a hand-written record encoder. Not tried: a
+longer checkpoint period.

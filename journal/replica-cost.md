@@ -110,3 +110,28 @@ tasks of over 2 ms: 248 against 98 on an active store. The longest of each took 
 
 With a limit of 0, profiles show capturing lambdas being allocated through a native call. A limit of 1 was
 not timed in a takeover, which is what the limit of 0 is for ([takeover-gap.md](takeover-gap.md)).
+
+## The cost of the copy
+
+[Ramps on fresh clusters](throughput.md#the-cost-of-the-copy) varied by more than the differences that they were
+to show. On commit 0c18cc0, the same warm processes therefore served every mode under one continuous load.
+
+Site a, one gateway and two stores with four shards, ran on two cores of an 8-core virtual machine, and everything
+else on the other six, which were at least 43% idle. `lantern load --rate 26000 --burst-factor 1 --max-unresolved 20500`
+acted as a closed loop, and left site a's cores 0 to 4% idle. A temporary switch in the link proxy, the only changed
+code, removed its delay. A cycle is eight windows of 10 s in the order 60, 0, 0, 60, 60, 0, 0, 60 ms, then three with
+site b killed and retired, then its return. Each window starts 4 s after its switch. Two clusters ran two cycles each.
+
+| Mean payments/s | 60 ms | 0 ms | No standby | 60 ms / 0 ms | 60 ms / no standby |
+| --- | --- | --- | --- | --- | --- |
+| Cluster 1, cycle 1 | 16,905 | 18,390 | 17,247 | 0.92 | 0.98 |
+| Cluster 1, cycle 2 | 18,407 | 18,893 | 18,971 | 0.97 | 0.97 |
+| Cluster 2, cycle 1 | 17,002 | 16,160 | 17,309 | 1.05 | 0.98 |
+| Cluster 2, cycle 2 | 17,715 | 16,777 | 16,805 | 1.06 | 1.05 |
+| Two more windows a cluster, after site b's last return | 14,258 and 18,022 | | | | |
+| All windows | 17,234 | 17,555 | 17,583 | 0.98 | 0.98 |
+
+No payment failed or was pending. The method is only partly steadier: single windows range from 12,300 to 21,500/s, and
+the ratio to the 0 ms link has a standard error of about 0.03. It also has two biases, in opposite directions. The limit
+on open payments caps the 60 ms mode near 20,500/s, and the other two higher. And the saturated site refused more
+requests in the other two, 840/s at 0 ms and 740/s without a standby against 260/s, which costs it CPU time.

@@ -160,6 +160,8 @@ Site a ran on three cores of an 8-core machine, and everything else on the other
 | Retired | 22,431, 21,822, 22,338, 22,000 | 22,200/s |
 | No delay | 22,552, 23,469, 21,233, 23,377 | 23,000/s |
 
+[A later measurement](replica-cost.md#the-cost-of-the-copy) alternated the three under one continuous load.
+
 ## Third round
 
 One sandbox stayed under load while a script switched a variant every 10 s, or gave each of four gateways
