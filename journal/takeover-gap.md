@@ -155,6 +155,37 @@ payments submitted during the gap pay for that: their added latency rose from 1.
 (`cut-witness`), 3.4 s (`cut-database`) and 4.7 s (`cut-acquirers`). At 1,972 s, `cut-database` had not recovered
 after 12 s. A loop that is always busy releases few held requests, and the rest are refused after 5 s.
 
+## Final figures
+
+Commit 0c18cc0, with the whole 30 s storm. "Wait" is how long the virtual CPUs waited for the host's during the run.
+
+| Fault | Gap ms | Storm p50, p99 ms | Wait s |
+| --- | --- | --- | --- |
+| `kill` | 1,758 | 74.6, 100.8 | 4 |
+| `kill --acquirer-latency-ms 2000` | 1,660 | 75.3, 110.1 | 27 |
+| `pause` | 1,666 | 75.0, 123.2 | 3 |
+| `cut-witness` | 1,749 | 134.2, 160.0 | 25 |
+| `cut-acquirers` | 2,063 | 132.9, 164.4 | 2 |
+
+Against the tag `baseline`, alternating: `bin/lantern bench takeover --fault cut-database --duration 32
+--storm-start 2 --storm-duration 30 --drain-timeout 15`. The ledger checks passed in all six runs.
+
+| | `baseline` | 0c18cc0 |
+| --- | --- | --- |
+| Gap, s | 18.3, 14.7, 13.3 | 2.6, 2.2, 2.3 |
+| Storm p99 after the gap, ms | 332, 281, 140 | 165, 163, 133 |
+| p99 of all payments, s | 16.7, 14.9, 12.7 | 3.2, 3.1, 3.1 |
+| Refused requests, thousands | 495, 341, 442 | 25, 25, 23 |
+| Failed payments | 3,731, 4,311, 2,760 | 421, 506, 393 |
+| In doubt and resolved within 5 s | 76%, 63%, 81% | 100% in each |
+| Wait, s | 62, 259, 49 | 178, 58, 60 |
+
+No single fault was run ten times on this commit. The 14 runs of all faults on it and on f27b30e, which has the same
+takeover code, had gaps of 1.7 to 2.6 s.
+
+A cluster without spare cores recovers slowly. With both sites and the load on one 8-core machine at 12,000/s and a storm of
+only 1,000/s, f27b30e's gap was 7.1 s after `cut-witness` and 10.5 s after `kill` with 2 s acquirers.
+
 ## Do retries write to the journal?
 
 On 8 cores, `lantern load --rate 5 --duration 40 --replay-share 0`, so that each command is an entry. Entries are

@@ -213,6 +213,19 @@ committed entries before they started the fsync of new ones. [replica-cost.md](r
 A comparison of four gateways' JVM options seemed to show 22% for speculation and 12% for a collector without
 barriers. It was void, because the gateways had four or five connections each.
 
+### The final commit against the baseline
+
+`bin/lantern bench throughput --duration 30` at 12,000/s, alternating on a 32-core machine that ran nothing
+else. No run refused a request, and the ledger checks passed.
+
+| Commit | p50 ms | p99 ms | p99.9 ms | CPU µs a payment | Wait for the host, s |
+| --- | --- | --- | --- | --- | --- |
+| `baseline` | 139.3, 134.0, 136.1 | 221.3, 228.9, 223.1 | 270.3, 271.5, 267.9 | 1,474, 1,446, 1,467 | 15, 3, 8 |
+| 0c18cc0 | 128.2, 126.9, 126.9 | 135.0, 131.8, 131.8 | 138.7, 134.6, 134.6 | 1,306, 1,191, 1,206 | 40, 1, 2 |
+
+Part of the gain at p99 is the generator's: its own lag at p99 was 52 to 63 ms at `baseline`, and is 1 ms now. The stores
+write more, 1,278 to 1,355 bytes a payment a replica against 983 to 1,129.
+
 ## Not tried
 
 Flat buffers in place of Protocol Buffers objects for payments in flight, and a request path that allocates
