@@ -249,6 +249,9 @@ docs/performance.md has the runs on `bf4be10`. Finding a capacity to compare wit
 | Gateway, closed loop on 10 connections | 5,334, 5,896 and 5,344/s | The overload runs between them (4,812, 4,857 and 5,123/s) used 60 connections, and so more socket writes |
 | Closed loops on the same connections as the overload (published) | Store 5,830 to 6,025/s, gateway 4,628 to 4,869/s | The store's loop refused 700 requests a second, and is below the 7,300 to 8,200/s above. Whether the load or a drift of the host explains that is not known. |
 
+The 30-minute runs are on `0c18cc0`. In the gateway's, the heavy merchant had about 160,000 more unanswered requests
+than unresolved payments, probably the resets of rebalancing. The others had none.
+
 At 9,140/s, small merchants had no refusal, a p50 of 490 to 526 ms and a p99 of 773 to 860 ms.
 
 ## Changed tests
