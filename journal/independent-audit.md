@@ -86,6 +86,7 @@ had 40,000 merchants, and the client held that rate.
 | 8 | `a5a9c5c` | Separate machines | 12,000/s | 4,974,538 | 8.8 million | 7 | 193 s | Every check passed, and so did `contract.js`. |
 | 9 | `0c18cc0` | Separate machines | 12,000/s | 5,276,066 | 10.6 million | 7 | 195 s | Every check passed, and so did `contract.js`. Findings 8 and 9. |
 | 10 | `0c18cc0` | One machine | 12,000/s | 2,848,786 | 5.4 million | 8 | 102 s | Every check passed, and so did `contract.js`. |
+| 11 | `0c18cc0` | One machine | 12,000/s | 3,142,154 | 8.3 million | 6 | 243 s | Every check passed. Finding 10. |
 
 *Safe* means that no check failed except `service-within-30-seconds` (runs 1, 3 and 5) or
 `inquiries-within-limit` (runs 5 and 7). At 12,000/s a site that was cut off from the witnesses gave its last answer
@@ -104,11 +105,12 @@ added a cut of the acquirer links; its 139 strays were all voided.
 | 8 | Database cut with a storm; acquirer links cut; witnesses cut; power loss on a store; silent power loss on the active site; site paused; power loss everywhere; switchover |
 | 9 | As run 8, with a second storm at the site's power loss, and two cuts of the witnesses that ended before a takeover |
 | 10 | `cut-database` with a storm, `cut-acquirers-held`, `wipe-nodes`, `cut-witness-inbound`, `held-requests-of-dead-site`, `cut-ingress`, `loss-after-cut-sites`, `isolated-site` |
+| 11 | `two-takeovers` with a storm, `no-witness`, `stale-standby-takes-over`, `log-replica-lost-in-use`, `both-sites-crash`, `pause-gateway`, `takeover-during-close` |
 
 ### The final commit
 
 `0c18cc0` is the last commit that changed the product. Run 8 was the rehearsal for it. Each run was made
-once. Run 9's times count from the start of the command that injected the fault, which took 0.6 to 1.3 s.
+once. Run 9's times count from the start of the command that injected the fault; a cut took about 1 s.
 *Refused* and *slow* are the end of the last second in which over 1% of the new payments went unserved, or had
 over 500 ms added.
 
@@ -124,14 +126,15 @@ over 500 ms added.
 | Switchover | 5.6 s | Never | 6 s |
 | Sites cut, and the active site destroyed 3 s later | 5.1 s | 6 s | 6 s |
 
-| Figure | Run 8 | Run 9 | Run 10 |
-| --- | --- | --- | --- |
-| Failed payments | 4,878 | 3,426 | 2,719 |
-| Stray authorizations, all voided | 142 | 138 | 227 |
-| Most inquiries in one second; the limit is 500 | 489 | 481 | 482 |
-| Responses with status 429, and their merchants | 1,022 to 8 | 7,733 to 1 | None |
+| Figure | Run 8 | Run 9 | Run 10 | Run 11 |
+| --- | --- | --- | --- | --- |
+| Failed payments | 4,878 | 3,426 | 2,719 | 4,893 |
+| Stray authorizations, all voided | 142 | 138 | 227 | 0 |
+| Most inquiries in one second; the limit is 500 | 489 | 481 | 482 | 483 |
+| Responses with status 429, and their merchants | 1,022 to 8 | 7,733 to 1 | None | 70,530 to 1 |
 
-Findings 1, 3 and 4 did not recur. No node logged an error. Webhooks were checked on one machine only.
+Findings 1 and 4 did not recur, nor did finding 3 on separate machines. No node logged an error. Webhooks were
+checked on one machine only, and `duplicates-at-takeover` and the acquirers' fault modes were not repeated under load.
 
 ## Findings
 
@@ -168,12 +171,16 @@ No run lost an approval, charged a customer twice or gave a wrong answer.
    erased again. The close then took another 390 s. Every stray was voided, and none settled.
 8. **A fault that ends just before a takeover can still refuse payments (run 9).** The failure model said
    that merchants then only wait, for up to 0.9 s, and reconnect. The first short cut of the witnesses refused
-   nothing, and added up to 1.2 s. In the second, of about 1.2 s, both gateways' leases expired under 0.1 s before
+   nothing, and added up to 1.2 s. In the second, of about 1.2 s, both gateways' leases expired about 0.1 s before
    they were renewed. The epoch stayed, but 2,261 new payments got a retryable 503, and others waited for up to 1.5 s.
 9. **Latency rose again twice after a recovery (run 9).** 18 to 21 s after the database cut, during the
    storm, up to 12% of a second's payments had 0.5 to 1.2 s added. 15 s into the pause, 2% had up to 0.7 s.
    Nothing was refused, and run 8 showed neither. Other benchmarks were running on about 150 virtual machines
    of the same provider at the time; the cause was not isolated.
+10. **On one machine, a crash of both sites leaves little margin (run 11).** The sandbox took 14 s to start the two
+    sites in turn, and the first answers came 16 s after it began. Over 1% of the new payments were refused until 28 s.
+    The next episode began at 30 s, so `service-within-30-seconds` could not have failed there. Added latency stayed at
+    several seconds, and the flash-sale merchant's retries got 429, until 37 s. The brief's limit is for takeovers.
 
 The audit had two errors of its own. The client took a URL without a port for port 0, which wasted
 a run. And the 30 s check blamed an interval for the payments that were in flight when the next fault
