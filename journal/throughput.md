@@ -226,6 +226,17 @@ else. No run refused a request, and the ledger checks passed.
 Part of the gain at p99 is the generator's: its own lag at p99 was 52 to 63 ms at `baseline`, and is 1 ms now. The stores
 write more, 1,278 to 1,355 bytes a payment a replica against 983 to 1,129.
 
+### The final commit at high rates
+
+docs/performance.md has the six runs of 0c18cc0, on a machine that ran nothing else; its virtual CPUs waited 1 to 3 s
+for the host in five of them, and 39 s in the sixth. From 90,000/s on they had refusals and a maximum of 2.6 to 4.4 s, with a
+quarter or more of the cores idle. That is worse than the 8-second samples above, which had no refusal and predate
+the last change to admission control (bf4be10). The gateways also took 68 µs a payment there, against about 60.
+
+The sampled seconds with a high p99 are multiples of ten, which follow a burst. A likely cause is that a burst to
+1.5 times the rate starts admission control, which then holds and refuses the flash-sale merchant for longer than the
+burst lasts. **That was not established**: the kind of refusal was not recorded.
+
 ## Not tried
 
 Flat buffers in place of Protocol Buffers objects for payments in flight, and a request path that allocates
