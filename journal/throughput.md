@@ -235,7 +235,9 @@ the last change to admission control (bf4be10). The gateways also took 68 µs a 
 
 The sampled seconds with a high p99 are multiples of ten, which follow a burst. A likely cause is that a burst to
 1.5 times the rate starts admission control, which then holds and refuses the flash-sale merchant for longer than the
-burst lasts. **That was not established**: the kind of refusal was not recorded.
+burst lasts. **That was not established**: the kind of refusal was not recorded. The same commit on the
+development machine, whose gateways took 59 µs a payment, refused nothing in 120 s, with a p50 of 168 ms and a p99 of 323 ms.
+So bursts that exceed a slower machine's gateway loops explain it better than bf4be10 does. Six loops were not tried there.
 
 ## Not tried
 
