@@ -1,11 +1,11 @@
 package dev.lantern.store.storage.index;
 
+import dev.lantern.common.Checksums;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.function.LongConsumer;
-import java.util.zip.CRC32C;
 
 /** Reads the file of a run: its blocks, then its {@link RunSummary}, then its entry count. */
 public final class RunFile implements AutoCloseable {
@@ -98,8 +98,7 @@ public final class RunFile implements AutoCloseable {
   }
 
   private static int computeChecksum(ByteBuffer section, long offset) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(section.duplicate().clear().limit(section.capacity() - Integer.BYTES));
-    return (int) checksum.getValue() ^ Long.hashCode(offset);
+    ByteBuffer content = section.duplicate().clear().limit(section.capacity() - Integer.BYTES);
+    return Checksums.computeCrc32c(content) ^ Long.hashCode(offset);
   }
 }
