@@ -22,6 +22,7 @@ import dev.lantern.payments.proto.RecordOutcome;
 import dev.lantern.payments.settlement.ShardSettlement;
 import dev.lantern.payments.shard.BulkReadQueue;
 import dev.lantern.payments.shard.PaymentShard;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.shard.Leadership;
@@ -272,7 +273,7 @@ public final class PaymentShardBenchmark implements Leadership {
 
   @Override
   public ClusterView getClusterView() {
-    return ClusterView.getDefaultInstance();
+    return ClusterView.newBuilder().setFormatVersion(ClusterFormat.CURRENT).build();
   }
 
   @Override

@@ -27,6 +27,7 @@ import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.merchants.proto.ApiKeyRecord;
 import dev.lantern.payments.merchants.proto.MerchantChanges;
 import dev.lantern.payments.merchants.proto.MerchantRecord;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.cluster.GatewayMode;
 import dev.lantern.replication.cluster.Lease;
 import dev.lantern.replication.proto.ClusterView;
@@ -200,7 +201,7 @@ public final class WarmUp implements WarmUpRunner.Workload {
   }
 
   private static ClusterView createView() {
-    ClusterView.Builder view = ClusterView.newBuilder();
+    ClusterView.Builder view = ClusterView.newBuilder().setFormatVersion(ClusterFormat.CURRENT);
     for (int shard = 0; shard <= SHARD_COUNT; shard++) {
       view.addShardsBuilder()
           .setShard(shard)

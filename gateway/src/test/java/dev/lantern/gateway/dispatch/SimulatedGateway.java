@@ -27,6 +27,7 @@ import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.cluster.GatewayMode;
 import dev.lantern.replication.cluster.Lease;
 import dev.lantern.replication.proto.ClusterView;
@@ -70,7 +71,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
     rpc.registerHandler(
         1, FindOperation.getDefaultInstance(), (_, responder) -> responder.accept(findResponse));
     ShardClient shardClient = new ShardClient(process, rpc, topology);
-    ClusterView.Builder view = ClusterView.newBuilder();
+    ClusterView.Builder view = ClusterView.newBuilder().setFormatVersion(ClusterFormat.CURRENT);
     view.addShardsBuilder()
         .setShard(1)
         .setTerm(1)

@@ -20,6 +20,7 @@ import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.proto.ShardImage;
 import dev.lantern.payments.shard.PaymentLifecycle.Admission;
 import dev.lantern.payments.webhook.WebhookOutbox;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -42,6 +43,7 @@ final class AppliedState implements ShardState {
   private final SettlementState settlement;
   private long journalTimeMs;
   private long epoch;
+  private boolean isFormatCurrent;
 
   AppliedState(
       int shard,
@@ -67,6 +69,7 @@ final class AppliedState implements ShardState {
   /** Applies {@code command}, and returns the operation that it created or concerned, if any. */
   @Nullable Operation applyCommand(long journalIndex, long entryEpoch, ShardCommand command) {
     epoch = entryEpoch;
+    isFormatCurrent = command.getFormatVersion() >= ClusterFormat.CURRENT;
     journalTimeMs = Math.max(journalTimeMs, command.getTimeMs());
     switch (command.getKindCase()) {
       case INTENT -> {
@@ -116,6 +119,11 @@ final class AppliedState implements ShardState {
   @Override
   public long getJournalTimeMs() {
     return journalTimeMs;
+  }
+
+  @Override
+  public boolean isFormatCurrent() {
+    return isFormatCurrent;
   }
 
   @Override

@@ -34,7 +34,11 @@ final class Proposer {
   }
 
   void proposeCommand(ShardCommand.Builder builder, Callback callback) {
-    ShardCommand command = builder.setTimeMs(readJournalClock()).build();
+    ShardCommand command =
+        builder
+            .setTimeMs(readJournalClock())
+            .setFormatVersion(leadership.getClusterView().getFormatVersion())
+            .build();
     proposals.add(new Proposal(command, callback));
     leadership.proposeCommand(command.toByteString());
   }

@@ -19,6 +19,12 @@ public interface ShardState {
   /** Returns the leader's clock as of the last applied command. It never decreases. */
   long getJournalTimeMs();
 
+  /**
+   * Returns whether every replica that applies the current command runs this release. Otherwise the
+   * command must change the stored state exactly as it does in the previous release.
+   */
+  boolean isFormatCurrent();
+
   /** Returns a sequence number above that of every operation so far, except tombstones. */
   long getNextSequence();
 

@@ -29,6 +29,7 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.StartAudit;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.cluster.Lease;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.shard.ShardClient;
@@ -286,7 +287,10 @@ final class SimulatedShards {
   }
 
   ClusterView getView() {
-    ClusterView.Builder view = ClusterView.newBuilder().setRecoveryHold(isRecoveryHold);
+    ClusterView.Builder view =
+        ClusterView.newBuilder()
+            .setFormatVersion(ClusterFormat.CURRENT)
+            .setRecoveryHold(isRecoveryHold);
     // The system shard's first leader reads the view while its group is being constructed.
     if (systemShard != null) {
       view.addShards(systemShard.getConfiguration());

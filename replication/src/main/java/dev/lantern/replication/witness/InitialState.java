@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.consensus.RecordFormat;
 import dev.lantern.replication.proto.AuditRecord;
 import dev.lantern.replication.proto.ClusterView;
@@ -85,6 +86,7 @@ public final class InitialState {
     WitnessState.Builder state = WitnessState.newBuilder().setReplicasPerSite(replicasPerSite);
     ClusterView.Builder view =
         state.getViewBuilder().setRevision(1).setEpoch(1).setActiveSite(Location.A.getLabel());
+    view.setFormatVersion(ClusterFormat.CURRENT);
     for (int shard = 0; shard <= paymentShardCount; shard++) {
       view.addShards(
           ShardConfiguration.newBuilder().setShard(shard).setEpoch(1).setChangeRevision(1));

@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.rpc.RequestHandler;
 import dev.lantern.common.runtime.Cancellable;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.shard.Leadership;
@@ -51,7 +52,7 @@ final class SoleLeadership implements Leadership {
 
   @Override
   public ClusterView getClusterView() {
-    return ClusterView.getDefaultInstance();
+    return ClusterView.newBuilder().setFormatVersion(ClusterFormat.CURRENT).build();
   }
 
   @Override

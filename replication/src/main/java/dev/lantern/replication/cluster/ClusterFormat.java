@@ -1,0 +1,19 @@
+package dev.lantern.replication.cluster;
+
+import dev.lantern.replication.proto.ClusterView;
+
+/**
+ * The version of the journal commands and peer messages that a cluster may use. During a rolling
+ * upgrade the view keeps the previous version, so that replicas of both releases derive the same
+ * state from the journal. Release 0.1.0 has no such field, and so reads as 0.
+ */
+public final class ClusterFormat {
+  public static final int CURRENT = 2;
+
+  private ClusterFormat() {}
+
+  /** Returns whether every node understands this release's commands and messages. */
+  public static boolean isCurrent(ClusterView view) {
+    return view.getFormatVersion() >= CURRENT;
+  }
+}
