@@ -2,7 +2,7 @@ package dev.lantern.simulation;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
-import dev.lantern.payments.client.Answer;
+import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
@@ -146,9 +146,11 @@ final class Merchants {
       world.schedule(random.nextLong(MAX_RETRY_DELAY_NANOS), this::sendUntilAnswered);
     }
 
-    private void handleAnswer(Answer answer, boolean isNewOutcome) {
-      isAnswered |= answer instanceof Answer.Completed || answer instanceof Answer.Rejected;
-      if (answer instanceof Answer.Completed completed
+    private void handleAnswer(SubmissionResult answer, boolean isNewOutcome) {
+      isAnswered |=
+          answer instanceof SubmissionResult.Completed
+              || answer instanceof SubmissionResult.Rejected;
+      if (answer instanceof SubmissionResult.Completed completed
           && isNewOutcome
           && completed.view().getOperation().getOutcome() == Outcome.APPROVED) {
         handleApproval(completed.view().getOperation());

@@ -7,7 +7,7 @@ import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.OperationErrors;
-import dev.lantern.payments.client.Answer;
+import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Rejection;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -28,19 +28,21 @@ record Submission(
     BiConsumer<JsonGenerator, OperationView> writer,
     @Nullable ObjectId target) {
 
-  MerchantResponse createResponse(Answer answer) {
+  MerchantResponse createResponse(SubmissionResult answer) {
     return switch (answer) {
-      case Answer.Completed completed -> createFinalResponse(completed);
-      case Answer.Pending(OperationView view) ->
+      case SubmissionResult.Completed completed -> createFinalResponse(completed);
+      case SubmissionResult.Pending(OperationView view) ->
           createObjectResponse(202, view)
               .addHeader(HttpHeaderNames.RETRY_AFTER, "1")
               .addHeader(MerchantResponse.SHOULD_RETRY, "true");
-      case Answer.Rejected(Rejection rejection) -> describeRejection(rejection).createResponse();
-      case Answer.Unavailable(Answer.Reason reason) -> describeReason(reason).createResponse();
+      case SubmissionResult.Rejected(Rejection rejection) ->
+          describeRejection(rejection).createResponse();
+      case SubmissionResult.Unavailable(SubmissionResult.Reason reason) ->
+          describeReason(reason).createResponse();
     };
   }
 
-  private MerchantResponse createFinalResponse(Answer.Completed answer) {
+  private MerchantResponse createFinalResponse(SubmissionResult.Completed answer) {
     OperationView view = answer.view();
     ApiError error = OperationErrors.findError(view.getOperation());
     MerchantResponse response =
@@ -88,7 +90,7 @@ record Submission(
     };
   }
 
-  private static ApiError describeReason(Answer.Reason reason) {
+  private static ApiError describeReason(SubmissionResult.Reason reason) {
     return switch (reason) {
       case NO_LEASE -> ApiError.NOT_ACTIVE;
       case NO_ACQUIRER -> ApiError.NO_ACQUIRER;

@@ -6,8 +6,8 @@ import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.parameters.RequestFingerprinter;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
-import dev.lantern.payments.client.Answer;
 import dev.lantern.payments.client.OperationSubmitter;
+import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -62,7 +62,7 @@ final class SubmissionService {
           if (hasLargeDetails) {
             admission.releaseStoredData(detailBytes);
           }
-          if (answer instanceof Answer.Unavailable(Answer.Reason reason)
+          if (answer instanceof SubmissionResult.Unavailable(SubmissionResult.Reason reason)
               && isOverload(reason, kind)) {
             admission.getRateLimiter().recordFullAcquirers();
           }
@@ -88,19 +88,19 @@ final class SubmissionService {
             if (!view.getOperation().getFingerprint().equals(computeFingerprint(submission))) {
               throw refusal;
             }
-            Answer answer =
+            SubmissionResult answer =
                 view.getOperation().getOutcome() == Outcome.PENDING
-                    ? new Answer.Pending(view)
-                    : new Answer.Completed(view, true, 0);
+                    ? new SubmissionResult.Pending(view)
+                    : new SubmissionResult.Completed(view, true, 0);
             submission.call().respond(submission.createResponse(answer));
           });
     }
   }
 
   /** A capture or refund has one possible acquirer, whose daily drain is no overload (S3). */
-  private static boolean isOverload(Answer.Reason reason, OperationKind kind) {
-    return reason == Answer.Reason.AT_CAPACITY
-        || (reason == Answer.Reason.NO_ACQUIRER && Operations.isPayment(kind));
+  private static boolean isOverload(SubmissionResult.Reason reason, OperationKind kind) {
+    return reason == SubmissionResult.Reason.AT_CAPACITY
+        || (reason == SubmissionResult.Reason.NO_ACQUIRER && Operations.isPayment(kind));
   }
 
   private ByteString computeFingerprint(Submission submission) {

@@ -13,9 +13,9 @@ import dev.lantern.gateway.card.CardCipher;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
-import dev.lantern.payments.client.Answer;
 import dev.lantern.payments.client.OperationSubmitter;
 import dev.lantern.payments.client.PaymentQueries;
+import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.merchants.ApiKeys;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.merchants.proto.ApiKeyRecord;
@@ -130,17 +130,22 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
 
   @Override
   public void submitOperation(
-      Operation request, AuthorizeCall card, Runnable onIntent, Consumer<Answer> onAnswer) {
+      Operation request,
+      AuthorizeCall card,
+      Runnable onIntent,
+      Consumer<SubmissionResult> onAnswer) {
     submissionCount++;
     if (request.getKind() == OperationKind.REFUND) {
-      onAnswer.accept(new Answer.Unavailable(Answer.Reason.NO_ACQUIRER));
+      onAnswer.accept(new SubmissionResult.Unavailable(SubmissionResult.Reason.NO_ACQUIRER));
       return;
     }
     onIntent.run();
     Operation approval = request.toBuilder().setOutcome(Outcome.APPROVED).build();
     process.schedule(
         TimeUnit.SECONDS.toNanos(1),
-        () -> onAnswer.accept(new Answer.Completed(Operations.createView(approval), false, 0)));
+        () ->
+            onAnswer.accept(
+                new SubmissionResult.Completed(Operations.createView(approval), false, 0)));
   }
 
   @Override

@@ -12,20 +12,24 @@ public interface OperationSubmitter {
    * @param request the fields of {@link Operation} that are set by the gateway
    * @param card the card fields for a SALE or AUTHORIZATION; the default instance otherwise
    * @param onIntent called when the intent has committed; never for a replay or a refusal
-   * @param onAnswer called exactly once, possibly from within this method. Any answer other than
-   *     {@link Answer.Unavailable} follows a lease check in the same task.
+   * @param onResult called exactly once, possibly from within this method. Any result other than
+   *     {@link SubmissionResult.Unavailable} follows a lease check in the same task.
    */
   void submitOperation(
-      Operation request, AuthorizeCall card, Runnable onIntent, Consumer<Answer> onAnswer);
+      Operation request,
+      AuthorizeCall card,
+      Runnable onIntent,
+      Consumer<SubmissionResult> onResult);
 
-  /** The same, for a caller that needs only the answer. */
-  default void submitOperation(Operation request, AuthorizeCall card, Consumer<Answer> onAnswer) {
-    submitOperation(request, card, () -> {}, onAnswer);
+  /** The same, for a caller that needs only the result. */
+  default void submitOperation(
+      Operation request, AuthorizeCall card, Consumer<SubmissionResult> onResult) {
+    submitOperation(request, card, () -> {}, onResult);
   }
 
   /**
-   * Returns the number of unanswered submissions plus the outcomes that no leader has accepted. A
-   * gateway that stops submitting leaves nothing in doubt once this reaches 0.
+   * Returns the number of open submissions plus the outcomes that no leader has accepted. A gateway
+   * that stops submitting leaves nothing in doubt once this reaches 0.
    */
   int getUnfinishedCount();
 }

@@ -6,7 +6,7 @@ import dev.lantern.payments.acquirer.AcquirerPort;
 import dev.lantern.payments.acquirer.AcquirerRouter;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
-import dev.lantern.payments.client.Answer.Reason;
+import dev.lantern.payments.client.SubmissionResult.Reason;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
@@ -50,7 +50,7 @@ public final class PaymentClient implements OperationSubmitter {
   private final KeyHash keyHash = new KeyHash();
   private final Map<String, Long> drainingUntilNanos = new HashMap<>();
   private final Predicate<String> isDraining = this::isDraining;
-  private int unansweredCount;
+  private int openSubmissionCount;
 
   /** Creates the client, and makes it the handler of {@code acquirerPort}'s late results. */
   public PaymentClient(
@@ -73,17 +73,20 @@ public final class PaymentClient implements OperationSubmitter {
 
   @Override
   public void submitOperation(
-      Operation request, AuthorizeCall card, Runnable onIntent, Consumer<Answer> onAnswer) {
+      Operation request,
+      AuthorizeCall card,
+      Runnable onIntent,
+      Consumer<SubmissionResult> onResult) {
     if (request.getIdempotencyKey().isEmpty()) {
       throw new IllegalArgumentException("kind=" + request.getKind() + " has no idempotency_key");
     }
-    unansweredCount++;
-    new Submission(request, card, onIntent, onAnswer).beginAttempt();
+    openSubmissionCount++;
+    new Submission(request, card, onIntent, onResult).beginAttempt();
   }
 
   @Override
   public int getUnfinishedCount() {
-    return unansweredCount + reporter.getBacklog();
+    return openSubmissionCount + reporter.getBacklog();
   }
 
   /**
@@ -106,7 +109,7 @@ public final class PaymentClient implements OperationSubmitter {
    */
   private final class Submission {
     private final Runnable onIntent;
-    private final Consumer<Answer> onAnswer;
+    private final Consumer<SubmissionResult> onResult;
     private final long hash;
     private final int shard;
     private final long submittedNanos = scheduler.getMonotonicNanos();
@@ -118,11 +121,14 @@ public final class PaymentClient implements OperationSubmitter {
     private boolean isKeyClaimed;
 
     private Submission(
-        Operation request, AuthorizeCall card, Runnable onIntent, Consumer<Answer> onAnswer) {
+        Operation request,
+        AuthorizeCall card,
+        Runnable onIntent,
+        Consumer<SubmissionResult> onResult) {
       this.request = request;
       this.card = card;
       this.onIntent = onIntent;
-      this.onAnswer = onAnswer;
+      this.onResult = onResult;
       this.hash = keyHash.hashKey(request.getMerchant(), request.getIdempotencyKey());
       this.shard =
           Operations.isFollowUp(request.getKind())
@@ -137,7 +143,7 @@ public final class PaymentClient implements OperationSubmitter {
         return;
       }
       if (shard < 1 || shard > paymentShardCount) {
-        deliverAnswer(new Answer.Rejected(Rejection.PAYMENT_NOT_FOUND));
+        deliverResult(new SubmissionResult.Rejected(Rejection.PAYMENT_NOT_FOUND));
         return;
       }
       Operation.Builder operation =
@@ -172,10 +178,10 @@ public final class PaymentClient implements OperationSubmitter {
         }
         case COMPLETED -> {
           onIntent.run();
-          deliverAnswer(new Answer.Completed(response.getView(), false, 0));
+          deliverResult(new SubmissionResult.Completed(response.getView(), false, 0));
         }
         case EXISTING -> handleExistingOperation(response.getView());
-        case REJECTED -> deliverAnswer(new Answer.Rejected(response.getRejection()));
+        case REJECTED -> deliverResult(new SubmissionResult.Rejected(response.getRejection()));
         case CLAIM_KEY_FIRST -> claimKey();
         case ACQUIRER_DRAINING -> reroutePayment();
         case PAYMENT_BUSY -> waitForCapture();
@@ -207,12 +213,12 @@ public final class PaymentClient implements OperationSubmitter {
     private void handleExistingOperation(OperationView view) {
       Operation operation = view.getOperation();
       if (operation.getOutcome() != Outcome.PENDING) {
-        deliverAnswer(new Answer.Completed(view, true, 0));
+        deliverResult(new SubmissionResult.Completed(view, true, 0));
       } else if (operation.getAttemptId() == begin.getOperation().getAttemptId()) {
         // The intent is this attempt's own, and it was in doubt before any grant arrived.
         commitResult(operation, view, NOT_SENT);
       } else {
-        deliverAnswer(new Answer.Pending(view));
+        deliverResult(new SubmissionResult.Pending(view));
       }
     }
 
@@ -221,11 +227,11 @@ public final class PaymentClient implements OperationSubmitter {
       reporter.reportResult(
           intent.getReference(),
           result,
-          response -> answerOutcome(intent, intentView, response, result.getDurationMicros()),
+          response -> deliverOutcome(intent, intentView, response, result.getDurationMicros()),
           () -> refuseSubmission(Reason.SHARD_TIMEOUT));
     }
 
-    private void answerOutcome(
+    private void deliverOutcome(
         Operation intent, OperationView intentView, OutcomeResponse response, long acquirerMicros) {
       boolean isPending = response.getOutcome() == Outcome.PENDING;
       OperationView view =
@@ -237,8 +243,10 @@ public final class PaymentClient implements OperationSubmitter {
       if (intentView.hasPayment()) {
         view = view.toBuilder().setPayment(intentView.getPayment()).build();
       }
-      deliverAnswer(
-          isPending ? new Answer.Pending(view) : new Answer.Completed(view, false, acquirerMicros));
+      deliverResult(
+          isPending
+              ? new SubmissionResult.Pending(view)
+              : new SubmissionResult.Completed(view, false, acquirerMicros));
     }
 
     /** Consumes the key in its own shard, so that no other endpoint or payment can use it. */
@@ -254,12 +262,12 @@ public final class PaymentClient implements OperationSubmitter {
       submitOperation(
           claim,
           AuthorizeCall.getDefaultInstance(),
-          claimAnswer -> {
-            if (claimAnswer instanceof Answer.Completed) {
+          claimResult -> {
+            if (claimResult instanceof SubmissionResult.Completed) {
               isKeyClaimed = true;
               beginAttempt();
             } else {
-              deliverAnswer(claimAnswer);
+              deliverResult(claimResult);
             }
           });
     }
@@ -289,14 +297,14 @@ public final class PaymentClient implements OperationSubmitter {
     }
 
     private void refuseSubmission(Reason reason) {
-      deliverAnswer(new Answer.Unavailable(reason));
+      deliverResult(new SubmissionResult.Unavailable(reason));
     }
 
-    private void deliverAnswer(Answer answer) {
+    private void deliverResult(SubmissionResult result) {
       releaseAcquirer();
-      unansweredCount--;
+      openSubmissionCount--;
       boolean hasLease = lease.getValidEpoch() != Lease.NO_EPOCH;
-      onAnswer.accept(hasLease ? answer : new Answer.Unavailable(Reason.NO_LEASE));
+      onResult.accept(hasLease ? result : new SubmissionResult.Unavailable(Reason.NO_LEASE));
     }
 
     private void releaseAcquirer() {

@@ -5,7 +5,7 @@ import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
-import dev.lantern.payments.client.Answer;
+import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.proto.Operation;
 import java.time.Duration;
 import java.util.Set;
@@ -85,10 +85,10 @@ public final class AcquirerSession {
   }
 
   /** Performs an operation that has no card at most once for its idempotency key. */
-  public void submitOperation(Operation request, Consumer<Answer> onAnswer) {
+  public void submitOperation(Operation request, Consumer<SubmissionResult> onResult) {
     ports
         .submitter()
-        .submitOperation(request, AuthorizeCall.getDefaultInstance(), guardCallback(onAnswer));
+        .submitOperation(request, AuthorizeCall.getDefaultInstance(), guardCallback(onResult));
   }
 
   <R extends Message> void callShardOnce(

@@ -7,7 +7,7 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.resolution.proto.AwaitRecoveryCalls;
 import dev.lantern.payments.resolution.proto.FetchRecoveryCalls;
-import dev.lantern.payments.resolution.proto.LaneId;
+import dev.lantern.payments.resolution.proto.RateLimitId;
 import dev.lantern.payments.resolution.proto.RecoveryCall;
 import dev.lantern.payments.resolution.proto.RecoveryCalls;
 import dev.lantern.payments.resolution.proto.ReportRecoveryResult;
@@ -21,7 +21,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds one shard leader's recovery calls until a {@link RecoveryLane} has the rate to send them.
+ * Holds one shard leader's recovery calls until a {@link RateLimitedSender} has the rate to send
+ * them.
  *
  * <p>The backlog stays here, and not at the gateway, so that an operation which a late report (P4)
  * decides in the meantime costs no call, and so that the loss of a gateway loses no queue position.
@@ -35,7 +36,7 @@ public final class CallDispatcher {
   private final Scheduler scheduler;
   private final long epoch;
   private final AcquirerProfiles profiles;
-  private final Map<LaneId, Lane> lanes = new HashMap<>();
+  private final Map<RateLimitId, Lane> lanes = new HashMap<>();
   private final Map<Long, OpenCall> openCalls = new HashMap<>();
   private long nextCallId;
   private boolean isStopped;
@@ -59,8 +60,8 @@ public final class CallDispatcher {
   }
 
   /** Queues one call of {@code task} after {@code delayNanos}. */
-  void submitTask(String acquirer, LaneId.Limit limit, RecoveryTask task, long delayNanos) {
-    LaneId laneId = LaneId.newBuilder().setAcquirer(acquirer).setLimit(limit).build();
+  void submitTask(String acquirer, RateLimitId.Limit limit, RecoveryTask task, long delayNanos) {
+    RateLimitId laneId = RateLimitId.newBuilder().setAcquirer(acquirer).setLimit(limit).build();
     scheduler.schedule(
         Math.max(0, delayNanos),
         () -> {
@@ -70,7 +71,7 @@ public final class CallDispatcher {
         });
   }
 
-  private Lane getLane(LaneId laneId) {
+  private Lane getLane(RateLimitId laneId) {
     return lanes.computeIfAbsent(laneId, unused -> new Lane());
   }
 

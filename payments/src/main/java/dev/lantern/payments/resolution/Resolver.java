@@ -15,7 +15,7 @@ import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
-import dev.lantern.payments.resolution.proto.LaneId;
+import dev.lantern.payments.resolution.proto.RateLimitId;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.shard.OpenOperation;
 import java.time.Duration;
@@ -230,7 +230,9 @@ public final class Resolver {
     }
 
     private void submitCall(long delayNanos) {
-      context.dispatcher().submitTask(profile.name(), LaneId.Limit.INQUIRIES, this, delayNanos);
+      context
+          .dispatcher()
+          .submitTask(profile.name(), RateLimitId.Limit.INQUIRIES, this, delayNanos);
     }
 
     private void proposeResult(AcquirerResult result) {

@@ -16,7 +16,7 @@ import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
-import dev.lantern.payments.resolution.proto.LaneId;
+import dev.lantern.payments.resolution.proto.RateLimitId;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.resolution.proto.VoidResult;
@@ -213,7 +213,8 @@ public final class VoidSender {
     }
 
     private void submitCall(long delayNanos) {
-      LaneId.Limit limit = needsInquiry() ? LaneId.Limit.INQUIRIES : LaneId.Limit.REVERSALS;
+      RateLimitId.Limit limit =
+          needsInquiry() ? RateLimitId.Limit.INQUIRIES : RateLimitId.Limit.REVERSALS;
       context.dispatcher().submitTask(entry.getAcquirer(), limit, this, delayNanos);
     }
 

@@ -4,7 +4,7 @@ import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.resolution.GatewayPorts;
-import dev.lantern.payments.resolution.RecoveryLane;
+import dev.lantern.payments.resolution.RateLimitedSender;
 import dev.lantern.replication.proto.ClusterView;
 import java.util.HashMap;
 import java.util.List;
@@ -37,7 +37,7 @@ public final class GatewaySettlement {
     for (int index = 0; index < profiles.size(); index++) {
       AcquirerProfile profile = profiles.get(index);
       boolean isDesignated = isDesignated(view, index);
-      updateSession(recoverySessions, profile, isDesignated, RecoveryLane::startLanes);
+      updateSession(recoverySessions, profile, isDesignated, RateLimitedSender::startSenders);
       updateSession(
           settlementSessions,
           profile,

@@ -2,7 +2,7 @@ package dev.lantern.payments.settlement;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
-import dev.lantern.payments.client.Answer;
+import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
@@ -36,12 +36,13 @@ record StrayRefund(AcquirerSession session, AcquirerTransaction charge, Consumer
     session.submitOperation(request, answer -> handleAnswer(attemptNumber, answer));
   }
 
-  private void handleAnswer(int attemptNumber, Answer answer) {
+  private void handleAnswer(int attemptNumber, SubmissionResult answer) {
     switch (answer) {
-      case Answer.Completed completed ->
+      case SubmissionResult.Completed completed ->
           handleOutcome(attemptNumber, completed.view().getOperation().getOutcome());
-      case Answer.Rejected _ -> onEnd.accept(Remedy.REFUND_FAILED);
-      case Answer.Pending _, Answer.Unavailable _ -> scheduleAttempt(attemptNumber);
+      case SubmissionResult.Rejected _ -> onEnd.accept(Remedy.REFUND_FAILED);
+      case SubmissionResult.Pending _, SubmissionResult.Unavailable _ ->
+          scheduleAttempt(attemptNumber);
     }
   }
 

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
-import dev.lantern.payments.client.Answer;
-import dev.lantern.payments.client.Answer.Reason;
+import dev.lantern.payments.client.SubmissionResult;
+import dev.lantern.payments.client.SubmissionResult.Reason;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.BeginIntentResponse;
@@ -40,7 +40,8 @@ final class AuthorizationTest {
     OperationView first = cluster.completeOperation(SALE);
 
     assertThat(first.getOperation().getOutcome()).isEqualTo(Outcome.APPROVED);
-    assertThat(cluster.submitOperation(SALE)).isEqualTo(new Answer.Completed(first, true, 0));
+    assertThat(cluster.submitOperation(SALE))
+        .isEqualTo(new SubmissionResult.Completed(first, true, 0));
     assertThat(cluster.getCommandCount()).isEqualTo(2);
     assertThat(cluster.reportedIntentCount).isOne();
     assertThat(cluster.acquirers.calls).hasSize(1);
@@ -52,7 +53,7 @@ final class AuthorizationTest {
     cluster.completeOperation(SALE);
 
     assertThat(cluster.submitOperation(createSale("key", 2_000)))
-        .isEqualTo(new Answer.Rejected(Rejection.KEY_REUSED));
+        .isEqualTo(new SubmissionResult.Rejected(Rejection.KEY_REUSED));
     cluster.completeOperation(SALE.toBuilder().setMerchant(MERCHANT + 1).build());
     assertThat(cluster.acquirers.calls).hasSize(2);
   }
@@ -62,8 +63,8 @@ final class AuthorizationTest {
     var first = cluster.startOperation(SALE);
     var second = cluster.startOperation(SALE);
 
-    assertThat(cluster.awaitResult(second)).isInstanceOf(Answer.Pending.class);
-    assertThat(cluster.awaitResult(first)).isInstanceOf(Answer.Completed.class);
+    assertThat(cluster.awaitResult(second)).isInstanceOf(SubmissionResult.Pending.class);
+    assertThat(cluster.awaitResult(first)).isInstanceOf(SubmissionResult.Completed.class);
     assertThat(cluster.acquirers.calls).hasSize(1);
   }
 
@@ -94,7 +95,7 @@ final class AuthorizationTest {
     shard.stallJournal();
 
     assertThat(cluster.submitOperation(SALE))
-        .isEqualTo(new Answer.Unavailable(Reason.SHARD_TIMEOUT));
+        .isEqualTo(new SubmissionResult.Unavailable(Reason.SHARD_TIMEOUT));
   }
 
   @ParameterizedTest
@@ -109,7 +110,8 @@ final class AuthorizationTest {
     cluster.runForSeconds(1.5);
     cluster.changeLeaders("a-store", keepsProposals);
 
-    Operation payment = ((Answer.Completed) cluster.awaitResult(answer)).view().getOperation();
+    Operation payment =
+        ((SubmissionResult.Completed) cluster.awaitResult(answer)).view().getOperation();
     assertThat(payment.getOutcome()).isEqualTo(Outcome.APPROVED);
     assertThat(payment.getDecision().getSource()).isEqualTo(DecisionSource.ATTEMPT);
     assertThat(cluster.acquirers.calls).hasSize(1);
@@ -123,7 +125,7 @@ final class AuthorizationTest {
     cluster.lease.release();
     cluster.runForSeconds(90);
 
-    assertThat(answer).isCompletedWithValue(new Answer.Unavailable(Reason.NO_LEASE));
+    assertThat(answer).isCompletedWithValue(new SubmissionResult.Unavailable(Reason.NO_LEASE));
     assertThat(cluster.client.getUnfinishedCount()).isEqualTo(1);
 
     cluster.takeOver("b-store", false);
@@ -141,7 +143,8 @@ final class AuthorizationTest {
     cluster.runUntilSent(1);
     cluster.lease.release();
 
-    assertThat(cluster.awaitResult(answer)).isEqualTo(new Answer.Unavailable(Reason.NO_LEASE));
+    assertThat(cluster.awaitResult(answer))
+        .isEqualTo(new SubmissionResult.Unavailable(Reason.NO_LEASE));
     assertThat(cluster.findByKey("key").getOperation().getOutcome()).isEqualTo(Outcome.APPROVED);
   }
 
@@ -186,7 +189,8 @@ final class AuthorizationTest {
     var answer = cluster.startOperation(SALE);
     cluster.takeOver("b-store", false);
 
-    assertThat(cluster.awaitResult(answer)).isEqualTo(new Answer.Unavailable(Reason.NO_LEASE));
+    assertThat(cluster.awaitResult(answer))
+        .isEqualTo(new SubmissionResult.Unavailable(Reason.NO_LEASE));
     assertThat(cluster.getCommandCount()).isZero();
   }
 
@@ -194,8 +198,8 @@ final class AuthorizationTest {
   void ambiguousAnswerStaysPendingUntilResolution() {
     cluster.acquirers.nextStatus = () -> Status.UNKNOWN;
 
-    assertThat(cluster.submitOperation(SALE)).isInstanceOf(Answer.Pending.class);
-    assertThat(cluster.submitOperation(SALE)).isInstanceOf(Answer.Pending.class);
+    assertThat(cluster.submitOperation(SALE)).isInstanceOf(SubmissionResult.Pending.class);
+    assertThat(cluster.submitOperation(SALE)).isInstanceOf(SubmissionResult.Pending.class);
     assertThat(shard.getSettlement().inDoubtReferences).containsExactly(FIRST_REFERENCE);
     assertThat(readStatistics().getInDoubtByAcquirerMap()).isEqualTo(Map.of("a", 1L));
 
@@ -231,7 +235,11 @@ final class AuthorizationTest {
     cluster.runUntilSent(1);
     shard.getSettlement().proposeVoid(FIRST_REFERENCE);
 
-    assertThat(((Answer.Completed) cluster.awaitResult(answer)).view().getOperation().getOutcome())
+    assertThat(
+            ((SubmissionResult.Completed) cluster.awaitResult(answer))
+                .view()
+                .getOperation()
+                .getOutcome())
         .isEqualTo(Outcome.VOIDED);
     assertThat(shard.getSettlement().strayTransactionIds).containsExactly(1L);
     assertThat(cluster.getBalance(MERCHANT).getAmountsList()).isEmpty();
@@ -258,7 +266,7 @@ final class AuthorizationTest {
 
     shard.getSettlement().drainingAcquirers.add("b");
     assertThat(cluster.submitOperation(createSale("other", 1)))
-        .isEqualTo(new Answer.Unavailable(Reason.NO_ACQUIRER));
+        .isEqualTo(new SubmissionResult.Unavailable(Reason.NO_ACQUIRER));
     cluster.completeOperation(SALE);
     assertThat(cluster.getCommandCount()).isEqualTo(2);
     assertThat(cluster.acquirers.reservationCount).isZero();
@@ -267,7 +275,8 @@ final class AuthorizationTest {
   @Test
   void refusalAtCapacityDoesNotConsumeKey() {
     cluster.isAtCapacity = true;
-    assertThat(cluster.submitOperation(SALE)).isEqualTo(new Answer.Unavailable(Reason.AT_CAPACITY));
+    assertThat(cluster.submitOperation(SALE))
+        .isEqualTo(new SubmissionResult.Unavailable(Reason.AT_CAPACITY));
     assertThat(cluster.getCommandCount()).isZero();
 
     cluster.isAtCapacity = false;
@@ -278,7 +287,7 @@ final class AuthorizationTest {
   void recoveryHoldRefusesPaymentsAndSkipsReferencesOfLostTail() {
     cluster.isRecoveryHold = true;
     assertThat(cluster.submitOperation(SALE))
-        .isEqualTo(new Answer.Unavailable(Reason.RECOVERY_HOLD));
+        .isEqualTo(new SubmissionResult.Unavailable(Reason.RECOVERY_HOLD));
     cluster.runForSeconds(1);
 
     cluster.isRecoveryHold = false;

@@ -10,7 +10,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.account.MerchantListings;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
-import dev.lantern.payments.client.Answer;
+import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.TableKeys;
@@ -56,8 +56,8 @@ final class LedgerReadTest {
           cluster
               .startOperation(
                   index % 4 == 0 ? sale.toBuilder().setMerchant(1 + index % 3).build() : sale)
-              .thenAccept(
-                  answer -> payments.add(((Answer.Completed) answer).view().getOperation()));
+              .thenAccept(answer ->
+                  payments.add(((SubmissionResult.Completed) answer).view().getOperation()));
       if (index % 50 == 0) {
         cluster.runForSeconds(0.2);
       }

@@ -9,7 +9,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
-import dev.lantern.payments.client.Answer;
+import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.AuditReport;
 import dev.lantern.payments.proto.FindOperation;
@@ -98,10 +98,10 @@ final class PaymentFaultTest {
         AuthorizeCall.getDefaultInstance(),
         answer -> {
           switch (answer) {
-            case Answer.Completed completed -> recordOutcome(key, completed.view());
-            case Answer.Pending _, Answer.Rejected _ ->
+            case SubmissionResult.Completed completed -> recordOutcome(key, completed.view());
+            case SubmissionResult.Pending _, SubmissionResult.Rejected _ ->
                 assertThat(wasFinal).as("was final").isFalse();
-            case Answer.Unavailable _ -> {}
+            case SubmissionResult.Unavailable _ -> {}
           }
         });
   }

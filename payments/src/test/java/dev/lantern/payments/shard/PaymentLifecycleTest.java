@@ -10,8 +10,8 @@ import static dev.lantern.payments.shard.SimulatedShards.createSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
-import dev.lantern.payments.client.Answer;
-import dev.lantern.payments.client.Answer.Reason;
+import dev.lantern.payments.client.SubmissionResult;
+import dev.lantern.payments.client.SubmissionResult.Reason;
 import dev.lantern.payments.operation.PaymentStatus;
 import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.Operation;
@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Captures, cancellations, expiry and refunds, with keys in other shards than their payments. */
 final class PaymentLifecycleTest {
-  private static final Answer UNEXPECTED_STATE = new Answer.Rejected(Rejection.UNEXPECTED_STATE);
+  private static final SubmissionResult UNEXPECTED_STATE =
+      new SubmissionResult.Rejected(Rejection.UNEXPECTED_STATE);
 
   private final SimulatedShards cluster = new SimulatedShards(4);
 
@@ -61,9 +62,9 @@ final class PaymentLifecycleTest {
     assertThat(cluster.submitOperation(createFollowUp(REFUND, "key", payment, 0)))
         .isEqualTo(UNEXPECTED_STATE);
     assertThat(cluster.submitOperation(createFollowUp(CAPTURE, "key", payment, 1_001)))
-        .isEqualTo(new Answer.Rejected(Rejection.AMOUNT_TOO_LARGE));
+        .isEqualTo(new SubmissionResult.Rejected(Rejection.AMOUNT_TOO_LARGE));
     assertThat(cluster.submitOperation(foreignCapture))
-        .isEqualTo(new Answer.Rejected(Rejection.PAYMENT_NOT_FOUND));
+        .isEqualTo(new SubmissionResult.Rejected(Rejection.PAYMENT_NOT_FOUND));
     cluster.completeOperation(createFollowUp(CAPTURE, "key", payment, 0));
     assertThat(cluster.submitOperation(createFollowUp(CAPTURE, "again", payment, 0)))
         .isEqualTo(UNEXPECTED_STATE);
@@ -73,15 +74,16 @@ final class PaymentLifecycleTest {
 
   @Test
   void keyCannotBeReusedForAnotherPaymentOrEndpointInAnyShard() {
-    List<Answer> answers = new ArrayList<>();
+    List<SubmissionResult> answers = new ArrayList<>();
     for (int index = 0; index < 12; index++) {
       Operation sale = cluster.completeOperation(createSale("pay" + index, 100)).getOperation();
       answers.add(cluster.submitOperation(createFollowUp(REFUND, "shared", sale, 0)));
     }
     answers.add(cluster.submitOperation(createSale("shared", 100)));
 
-    assertThat(answers.getFirst()).isInstanceOf(Answer.Completed.class);
-    assertThat(answers.subList(1, 13)).containsOnly(new Answer.Rejected(Rejection.KEY_REUSED));
+    assertThat(answers.getFirst()).isInstanceOf(SubmissionResult.Completed.class);
+    assertThat(answers.subList(1, 13))
+        .containsOnly(new SubmissionResult.Rejected(Rejection.KEY_REUSED));
   }
 
   @Test
@@ -95,7 +97,7 @@ final class PaymentLifecycleTest {
 
     assertThat(answers)
         .map(cluster::awaitResult)
-        .filteredOn(Answer.Completed.class::isInstance)
+        .filteredOn(SubmissionResult.Completed.class::isInstance)
         .hasSize(3);
     assertThat(
             cluster
@@ -104,7 +106,7 @@ final class PaymentLifecycleTest {
                 .getAmount())
         .isEqualTo(100);
     assertThat(cluster.submitOperation(createFollowUp(REFUND, "more", sale, 0)))
-        .isEqualTo(new Answer.Rejected(Rejection.ALREADY_REFUNDED));
+        .isEqualTo(new SubmissionResult.Rejected(Rejection.ALREADY_REFUNDED));
     assertThat(getPendingAmount()).isZero();
   }
 
@@ -118,9 +120,12 @@ final class PaymentLifecycleTest {
     cluster.grantLease();
 
     long reference =
-        ((Answer.Pending) cluster.submitOperation(refund)).view().getOperation().getReference();
+        ((SubmissionResult.Pending) cluster.submitOperation(refund))
+            .view()
+            .getOperation()
+            .getReference();
     assertThat(cluster.submitOperation(createFollowUp(REFUND, "second", sale, 0)))
-        .isEqualTo(new Answer.Rejected(Rejection.ALREADY_REFUNDED));
+        .isEqualTo(new SubmissionResult.Rejected(Rejection.ALREADY_REFUNDED));
     assertThat(cluster.acquirers.calls).hasSize(2);
 
     cluster.getShardOf(reference).getSettlement().proposeVoid(reference);
@@ -137,7 +142,7 @@ final class PaymentLifecycleTest {
         cluster.startOperation(createFollowUp(CAPTURE, "capture" + keySuffix, payment, 0));
     var cancel = cluster.startOperation(createFollowUp(CANCEL, "cancel" + keySuffix, payment, 0));
 
-    boolean isCaptured = cluster.awaitResult(capture) instanceof Answer.Completed;
+    boolean isCaptured = cluster.awaitResult(capture) instanceof SubmissionResult.Completed;
     assertThat(cluster.awaitResult(isCaptured ? cancel : capture)).isEqualTo(UNEXPECTED_STATE);
     assertThat(getStatus())
         .isEqualTo(isCaptured ? PaymentStatus.SUCCEEDED : PaymentStatus.CANCELED);
@@ -157,14 +162,15 @@ final class PaymentLifecycleTest {
   void unsentCaptureIsLeftToResolutionAndNeverVoided() {
     Operation payment = authorizePayment();
     cluster.acquirers.nextStatus = () -> Status.NOT_SENT;
-    Answer answer = cluster.submitOperation(createFollowUp(CAPTURE, "capture", payment, 0));
-    long reference = ((Answer.Pending) answer).view().getOperation().getReference();
+    SubmissionResult answer =
+        cluster.submitOperation(createFollowUp(CAPTURE, "capture", payment, 0));
+    long reference = ((SubmissionResult.Pending) answer).view().getOperation().getReference();
     TestSettlement settlement = cluster.getShardOf(reference).getSettlement();
     settlement.proposeVoid(reference);
 
     assertThat(settlement.inDoubtReferences).containsExactly(reference);
     assertThat(cluster.submitOperation(createFollowUp(CANCEL, "cancel", payment, 0)))
-        .isEqualTo(new Answer.Unavailable(Reason.PAYMENT_BUSY));
+        .isEqualTo(new SubmissionResult.Unavailable(Reason.PAYMENT_BUSY));
     assertThat(getStatus()).isEqualTo(PaymentStatus.PROCESSING);
   }
 

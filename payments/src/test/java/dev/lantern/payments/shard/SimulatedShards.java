@@ -9,9 +9,9 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
-import dev.lantern.payments.client.Answer;
 import dev.lantern.payments.client.PaymentClient;
 import dev.lantern.payments.client.PaymentQueries;
+import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.AuditReport;
@@ -129,8 +129,8 @@ final class SimulatedShards {
         .build();
   }
 
-  CompletableFuture<Answer> startOperation(Operation request) {
-    CompletableFuture<Answer> answer = new CompletableFuture<>();
+  CompletableFuture<SubmissionResult> startOperation(Operation request) {
+    CompletableFuture<SubmissionResult> answer = new CompletableFuture<>();
     client.submitOperation(
         request,
         AuthorizeCall.getDefaultInstance(),
@@ -139,15 +139,15 @@ final class SimulatedShards {
     return answer;
   }
 
-  Answer submitOperation(Operation request) {
+  SubmissionResult submitOperation(Operation request) {
     return awaitResult(startOperation(request));
   }
 
   /** Submits {@code request}, which must reach a final outcome. */
   OperationView completeOperation(Operation request) {
-    Answer answer = submitOperation(request);
-    assertThat(answer).isInstanceOf(Answer.Completed.class);
-    return ((Answer.Completed) answer).view();
+    SubmissionResult answer = submitOperation(request);
+    assertThat(answer).isInstanceOf(SubmissionResult.Completed.class);
+    return ((SubmissionResult.Completed) answer).view();
   }
 
   <T> T awaitResult(CompletableFuture<T> result) {

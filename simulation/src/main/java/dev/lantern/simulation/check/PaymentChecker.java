@@ -2,7 +2,7 @@ package dev.lantern.simulation.check;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
-import dev.lantern.payments.client.Answer;
+import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.replication.cluster.Lease;
@@ -39,12 +39,13 @@ public final class PaymentChecker {
   }
 
   /** P2, R7: a key has one outcome, and no request that starts after it is told anything else. */
-  public void checkAnswer(ByteString key, boolean wasFinalAtStart, Answer answer, long leaseEpoch) {
-    if (answer instanceof Answer.Unavailable) {
+  public void checkAnswer(
+      ByteString key, boolean wasFinalAtStart, SubmissionResult answer, long leaseEpoch) {
+    if (answer instanceof SubmissionResult.Unavailable) {
       return;
     }
     checkLease(leaseEpoch);
-    if (answer instanceof Answer.Completed completed) {
+    if (answer instanceof SubmissionResult.Completed completed) {
       OperationView previousView = finalViewsByKey.putIfAbsent(key, completed.view());
       if (previousView != null && !previousView.equals(completed.view())) {
         throw new InvariantViolation("a key has one outcome", previousView + " then " + answer);

@@ -5,8 +5,8 @@ import dev.lantern.payments.acquirer.AcquirerPort;
 import dev.lantern.payments.acquirer.AcquirerRouter;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
-import dev.lantern.payments.client.Answer;
 import dev.lantern.payments.client.PaymentClient;
+import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.resolution.GatewayPorts;
 import dev.lantern.payments.settlement.GatewaySettlement;
@@ -53,7 +53,8 @@ public final class GatewayMachine extends Machine {
   }
 
   /** Delivers a merchant's request. A gateway that is dead or not serving never answers. */
-  public void submitOperation(Operation request, AuthorizeCall card, Consumer<Answer> onAnswer) {
+  public void submitOperation(
+      Operation request, AuthorizeCall card, Consumer<SubmissionResult> onAnswer) {
     runOnWorker(running -> {
       running.requestCount++;
       if (running.witness.getMode() == GatewayMode.SERVING) {

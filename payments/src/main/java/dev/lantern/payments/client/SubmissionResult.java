@@ -4,24 +4,25 @@ import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Rejection;
 
 /** What a gateway may tell the merchant about a submitted operation. */
-public sealed interface Answer {
+public sealed interface SubmissionResult {
   /**
-   * The committed outcome. Every answer for the key has an equal {@code view}.
+   * The committed outcome. Every result for the key has an equal {@code view}.
    *
    * @param acquirerMicros the acquirer's share of the latency; 0 if this request called none
    */
-  record Completed(OperationView view, boolean isReplay, long acquirerMicros) implements Answer {}
+  record Completed(OperationView view, boolean isReplay, long acquirerMicros)
+      implements SubmissionResult {}
 
   /** The operation exists and has no outcome yet. */
-  record Pending(OperationView view) implements Answer {}
+  record Pending(OperationView view) implements SubmissionResult {}
 
   /** The request is invalid for the key or the payment. */
-  record Rejected(Rejection rejection) implements Answer {}
+  record Rejected(Rejection rejection) implements SubmissionResult {}
 
   /** The merchant should retry with the same key. The operation may or may not exist. */
-  record Unavailable(Reason reason) implements Answer {}
+  record Unavailable(Reason reason) implements SubmissionResult {}
 
-  /** Why no other answer is available. */
+  /** Why no other result is available. */
   enum Reason {
     NO_LEASE,
     SHARD_TIMEOUT,

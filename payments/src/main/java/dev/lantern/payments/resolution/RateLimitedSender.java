@@ -6,7 +6,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.resolution.proto.AwaitRecoveryCalls;
 import dev.lantern.payments.resolution.proto.FetchRecoveryCalls;
-import dev.lantern.payments.resolution.proto.LaneId;
+import dev.lantern.payments.resolution.proto.RateLimitId;
 import dev.lantern.payments.resolution.proto.RecoveryCall;
 import dev.lantern.payments.resolution.proto.RecoveryCalls;
 import dev.lantern.payments.resolution.proto.ReportRecoveryResult;
@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
  * <p>The cluster runs one lane for each limit, so local pacing enforces it for the whole site. The
  * lane fetches from the shards in turn, and only as much as it can send in a fraction of a second.
  */
-public final class RecoveryLane {
+public final class RateLimitedSender {
   /**
    * Leaves room for clock drift, for jitter that brings calls closer together, and for the calls of
    * an earlier lane that a healed network delivers late (journal/resolution-policy.md).
@@ -43,7 +43,7 @@ public final class RecoveryLane {
   private record FetchedCall(int shard, RecoveryCall call) {}
 
   private final AcquirerSession session;
-  private final LaneId laneId;
+  private final RateLimitId laneId;
   private final long intervalNanos;
   private final int fetchSize;
   private final Queue<Integer> shardsWithCalls = new ArrayDeque<>();
@@ -52,20 +52,22 @@ public final class RecoveryLane {
   private long nextSendNanos;
   private boolean isTimerSet;
 
-  private RecoveryLane(AcquirerSession session, LaneId.Limit limit, int callsPerSecond) {
+  private RateLimitedSender(AcquirerSession session, RateLimitId.Limit limit, int callsPerSecond) {
     this.session = session;
     this.laneId =
-        LaneId.newBuilder().setAcquirer(session.getProfile().name()).setLimit(limit).build();
+        RateLimitId.newBuilder().setAcquirer(session.getProfile().name()).setLimit(limit).build();
     this.intervalNanos = (long) (TimeUnit.SECONDS.toNanos(1) / (callsPerSecond * UTILIZATION));
     this.fetchSize = Math.ceilDiv(callsPerSecond, FETCHES_PER_SECOND);
     this.nextSendNanos = session.getNowNanos();
   }
 
   /** Runs the lanes of both limits until {@code session} is closed. */
-  public static void startLanes(AcquirerSession session) {
+  public static void startSenders(AcquirerSession session) {
     AcquirerProfile.Recovery limits = session.getProfile().recovery();
-    var inquiries = new RecoveryLane(session, LaneId.Limit.INQUIRIES, limits.inquiriesPerSecond());
-    var reversals = new RecoveryLane(session, LaneId.Limit.REVERSALS, limits.reversalsPerSecond());
+    var inquiries =
+        new RateLimitedSender(session, RateLimitId.Limit.INQUIRIES, limits.inquiriesPerSecond());
+    var reversals =
+        new RateLimitedSender(session, RateLimitId.Limit.REVERSALS, limits.reversalsPerSecond());
     for (int shard = 1; shard <= session.getShardCount(); shard++) {
       inquiries.awaitCalls(shard);
       reversals.awaitCalls(shard);
