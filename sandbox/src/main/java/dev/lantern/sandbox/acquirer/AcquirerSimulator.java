@@ -3,7 +3,9 @@ package dev.lantern.sandbox.acquirer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.sandbox.acquirer.AcquirerModel.Deduplication;
+import dev.lantern.sandbox.acquirer.CallFaults.Effect;
 import dev.lantern.sandbox.acquirer.OperationProcessor.Decision;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
@@ -46,6 +48,7 @@ final class AcquirerSimulator implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor();
   private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
   private final Set<SimulatorMode> faults = ConcurrentHashMap.newKeySet();
+  private final CallFaults callFaults = new CallFaults();
   private volatile @Nullable LatencyRange slowRange;
   private Instant nextCutoff;
 
@@ -87,10 +90,16 @@ final class AcquirerSimulator implements AutoCloseable {
     });
   }
 
-  /** Returns when {@code mode} is in force. The bounds apply to {@link SimulatorMode#SLOW}. */
-  void applyMode(SimulatorMode mode, int minMs, int maxMs) {
+  boolean hasVariedCodes() {
+    return faults.contains(SimulatorMode.VARIED_CODES);
+  }
+
+  /** Returns when {@code mode} is in force, with the parameters in {@code request}. */
+  void applyMode(SimulatorMode mode, ModeRequest request) {
     switch (mode) {
       case SLOW -> {
+        int minMs = request.minMs();
+        int maxMs = request.maxMs();
         if (minMs < 0 || maxMs < Math.max(1, minMs)) {
           throw new IllegalArgumentException(
               "slow needs 0 <= --min-ms <= --max-ms and --max-ms >= 1, got "
@@ -101,7 +110,11 @@ final class AcquirerSimulator implements AutoCloseable {
         slowRange = new LatencyRange(minMs, maxMs);
         faults.remove(SimulatorMode.DOWN);
       }
-      case DROP_RESPONSES, DROP_ALL_RESPONSES, DUPLICATE_REQUESTS, REJECT_RECOVERY -> {
+      case REJECT, REJECT_RECOVERY, SERVER_ERROR, PARTIAL_APPROVAL -> {
+        callFaults.addRule(mode, request);
+        faults.remove(SimulatorMode.DOWN);
+      }
+      case DROP_RESPONSES, DROP_ALL_RESPONSES, DUPLICATE_REQUESTS, VARIED_CODES -> {
         faults.add(mode);
         faults.remove(SimulatorMode.DOWN);
       }
@@ -111,6 +124,7 @@ final class AcquirerSimulator implements AutoCloseable {
       }
       case NORMAL -> {
         faults.clear();
+        callFaults.clearRules();
         slowRange = null;
       }
       case AGE_LIMIT_OFF, AGE_LIMIT_ON ->
@@ -135,14 +149,16 @@ final class AcquirerSimulator implements AutoCloseable {
       return;
     }
     long nowMs = System.currentTimeMillis();
-    AcquirerResult result =
-        request.isRecovery()
-            ? recovery.processRecovery(
-                request, faults.contains(SimulatorMode.REJECT_RECOVERY), nowMs)
-            : batches.processBatchCall(request.call(), nowMs);
+    Effect effect = callFaults.drawEffect(request.call());
+    AcquirerResult result = AcquirerResult.getDefaultInstance();
+    if (request.isRecovery()) {
+      result = recovery.processRecovery(request, effect.preventsProcessing(), nowMs);
+    } else if (!effect.preventsProcessing()) {
+      result = batches.processBatchCall(request.call(), nowMs);
+    }
     if (!faults.contains(SimulatorMode.DROP_ALL_RESPONSES)) {
       int latencyMs = request.isRecovery() ? drawLatencyMs(RECOVERY_LATENCY_DIVISOR) : 0;
-      Runnable response = responder.prepareResponse(result);
+      Runnable response = responder.prepareResponse(applyEffect(effect, result));
       session.scheduleTask(
           latencyMs,
           () -> {
@@ -156,11 +172,13 @@ final class AcquirerSimulator implements AutoCloseable {
   /** Returns the latency that was drawn. */
   private int processOperation(Request request, Session session, @Nullable Responder responder) {
     int latencyMs = drawLatencyMs(1);
-    Decision decision = operations.processOperation(request, latencyMs, System.currentTimeMillis());
+    Effect effect = callFaults.drawEffect(request.call());
+    Decision decision =
+        operations.processOperation(request, effect, latencyMs, System.currentTimeMillis());
     if (responder != null
         && !faults.contains(SimulatorMode.DROP_RESPONSES)
         && !faults.contains(SimulatorMode.DROP_ALL_RESPONSES)) {
-      Runnable response = responder.prepareResponse(decision.result());
+      Runnable response = responder.prepareResponse(applyEffect(effect, decision.result()));
       Row row = decision.row();
       session.scheduleTask(
           latencyMs,
@@ -191,6 +209,14 @@ final class AcquirerSimulator implements AutoCloseable {
     } else {
       processOperation(request, session, copyResponder);
     }
+  }
+
+  private static AcquirerResult applyEffect(Effect effect, AcquirerResult result) {
+    return switch (effect) {
+      case NONE, PARTIAL_APPROVAL -> result;
+      case REJECTION -> AcquirerResult.newBuilder().setStatus(Status.REJECTED).build();
+      case ERROR_BEFORE_PROCESSING, ERROR_AFTER_PROCESSING -> AcquirerResult.getDefaultInstance();
+    };
   }
 
   private int drawLatencyMs(int divisor) {

@@ -45,9 +45,6 @@ public final class AcquirerSimulators implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(AcquirerSimulators.class);
 
-  /** The body of a request to {@link #MODE_PATH}; {@code acquirer} is a name or {@code all}. */
-  record ModeRequest(String acquirer, String mode, int minMs, int maxMs) {}
-
   private final Map<String, AcquirerSimulator> simulators = new LinkedHashMap<>();
   private final Map<EventLoop, ResponseQueue> responseQueues = new ConcurrentHashMap<>();
   private final EventLoopGroup eventLoops;
@@ -154,7 +151,7 @@ public final class AcquirerSimulators implements AutoCloseable {
     }
     simulators.forEach((simulatorName, simulator) -> {
       if (name.equals("all") || name.equals(simulatorName)) {
-        simulator.applyMode(mode, request.minMs(), request.maxMs());
+        simulator.applyMode(mode, request);
       }
     });
     LOG.info("Mode applied: acquirer={} mode={}", name, mode.getLabel());

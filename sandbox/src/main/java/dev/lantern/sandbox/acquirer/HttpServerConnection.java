@@ -10,10 +10,14 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** The acquirer's side of one JSON connection. */
 final class HttpServerConnection extends BufferingHttp2Server {
   private static final byte[] INVALID_REQUEST_BODY = "{\"status\":\"rejected\"}".getBytes(UTF_8);
+
+  /** Server errors usually come from a proxy, which knows nothing of the protocol. */
+  private static final byte[] PROXY_ERROR_BODY = "<h1>Upstream error</h1>".getBytes(UTF_8);
 
   private final AcquirerSimulator simulator;
   private final Session session;
@@ -38,7 +42,8 @@ final class HttpServerConnection extends BufferingHttp2Server {
         session,
         result -> {
           HttpResponseStatus status = getStatus(request, result);
-          byte[] responseBody = JsonProtocol.encodeResult(request, result);
+          byte[] responseBody =
+              status.code() >= 500 ? PROXY_ERROR_BODY : JsonProtocol.encodeResult(request, result);
           return () -> writeDocument(stream, status, responseBody);
         });
   }
@@ -56,6 +61,7 @@ final class HttpServerConnection extends BufferingHttp2Server {
   private static HttpResponseStatus getStatus(Request request, AcquirerResult result) {
     return switch (result.getStatus()) {
       case RATE_LIMITED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+      case UNKNOWN -> HttpResponseStatus.valueOf(ThreadLocalRandom.current().nextInt(500, 505));
       case REJECTED -> HttpResponseStatus.BAD_REQUEST;
       case DUPLICATE ->
           request.call().hasAuthorize() || request.call().hasRefund()

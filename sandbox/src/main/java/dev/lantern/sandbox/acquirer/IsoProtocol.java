@@ -16,22 +16,61 @@ import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Currency;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 
 /** The acquirer's side of the ISO 8583 messages. */
 final class IsoProtocol {
-  private static final String SYSTEM_MALFUNCTION = "96";
+  private static final String PARTIAL_APPROVAL = "10";
+  private static final List<String> SYSTEM_ERROR_CODES = List.of("91", "96");
+  private static final List<String> APPROVAL_CODES = List.of("00", "08", "11");
+  private static final List<String> ISSUER_DECLINE_CODES =
+      List.of("01", "03", "04", "05", "13", "14", "15", "51", "57", "58", "61", "62", "63", "65");
+
+  /** Invalid amount, original not found, and transaction not permitted. */
+  private static final List<String> FOLLOW_UP_REJECTION_CODES = List.of("13", "25", "57");
+
   private static final long HALF_YEAR_SECONDS = Duration.ofDays(183).toSeconds();
 
   /** The type, STAN and transmission time at the start of field 90. */
   private static final int TRACE_LENGTH = 20;
 
   private static final Map<DeclineReason, String> DECLINE_CODES =
-      invertMap(IsoCodes.DECLINE_REASONS);
-  private static final Map<Status, String> REVERSAL_CODES = invertMap(IsoCodes.REVERSAL_STATUSES);
+      Map.of(
+          DeclineReason.DECLINE_REASON_PROCESSING_ERROR,
+          "06",
+          DeclineReason.DECLINE_REASON_INVALID_OPERATION,
+          "12",
+          DeclineReason.DECLINE_REASON_STALE_REQUEST,
+          "19",
+          DeclineReason.DECLINE_REASON_LOST_CARD,
+          "41",
+          DeclineReason.DECLINE_REASON_STOLEN_CARD,
+          "43",
+          DeclineReason.DECLINE_REASON_INSUFFICIENT_FUNDS,
+          "51",
+          DeclineReason.DECLINE_REASON_EXPIRED_CARD,
+          "54",
+          DeclineReason.DECLINE_REASON_INCORRECT_CVC,
+          "N7");
+  private static final Map<Status, String> REVERSAL_CODES =
+      Map.of(
+          Status.MATCHED,
+          "00",
+          Status.ALREADY_SETTLED,
+          "21",
+          Status.UNMATCHED,
+          "25",
+          Status.REJECTED,
+          "40",
+          Status.RATE_LIMITED,
+          "RL",
+          Status.TOO_EARLY,
+          "TE");
 
   /** Where a withdrawn currency shares its number with its successor, the later letters win. */
   private static final Map<Long, String> CURRENCIES_BY_NUMBER =
@@ -68,28 +107,50 @@ final class IsoProtocol {
   }
 
   /** Adds the fields of {@code result} to {@code response}. */
-  static IsoMessage encodeResult(Request request, AcquirerResult result, IsoMessage response) {
+  static IsoMessage encodeResult(
+      Request request, AcquirerResult result, IsoMessage response, boolean hasVariedCodes) {
     Status status = result.getStatus();
     String code;
-    if (request.call().hasReverse()) {
-      code = REVERSAL_CODES.get(status);
+    if (status == Status.UNKNOWN) {
+      code = drawCode(SYSTEM_ERROR_CODES);
+    } else if (request.call().hasReverse()) {
+      code = Objects.requireNonNull(REVERSAL_CODES.get(status));
     } else if (!request.isOperation()) {
       byte[] document = JsonProtocol.encodeResult(request, result);
       response.setField(IsoField.DOCUMENT, new String(document, US_ASCII));
       code = status == Status.TOTALS_MISMATCH ? "95" : IsoCodes.SUCCESS;
-    } else if (status == Status.APPROVED) {
+    } else {
+      code = encodeDecision(request, result, response, hasVariedCodes);
+    }
+    return response.setField(IsoField.RESPONSE_CODE, code);
+  }
+
+  /** Adds the fields of an approval to {@code response}, and returns the response code. */
+  private static String encodeDecision(
+      Request request, AcquirerResult result, IsoMessage response, boolean hasVariedCodes) {
+    boolean isVaried = hasVariedCodes && request.call().hasAuthorize();
+    if (result.getStatus() == Status.APPROVED) {
       response.setNumber(IsoField.TRANSACTION_ID, result.getTransactionId());
       response.setField(
           IsoField.APPROVAL_CODE, AcquirerReferences.formatApprovalCode(result.getApprovalCode()));
-      code = IsoCodes.SUCCESS;
-    } else {
-      code =
-          status == Status.DECLINED
-              ? DECLINE_CODES.get(result.getDeclineReason())
-              : IsoCodes.DUPLICATE;
+      if (result.getTransactionsCount() > 0) {
+        response.setNumber(IsoField.AMOUNT, result.getTransactions(0).getAmount());
+        return PARTIAL_APPROVAL;
+      }
+      return isVaried ? drawCode(APPROVAL_CODES) : IsoCodes.SUCCESS;
     }
-    return response.setField(
-        IsoField.RESPONSE_CODE, Objects.requireNonNullElse(code, SYSTEM_MALFUNCTION));
+    return switch (result.getStatus()) {
+      case DECLINED ->
+          isVaried && !Issuer.isTestCard(request.call().getAuthorize().getCardNumber())
+              ? drawCode(ISSUER_DECLINE_CODES)
+              : DECLINE_CODES.getOrDefault(result.getDeclineReason(), "05");
+      case REJECTED -> request.call().hasAuthorize() ? "30" : drawCode(FOLLOW_UP_REJECTION_CODES);
+      default -> IsoCodes.DUPLICATE;
+    };
+  }
+
+  private static String drawCode(List<String> codes) {
+    return codes.get(ThreadLocalRandom.current().nextInt(codes.size()));
   }
 
   private static Request decodeOperation(IsoMessage message) {
@@ -164,10 +225,5 @@ final class IsoProtocol {
       time = time.minusYears(Long.signum(aheadSeconds));
     }
     return time.toEpochSecond(ZoneOffset.UTC) * 1000;
-  }
-
-  private static <V> Map<V, String> invertMap(Map<String, V> map) {
-    return map.entrySet().stream()
-        .collect(Collectors.toMap(Map.Entry::getValue, Map.Entry::getKey));
   }
 }

@@ -56,7 +56,10 @@ final class IsoServerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         request,
         session,
         result -> {
-          byte[] frame = IsoProtocol.encodeResult(request, result, startResponse(message)).encode();
+          byte[] frame =
+              IsoProtocol.encodeResult(
+                      request, result, startResponse(message), simulator.hasVariedCodes())
+                  .encode();
           return () -> writeFrame(frame);
         });
   }

@@ -25,6 +25,10 @@ final class Issuer {
 
   private Issuer() {}
 
+  static boolean isTestCard(String cardNumber) {
+    return APPROVED_CARDS.contains(cardNumber) || DECLINED_CARDS.containsKey(cardNumber);
+  }
+
   /** Returns null for an approval. Two copies of one request get the same decision. */
   static @Nullable DeclineReason findDeclineReason(String cardNumber, long reference) {
     if (APPROVED_CARDS.contains(cardNumber)) {

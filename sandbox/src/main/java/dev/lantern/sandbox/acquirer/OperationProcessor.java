@@ -40,7 +40,7 @@ final class OperationProcessor {
     hasAgeLimit = isEnabled;
   }
 
-  Decision processOperation(Request request, int latencyMs, long nowMs) {
+  Decision processOperation(Request request, CallFaults.Effect effect, int latencyMs, long nowMs) {
     AcquirerOperation operation = request.getOperation();
     int lagMs = model.drawLagMs(options, ThreadLocalRandom.current());
     synchronized (store) {
@@ -58,8 +58,13 @@ final class OperationProcessor {
                 if (request.call().getAuthorize().getAuthorizationOnly()) {
                   newRow.setFlag(Flag.AUTHORIZATION_ONLY);
                 }
-                if (firstCopy == null) {
+                if (effect.preventsProcessing()) {
+                  newRow.setFlag(Flag.UNPROCESSED);
+                } else if (firstCopy == null) {
                   decideOperation(request, earlierRows, newRow);
+                  if (effect == CallFaults.Effect.PARTIAL_APPROVAL && operation.getAmount() > 1) {
+                    newRow.setFlag(Flag.PARTIAL);
+                  }
                 } else {
                   newRow.setFlag(Flag.DEDUPLICATED);
                 }
@@ -70,7 +75,10 @@ final class OperationProcessor {
     }
   }
 
-  /** Returns the result of the operation in {@code row}, as it was first given. */
+  /**
+   * Returns the result of the operation in {@code row}, as it was first given. A partial approval
+   * lists its transaction, which has the approved amount.
+   */
   static AcquirerResult.Builder describeDecision(RowStore store, Row row) {
     if (!row.hasFlag(Flag.APPROVED)) {
       return AcquirerResult.newBuilder()
@@ -79,7 +87,11 @@ final class OperationProcessor {
     }
     Row transaction = row.getType() == Type.CAPTURE ? store.getRow(row.getOriginalIndex()) : row;
     long transactionId = store.getTransactionId(transaction);
-    return AcquirerResult.newBuilder()
+    AcquirerResult.Builder result = AcquirerResult.newBuilder();
+    if (row.hasFlag(Flag.PARTIAL)) {
+      result.addTransactions(store.describeTransaction(row));
+    }
+    return result
         .setStatus(Status.APPROVED)
         .setTransactionId(transactionId)
         .setApprovalCode(Issuer.createApprovalCode(transactionId));

@@ -62,7 +62,8 @@ final class RecoveryProcessor {
     if (liveRows.isEmpty()) {
       return createResult(Status.REVERSED);
     }
-    AcquirerResult.Builder result = OperationProcessor.describeDecision(store, liveRows.getFirst());
+    AcquirerResult.Builder result =
+        OperationProcessor.describeDecision(store, liveRows.getFirst()).clearTransactions();
     for (Row row : liveRows) {
       boolean isCapture = row.getType() == Type.CAPTURE;
       result.addTransactions(

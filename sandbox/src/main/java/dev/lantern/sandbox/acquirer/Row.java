@@ -45,7 +45,11 @@ final class Row {
     MATCHED,
     RATE_LIMITED,
     /** A reversal that makes the acquirer decline its original. */
-    BLOCKING
+    BLOCKING,
+    /** A request that a fault kept from being processed. */
+    UNPROCESSED,
+    /** Approved for {@link #getApprovedAmount}, which is less than the request's amount. */
+    PARTIAL
   }
 
   private final ByteBuffer segment;
@@ -186,7 +190,11 @@ final class Row {
   long getSettlementAmount() {
     return hasFlag(Flag.CAPTURED)
         ? segment.getLong(offset + CAPTURED_AMOUNT_OR_BATCH_ID)
-        : getAmount();
+        : getApprovedAmount();
+  }
+
+  long getApprovedAmount() {
+    return hasFlag(Flag.PARTIAL) ? getAmount() / 2 : getAmount();
   }
 
   void setCapturedAmount(long amount) {

@@ -4,7 +4,6 @@ import dev.lantern.common.Json;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.security.Secrets;
 import dev.lantern.common.security.TlsContexts;
-import dev.lantern.sandbox.acquirer.AcquirerSimulators.ModeRequest;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
@@ -23,16 +22,11 @@ public final class SimulatorControl {
     this.settings = settings;
   }
 
-  /**
-   * Returns once {@code mode} is in force.
-   *
-   * @param acquirer a name, or {@code all}
-   * @param minMs with {@code maxMs}, the latency range of the mode {@code slow}
-   */
-  public void setMode(String acquirer, String mode, int minMs, int maxMs) {
+  /** Returns once {@code mode} is in force. */
+  public void setMode(ModeRequest mode) {
     Secrets secrets = new Secrets(settings.secretsDirectory());
     URI uri = URI.create("https://" + settings.controlEndpoint() + AcquirerSimulators.MODE_PATH);
-    byte[] body = Json.MAPPER.writeValueAsBytes(new ModeRequest(acquirer, mode, minMs, maxMs));
+    byte[] body = Json.MAPPER.writeValueAsBytes(mode);
     HttpRequest request =
         HttpRequest.newBuilder(uri)
             .timeout(TIMEOUT)

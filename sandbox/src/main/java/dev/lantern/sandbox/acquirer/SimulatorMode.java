@@ -15,6 +15,14 @@ enum SimulatorMode {
   DUPLICATE_REQUESTS,
   /** Refuses inquiries and reversals. */
   REJECT_RECOVERY,
+  /** Refuses a share of the calls, which then have no effect. */
+  REJECT,
+  /** Answers a share of the calls with 5xx, 91 or 96. Half of them take effect nevertheless. */
+  SERVER_ERROR,
+  /** Approves a share of the authorizations for half of their amount. */
+  PARTIAL_APPROVAL,
+  /** Answers ISO 8583 authorizations with every approval and decline code that issuers use. */
+  VARIED_CODES,
   /** Closes all connections, and each new one. Any other fault ends this one. */
   DOWN,
   NORMAL,

@@ -4,6 +4,7 @@ import dev.lantern.common.Json;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.config.Endpoint;
 import dev.lantern.common.config.ServiceAddress;
+import dev.lantern.sandbox.acquirer.ModeRequest;
 import dev.lantern.sandbox.acquirer.SimulatedAcquirers;
 import dev.lantern.sandbox.acquirer.SimulatorControl;
 import dev.lantern.sandbox.acquirer.SimulatorOptions;
@@ -64,8 +65,8 @@ final class AcquirerStandIn {
         layout.getCaCertificateFile());
   }
 
-  void setMode(String acquirer, String mode, int minMs, int maxMs) {
-    new SimulatorControl(readSettings()).setMode(acquirer, mode, minMs, maxMs);
+  void setMode(ModeRequest request) {
+    new SimulatorControl(readSettings()).setMode(request);
   }
 
   private SimulatorSettings readSettings() {

@@ -2,6 +2,8 @@ package dev.lantern.sandbox.cluster;
 
 import dev.lantern.common.OperationException;
 import dev.lantern.common.runtime.Location;
+import dev.lantern.sandbox.acquirer.ModeRequest;
+import dev.lantern.sandbox.acquirer.SimulatedAcquirers;
 import dev.lantern.sandbox.network.Cut;
 import dev.lantern.sandbox.network.Cut.Direction;
 import dev.lantern.sandbox.network.Cut.Retention;
@@ -11,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -209,25 +212,52 @@ public final class FaultCommands {
       @Parameters(paramLabel = "NODE") String name,
       @Option(names = "--inbound") boolean isInbound,
       @Option(names = "--outbound") boolean isOutbound) {
-    List<ManagedProcess> nodes = processes.findNodes(name);
-    if (nodes.size() > 1) {
-      throw new OperationException("Expected the name of one node, got '" + name + "'");
-    }
+
     Direction oneWay = isInbound ? Direction.INBOUND : Direction.OUTBOUND;
+    addCut(Cut.Type.NODE, findNodeName(name), isInbound == isOutbound ? Direction.BOTH : oneWay);
+  }
+
+  @Command(
+      name = "cut-link",
+      description = "Cut one node from one PEER: a node, acquirer-NAME, or acquirers.")
+  void cutLink(
+      @Parameters(paramLabel = "NODE") String name, @Parameters(paramLabel = "PEER") String peer) {
+    String label = peer.toLowerCase(Locale.ROOT);
+    boolean isAcquirer =
+        label.equals(Cut.ALL_ACQUIRERS)
+            || SimulatedAcquirers.NAMES.stream()
+                .anyMatch(other -> label.equals("acquirer-" + other));
     addCut(
-        Cut.Type.NODE, nodes.getFirst().name(), isInbound == isOutbound ? Direction.BOTH : oneWay);
+        new Cut(
+            Cut.Type.LINK,
+            findNodeName(name),
+            isAcquirer ? label : findNodeName(peer),
+            Direction.BOTH,
+            isAcquirer ? Retention.DISCARD : Retention.RETRANSMIT));
   }
 
   @Command(
       name = "acquirer",
       description =
-          "MODE: slow, drop-responses, duplicate-requests, reject-recovery, down, normal.")
+          "MODE: slow, drop-responses, duplicate-requests, reject, reject-recovery, server-error,"
+              + " partial-approval, down, normal.")
   void setAcquirerMode(
       @Parameters(paramLabel = "NAME") String name,
       @Parameters(paramLabel = "MODE") String mode,
       @Option(names = "--min-ms", paramLabel = "N") int minMs,
-      @Option(names = "--max-ms", paramLabel = "N") int maxMs) {
-    acquirers.setMode(name.toLowerCase(Locale.ROOT), mode, minMs, maxMs);
+      @Option(names = "--max-ms", paramLabel = "N") int maxMs,
+      @Option(names = "--calls", paramLabel = "KIND", split = ",") @Nullable List<String> calls,
+      @Option(names = "--percent", paramLabel = "P", defaultValue = "100") double percent,
+      @Option(names = "--permanent") boolean isPermanent) {
+    acquirers.setMode(
+        new ModeRequest(
+            name.toLowerCase(Locale.ROOT),
+            mode,
+            minMs,
+            maxMs,
+            Objects.requireNonNullElse(calls, List.of()),
+            percent,
+            isPermanent));
   }
 
   @Command(name = "heal", description = "End that cut, or all cuts.")
@@ -252,6 +282,14 @@ public final class FaultCommands {
         default -> {}
       }
     }
+  }
+
+  private String findNodeName(String name) {
+    List<ManagedProcess> nodes = processes.findNodes(name);
+    if (nodes.size() > 1) {
+      throw new OperationException("Expected the name of one node, got '" + name + "'");
+    }
+    return nodes.getFirst().name();
   }
 
   private void addCut(Cut cut) {

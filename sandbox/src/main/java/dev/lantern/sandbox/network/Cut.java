@@ -7,10 +7,18 @@ import java.util.Locale;
 /**
  * A rule that silently blocks traffic.
  *
- * @param target a site label, a node name for {@link Type#NODE}, or empty for {@link Type#SITES}
+ * @param target a site label, a node name for {@link Type#NODE} and {@link Type#LINK}, or empty for
+ *     {@link Type#SITES}
+ * @param peer for {@link Type#LINK}, a host's name or {@link #ALL_ACQUIRERS}; otherwise empty
  * @param direction relative to {@code target}
  */
-public record Cut(Type type, String target, Direction direction, Retention retention) {
+public record Cut(Type type, String target, String peer, Direction direction, Retention retention) {
+  public static final String ALL_ACQUIRERS = "acquirers";
+
+  public Cut(Type type, String target, Direction direction, Retention retention) {
+    this(type, target, "", direction, retention);
+  }
+
   /** Which links are cut. */
   public enum Type {
     DATABASE,
@@ -18,11 +26,12 @@ public record Cut(Type type, String target, Direction direction, Retention reten
     SITES,
     ACQUIRERS,
     INGRESS,
-    NODE;
+    NODE,
+    LINK;
 
     /** Returns whether the cut includes links inside a site or to the acquirers. */
     public boolean affectsUndelayedLinks() {
-      return this == DATABASE || this == ACQUIRERS || this == NODE;
+      return this == DATABASE || this == ACQUIRERS || this == NODE || this == LINK;
     }
 
     /** Returns the name of the fault, such as {@code cut-database}. */
@@ -62,6 +71,10 @@ public record Cut(Type type, String target, Direction direction, Retention reten
       case ACQUIRERS -> inside.isInSite(target) && outside.kind() == Kind.ACQUIRER;
       case INGRESS -> inside.isInSite(target) && inside.kind() == Kind.MERCHANT_API;
       case NODE -> inside.name().equals(target);
+      case LINK ->
+          inside.name().equals(target)
+              && (outside.name().equals(peer)
+                  || (peer.equals(ALL_ACQUIRERS) && outside.kind() == Kind.ACQUIRER));
     };
   }
 }

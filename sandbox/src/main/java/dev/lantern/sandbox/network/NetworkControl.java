@@ -29,11 +29,12 @@ public final class NetworkControl {
     return sendChange(new Change(List.of(), List.of()));
   }
 
-  /** Adds {@code cut} in place of any cut of the same type and target. */
+  /** Adds {@code cut} in place of any cut of the same type, target and peer. */
   public void addCut(Cut cut) {
     List<Cut> replacedCuts =
         listCuts().stream()
             .filter(other -> other.type() == cut.type() && other.target().equals(cut.target()))
+            .filter(other -> other.peer().equals(cut.peer()))
             .toList();
     sendChange(new Change(List.of(cut), replacedCuts));
   }

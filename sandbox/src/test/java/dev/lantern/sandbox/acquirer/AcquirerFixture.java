@@ -122,11 +122,17 @@ final class AcquirerFixture implements AutoCloseable {
   }
 
   void setMode(String acquirer, String mode) {
-    new SimulatorControl(settings).setMode(acquirer, mode, 0, 0);
+    new SimulatorControl(settings).setMode(new ModeRequest(acquirer, mode, 0, 0));
+  }
+
+  void addCallFault(
+      String acquirer, String mode, String callKind, int percent, boolean isPermanent) {
+    new SimulatorControl(settings)
+        .setMode(new ModeRequest(acquirer, mode, 0, 0, List.of(callKind), percent, isPermanent));
   }
 
   void setLatency(String acquirer, int latencyMs) {
-    new SimulatorControl(settings).setMode(acquirer, "slow", latencyMs, latencyMs);
+    new SimulatorControl(settings).setMode(new ModeRequest(acquirer, "slow", latencyMs, latencyMs));
   }
 
   HoldingRelay getRelay(String acquirer) {

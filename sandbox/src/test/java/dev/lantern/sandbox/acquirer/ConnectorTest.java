@@ -132,7 +132,7 @@ final class ConnectorTest extends SharedFixtureTest {
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
   void matchesThousandsOfReorderedResponses(String acquirer) {
-    new SimulatorControl(fixture.settings).setMode(acquirer, "slow", 0, 300);
+    new SimulatorControl(fixture.settings).setMode(new ModeRequest(acquirer, "slow", 0, 300));
     List<AcquirerOperation> sales = Stream.generate(Calls::createOperation).limit(3_000).toList();
 
     List<CompletableFuture<AcquirerResult>> results =

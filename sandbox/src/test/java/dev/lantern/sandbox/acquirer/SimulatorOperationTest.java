@@ -19,8 +19,10 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.DeclineReason;
 import dev.lantern.sandbox.acquirer.AcquirerEvent.Type;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -219,8 +221,51 @@ final class SimulatorOperationTest extends SharedFixtureTest {
     fixture.obtainApproval(acquirer, createInquiry(sale));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void rejectsTheSameReversalsEveryTime(String acquirer) {
+    fixture.addCallFault(acquirer, "reject", "reverse", 50, true);
+    List<AcquirerOperation> sales = Stream.generate(Calls::createOperation).limit(30).toList();
+    sales.forEach(sale -> fixture.obtainApproval(acquirer, createSale(sale)));
+
+    List<Status> statuses =
+        sales.stream().map(sale -> fixture.getStatus(acquirer, createReversal(sale))).toList();
+
+    assertThat(statuses).contains(Status.REJECTED).containsAnyOf(Status.MATCHED, Status.ACCEPTED);
+    assertThat(sales.stream().map(sale -> fixture.getStatus(acquirer, createReversal(sale))))
+        .isEqualTo(statuses);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void processesSomeSalesThatItAnswersWithAServerError(String acquirer) {
+    fixture.addCallFault(acquirer, "server-error", "authorize", 100, false);
+    List<AcquirerOperation> sales = Stream.generate(Calls::createOperation).limit(30).toList();
+
+    assertThat(sales.stream().map(sale -> fixture.getStatus(acquirer, createSale(sale))))
+        .containsOnly(Status.UNKNOWN);
+    assertThat(sales.stream().map(sale -> fixture.getStatus(acquirer, createInquiry(sale))))
+        .containsOnly(Status.APPROVED, Status.NOT_FOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void listsTheAmountOfAPartialApproval(String acquirer) {
+    fixture.setMode(acquirer, "partial-approval");
+    AcquirerOperation sale = createOperation();
+    fixture.sendCall(acquirer, createSale(sale));
+
+    assertThat(fixture.sendCall(acquirer, createInquiry(sale)).getTransactionsList())
+        .singleElement()
+        .satisfies(item -> assertThat(item.getAmount()).isEqualTo(AMOUNT / 2));
+  }
+
   @Test
   void namesUnknownAcquirerAndMode() {
+    assertThatThrownBy(() -> fixture.addCallFault("a", "reject", "void", 1, false))
+        .hasMessageContaining("kind 'void'");
+    assertThatThrownBy(() -> fixture.addCallFault("a", "reject", "reverse", 101, false))
+        .hasMessageContaining("--percent");
     assertThatThrownBy(() -> fixture.setMode("g", "down")).hasMessageContaining("acquirer 'g'");
     assertThatThrownBy(() -> fixture.setMode("a", "fast")).hasMessageContaining("mode 'fast'");
     assertThatThrownBy(() -> fixture.setLatency("a", -1)).hasMessageContaining("--min-ms");

@@ -125,6 +125,24 @@ final class LinkProxyTest {
   }
 
   @Test
+  void cutsOneLinkOfOneNode() throws IOException {
+    Socket client = network.connect(GATEWAY_A, ACQUIRER);
+    Socket server = network.accept(ACQUIRER);
+    proxy.setCuts(
+        List.of(
+            new Cut(
+                Cut.Type.LINK,
+                GATEWAY_A.name(),
+                Cut.ALL_ACQUIRERS,
+                Direction.BOTH,
+                Retention.DISCARD)));
+    client.getOutputStream().write(1);
+    assertThat(isSilent(server)).isTrue();
+    transferByte(network.connect(STORE_A, ACQUIRER), network.accept(ACQUIRER));
+    transferByte(network.connect(GATEWAY_A, STORE_A), network.accept(STORE_A));
+  }
+
+  @Test
   void losesAcquirerRequestsAndClosesTheirConnectionAtTheHeal() throws IOException {
     Socket client = network.connect(GATEWAY_A, ACQUIRER);
     Socket server = network.accept(ACQUIRER);
