@@ -2,31 +2,54 @@ package dev.lantern.common.node;
 
 import dev.lantern.common.DurableFiles;
 import dev.lantern.common.OperationException;
+import dev.lantern.common.runtime.FormatVersions;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
-/** Reserves a directory for one process, and for the shard count that it was created with. */
+/**
+ * Reserves a directory for one process, for the shard count that it was created with, and for
+ * releases that understand its format.
+ */
 public final class DataDirectoryLock implements AutoCloseable {
   /** The count is in the name of an empty file, which damaged content cannot change. */
   private static final String MARKER_PREFIX = "payment-shard-count-";
 
+  /** Follows the count in a second marker. Release 0.1.0 refuses that marker, and prints it. */
+  private static final String FORMAT_INFIX = "-by-a-newer-release-in-format-";
+
+  private final Path directory;
+  private final int paymentShardCount;
   private final FileChannel lockChannel;
+  private final int formatVersion;
 
   public DataDirectoryLock(Path directory, int paymentShardCount) throws IOException {
+    this.directory = directory;
+    this.paymentShardCount = paymentShardCount;
     Path lockFile = Files.createDirectories(directory).resolve("node.lock");
     lockChannel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
       if (lockChannel.tryLock() == null) {
         throw new OperationException("Directory " + directory + " is in use by another process");
       }
-      pinShardCount(directory, paymentShardCount);
+      formatVersion = checkMarkers(directory, paymentShardCount);
+      createMarker("");
     } catch (IOException | OperationException e) {
       lockChannel.close();
       throw e;
     }
+  }
+
+  /** Returns the format version that the directory had when it was locked, or 0. */
+  public int getFormatVersion() {
+    return formatVersion;
+  }
+
+  /** Makes releases that predate {@code version} refuse the directory. Blocks. */
+  public void pinFormatVersion(int version) throws IOException {
+    createMarker(FORMAT_INFIX + version);
   }
 
   @Override
@@ -36,24 +59,41 @@ public final class DataDirectoryLock implements AutoCloseable {
 
   /**
    * Throws if {@code directory} was created with another count, with which idempotency keys would
-   * hash to shards that never saw them.
+   * hash to shards that never saw them, or is in the format of a newer release.
    */
   public static void requireShardCount(Path directory, int paymentShardCount) throws IOException {
-    try (var markers = Files.newDirectoryStream(directory, MARKER_PREFIX + "*")) {
-      for (Path marker : markers) {
-        String storedCount = marker.getFileName().toString().substring(MARKER_PREFIX.length());
-        if (!storedCount.equals(Integer.toString(paymentShardCount))) {
-          throw new OperationException(
-              "payment_shard_count is %d, but directory %s was created with %s"
-                  .formatted(paymentShardCount, directory, storedCount));
-        }
-      }
-    }
+    checkMarkers(directory, paymentShardCount);
   }
 
-  private static void pinShardCount(Path directory, int paymentShardCount) throws IOException {
-    requireShardCount(directory, paymentShardCount);
-    Path marker = directory.resolve(MARKER_PREFIX + paymentShardCount);
+  /** Returns the highest format version among the markers. */
+  private static int checkMarkers(Path directory, int paymentShardCount) throws IOException {
+    int version = 0;
+    try (var markers = Files.newDirectoryStream(directory, MARKER_PREFIX + "*")) {
+      for (Path marker : markers) {
+        String[] fields =
+            marker
+                .getFileName()
+                .toString()
+                .substring(MARKER_PREFIX.length())
+                .split(FORMAT_INFIX, 2);
+        if (!fields[0].equals(Integer.toString(paymentShardCount))) {
+          throw new OperationException(
+              "payment_shard_count is %d, but directory %s was created with %s"
+                  .formatted(paymentShardCount, directory, fields[0]));
+        }
+        version = Math.max(version, fields.length == 1 ? 0 : Integer.parseInt(fields[1]));
+      }
+    }
+    if (version > FormatVersions.CURRENT) {
+      throw new OperationException(
+          "Directory %s is in format %d, but this release supports up to %d: install a newer release"
+              .formatted(directory, version, FormatVersions.CURRENT));
+    }
+    return version;
+  }
+
+  private void createMarker(String suffix) throws IOException {
+    Path marker = directory.resolve(MARKER_PREFIX + paymentShardCount + suffix);
     if (!Files.exists(marker)) {
       DurableFiles.syncPath(Files.createFile(marker));
       DurableFiles.syncPath(directory);

@@ -78,6 +78,9 @@ public final class NodeRuntime implements AutoCloseable {
     List<EventLoop> eventLoops =
         IntStream.rangeClosed(0, node.workerCount()).mapToObj(NodeRuntime::createLoop).toList();
     transport = new PeerTransport(node, peers, secrets, eventLoops);
+    transport.requirePeerFormat(directoryLock.getFormatVersion());
+    transport.setFormatListener(
+        version -> Thread.ofVirtual().start(() -> pinFormatVersion(version)));
     List<NodeLoop> nodeLoops = new ArrayList<>();
     for (int index = 0; index < eventLoops.size(); index++) {
       nodeLoops.add(new NodeLoop(eventLoops.get(index), transport.getNetwork(index), wallClock));
@@ -169,6 +172,16 @@ public final class NodeRuntime implements AutoCloseable {
         .forEach(shutdown -> shutdown.awaitUninterruptibly(LOOP_SHUTDOWN_TIMEOUT_MILLIS));
     directoryLock.close();
     LOG.info("Stopped");
+  }
+
+  /** A failure leaves the transport's check, and the next start tries again. */
+  private void pinFormatVersion(int version) {
+    try {
+      directoryLock.pinFormatVersion(version);
+      LOG.info("Older releases can no longer run this node: formatVersion={}", version);
+    } catch (IOException e) {
+      LOG.error("Cannot record formatVersion={} in the data directory: {}", version, e.toString());
+    }
   }
 
   /** Reports the certificates that this process loaded, which a newer file does not replace. */

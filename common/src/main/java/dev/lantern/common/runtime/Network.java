@@ -18,4 +18,11 @@ public interface Network {
 
   /** Sets the only handler, called with (source, message), for the type of {@code prototype}. */
   <M extends Message> void register(M prototype, BiConsumer<Address, M> handler);
+
+  /**
+   * Makes every loop of this node stop sending to peers whose release predates {@code
+   * formatVersion}. Such a peer gets no view, lease or journal entry, and so does nothing. A
+   * network on which all nodes run one release has no such peer.
+   */
+  default void requirePeerFormat(int formatVersion) {}
 }

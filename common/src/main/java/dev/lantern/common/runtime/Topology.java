@@ -4,6 +4,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** The nodes and shard count of a cluster. Readable from any thread. */
 public final class Topology {
@@ -15,6 +18,8 @@ public final class Topology {
 
   private final int paymentShardCount;
   private volatile Map<String, Node> nodesByName = Map.of();
+  private volatile Set<String> removedNames = Set.of();
+  private volatile List<Node> listedNodes = List.of();
 
   public Topology(List<Node> nodes, int paymentShardCount) {
     this.paymentShardCount = paymentShardCount;
@@ -26,6 +31,32 @@ public final class Topology {
     Map<String, Node> merged = new LinkedHashMap<>(nodesByName);
     nodes.forEach(node -> merged.putIfAbsent(node.name(), node));
     nodesByName = merged;
+    listedNodes = List.copyOf(merged.values());
+  }
+
+  /**
+   * Adopts the nodes of a configuration file. A node that {@code nodes} lacks can still be looked
+   * up by name, and stays listed until {@link #unlistRemovedNodes}.
+   */
+  public synchronized void updateNodes(List<Node> nodes) {
+    Set<String> names = nodes.stream().map(Node::name).collect(Collectors.toSet());
+    if (!listedNodes.stream().map(Node::name).toList().containsAll(names)) {
+      addNodes(nodes);
+    }
+    removedNames =
+        nodesByName.keySet().stream()
+            .filter(name -> !names.contains(name))
+            .collect(Collectors.toUnmodifiableSet());
+  }
+
+  /** Leaves out of every list the nodes that the configuration lacks, unless they are in use. */
+  public synchronized void unlistRemovedNodes(Predicate<String> isInUse) {
+    if (!removedNames.isEmpty()) {
+      listedNodes =
+          nodesByName.values().stream()
+              .filter(node -> !removedNames.contains(node.name()) || isInUse.test(node.name()))
+              .toList();
+    }
   }
 
   public int getPaymentShardCount() {
@@ -46,11 +77,11 @@ public final class Topology {
   }
 
   public List<Node> getNodes() {
-    return List.copyOf(nodesByName.values());
+    return listedNodes;
   }
 
   public List<Node> getNodes(Role role) {
-    return nodesByName.values().stream().filter(node -> node.role() == role).toList();
+    return listedNodes.stream().filter(node -> node.role() == role).toList();
   }
 
   public List<Node> getNodes(Role role, Location location) {

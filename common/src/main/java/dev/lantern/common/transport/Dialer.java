@@ -39,7 +39,7 @@ final class Dialer {
     boolean shouldStartHandshake(Channel channel, boolean isAcknowledged);
 
     /** The peer has proved its name, and frames may be written. */
-    void handleReady(Channel channel);
+    void handleReady(Channel channel, int peerFormatVersion);
 
     void handlePong(Channel channel);
 
@@ -122,7 +122,7 @@ final class Dialer {
       ByteBuf bytes = (ByteBuf) message;
       if (!isAcknowledged) {
         isAcknowledged = true;
-        bytes.skipBytes(1);
+        clientHandler.peerFormatVersion = bytes.readUnsignedByte();
         startTlsIfAllowed(context);
       }
       if (bytes.isReadable() && context.pipeline().get(SslHandler.class) != null) {
@@ -153,6 +153,7 @@ final class Dialer {
     private final Preamble preamble;
     private final String expectedNode;
     private final Listener listener;
+    private int peerFormatVersion;
 
     ClientHandler(Preamble preamble, String expectedNode, Listener listener) {
       this.preamble = preamble;
@@ -170,7 +171,7 @@ final class Dialer {
           throw new SSLPeerUnverifiedException("The address belongs to node " + node);
         }
         context.writeAndFlush(Frames.encodeHello(preamble));
-        listener.handleReady(context.channel());
+        listener.handleReady(context.channel(), peerFormatVersion);
       }
     }
 

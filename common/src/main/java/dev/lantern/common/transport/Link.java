@@ -40,6 +40,7 @@ final class Link implements Dialer.Listener {
   private @Nullable Channel channel;
   private @Nullable Throwable lastFailure;
   private int queuedBytes;
+  private int peerFormatVersion;
   private boolean isStale;
   private long connectionCount;
   private long pongCount;
@@ -96,8 +97,14 @@ final class Link implements Dialer.Listener {
     if (channel == null || !channel.isActive() || isStale || batches.isEmpty()) {
       return;
     }
+    boolean isPeerOutdated = peerFormatVersion < network.getRequiredPeerFormat();
     while (!batches.isEmpty()) {
-      channel.write(batches.remove().frames());
+      ByteBuf frames = batches.remove().frames();
+      if (isPeerOutdated) {
+        frames.release();
+      } else {
+        channel.write(frames);
+      }
     }
     queuedBytes = 0;
     channel.flush();
@@ -164,7 +171,7 @@ final class Link implements Dialer.Listener {
   }
 
   @Override
-  public void handleReady(Channel readyChannel) {
+  public void handleReady(Channel readyChannel, int formatVersion) {
     if (!handshakes.remove(readyChannel)) {
       return;
     }
@@ -173,6 +180,7 @@ final class Link implements Dialer.Listener {
       Dialer.abortConnection(channel);
     }
     channel = readyChannel;
+    peerFormatVersion = formatVersion;
     isStale = false;
     connectionCount++;
     flushFrames();

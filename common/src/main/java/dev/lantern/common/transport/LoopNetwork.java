@@ -96,6 +96,15 @@ final class LoopNetwork implements Network {
     }
   }
 
+  @Override
+  public void requirePeerFormat(int formatVersion) {
+    transport.requirePeerFormat(formatVersion);
+  }
+
+  int getRequiredPeerFormat() {
+    return transport.getRequiredPeerFormat();
+  }
+
   EventLoop getEventLoop() {
     return eventLoop;
   }

@@ -1,6 +1,7 @@
 package dev.lantern.common.transport;
 
 import dev.lantern.common.runtime.Address;
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.security.NodeNames;
 import io.netty.buffer.ByteBuf;
@@ -117,7 +118,7 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
       bytes.release();
       if (acknowledged == null && received.readableBytes() >= Preamble.BYTES) {
         acknowledged = checkPreamble(Preamble.decodePreamble(received));
-        context.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
+        context.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {FormatVersions.CURRENT}));
       }
       // A connection that was only a probe ends here, having cost no cryptography.
       if (acknowledged != null && received.isReadable() && timeout.cancel(false)) {

@@ -24,7 +24,7 @@ public final class PeerDirectory {
 
   /** Resolves {@code nodes}, which blocks. A node keeps its last address while DNS fails. */
   public void updateNodes(List<NodeConfiguration> nodes) {
-    topology.addNodes(nodes.stream().map(NodeConfiguration::toTopologyNode).toList());
+    topology.updateNodes(nodes.stream().map(NodeConfiguration::toTopologyNode).toList());
     addressesByNode
         .keySet()
         .retainAll(nodes.stream().map(NodeConfiguration::name).collect(Collectors.toSet()));

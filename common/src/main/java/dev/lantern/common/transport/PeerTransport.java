@@ -23,7 +23,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntConsumer;
 
 /** A node's peer port, and a {@link Network} for each of its loops. */
 public final class PeerTransport {
@@ -46,6 +48,8 @@ public final class PeerTransport {
   private final Map<String, PeerMonitor> monitorsByPeer = new ConcurrentHashMap<>();
   private final LongAdder sentBytes = new LongAdder();
   private final LongAdder droppedMessageCount = new LongAdder();
+  private final AtomicInteger requiredPeerFormat = new AtomicInteger();
+  private volatile IntConsumer formatListener = _ -> {};
 
   /** Creates the transport of {@code node}, whose control loop is the first of {@code loops}. */
   public PeerTransport(
@@ -66,6 +70,18 @@ public final class PeerTransport {
 
   public Network getNetwork(int loopIndex) {
     return getLoopNetwork(loopIndex);
+  }
+
+  /** See {@link Network#requirePeerFormat}. The requirement never decreases. */
+  public void requirePeerFormat(int formatVersion) {
+    if (requiredPeerFormat.getAndAccumulate(formatVersion, Math::max) < formatVersion) {
+      formatListener.accept(formatVersion);
+    }
+  }
+
+  /** Sets the callback for each increase of the required format. It must not block. */
+  public void setFormatListener(IntConsumer listener) {
+    formatListener = listener;
   }
 
   public void registerMetrics(PrometheusRegistry registry) {
@@ -112,6 +128,10 @@ public final class PeerTransport {
 
   LoopNetwork getLoopNetwork(int loopIndex) {
     return networks.get(loopIndex);
+  }
+
+  int getRequiredPeerFormat() {
+    return requiredPeerFormat.get();
   }
 
   int getLoopCount() {

@@ -7,7 +7,8 @@ import io.netty.handler.codec.CorruptedFrameException;
 /**
  * The first bytes of a connection: magic, protocol version, shard count and the two loop indexes.
  * It precedes TLS so that the handshake runs on the destination loop, and is repeated as the first
- * frame so that it is authenticated.
+ * frame so that it is authenticated. The receiver acknowledges it with one byte, its format
+ * version.
  */
 record Preamble(int paymentShardCount, int sourceLoopIndex, int destinationLoopIndex) {
   static final int BYTES = Integer.BYTES + 4 * Short.BYTES;

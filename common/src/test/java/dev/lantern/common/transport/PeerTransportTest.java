@@ -13,9 +13,11 @@ import dev.lantern.common.config.ConfigurationFile;
 import dev.lantern.common.config.Endpoint;
 import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.config.ServiceAddress;
+import dev.lantern.common.node.DataDirectoryLock;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.runtime.Address;
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.security.CertificateAuthority;
@@ -239,7 +241,7 @@ class PeerTransportTest {
       socket.setSoTimeout(10_000);
       ByteBuf preamble = new Preamble(configuration.paymentShardCount(), 0, 0).encodePreamble();
       preamble.readBytes(socket.getOutputStream(), Preamble.BYTES);
-      assertThat(socket.getInputStream().read()).isZero();
+      assertThat(socket.getInputStream().read()).isEqualTo(FormatVersions.CURRENT);
       Socket tlsSocket = factory.createSocket(socket, endpoint.host(), endpoint.port(), true);
       // The node aborts the connection, so the reset can overtake its alert.
       assertThatThrownBy(tlsSocket.getInputStream()::read)
@@ -263,6 +265,29 @@ class PeerTransportTest {
     startNode(RECEIVER.node());
 
     assertNothingIsDelivered(startNode("b-store"));
+  }
+
+  @Test
+  void sendsNothingToPeerBelowRequiredFormat() throws Exception {
+    startNode(RECEIVER.node());
+    NodeRuntime sender = startNode("b-store");
+    sender.getControlLoop().getNetwork().requirePeerFormat(FormatVersions.CURRENT);
+    sendUntilDelivered(sender);
+
+    sender.getControlLoop().getNetwork().requirePeerFormat(FormatVersions.CURRENT + 1);
+    NodeLoop loop = sender.getWorkerLoops().getFirst();
+    BytesValue message = BytesValue.of(ByteString.copyFromUtf8("newer"));
+    loop.runAndWait(() -> loop.getNetwork().send(RECEIVER, message));
+
+    await()
+        .during(Duration.ofMillis(500))
+        .until(() -> deliveries.stream().allMatch(delivery -> delivery.bytes().isEmpty()));
+    await()
+        .untilAsserted(() ->
+            assertThatThrownBy(() ->
+                    DataDirectoryLock.requireShardCount(
+                        sender.getNode().dataDirectory(), configuration.paymentShardCount()))
+                .hasMessageContaining("install a newer release"));
   }
 
   private NodeRuntime startNode(String name) throws IOException {

@@ -1,5 +1,6 @@
 package dev.lantern.replication.cluster;
 
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.replication.proto.ClusterView;
 
 /**
@@ -8,7 +9,7 @@ import dev.lantern.replication.proto.ClusterView;
  * state from the journal. Release 0.1.0 has no such field, and so reads as 0.
  */
 public final class ClusterFormat {
-  public static final int CURRENT = 2;
+  public static final int CURRENT = FormatVersions.CURRENT;
 
   private ClusterFormat() {}
 

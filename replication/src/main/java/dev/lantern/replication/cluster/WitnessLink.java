@@ -81,6 +81,7 @@ final class WitnessLink {
         report
             .setNode(network.getLocalAddress().node())
             .setIncarnation(incarnation)
+            .setFormatVersion(ClusterFormat.CURRENT)
             .setSentNanos(scheduler.getMonotonicNanos())
             .setSystemTimeMillis(scheduler.getWallClock().getSystemMillis())
             .setViewRevision(view.getRevision())
@@ -112,6 +113,7 @@ final class WitnessLink {
     view.getShardsList().forEach(shard -> shards.put(shard.getShard(), shard));
     update.getView().getShardsList().forEach(shard -> shards.put(shard.getShard(), shard));
     view = update.getView().toBuilder().clearShards().addAllShards(shards.values()).build();
+    network.requirePeerFormat(view.getFormatVersion());
     onView.accept(view);
   }
 }

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 
 /**
@@ -148,6 +149,17 @@ final class ClusterHealth {
   boolean isWitnessVoting(String witness) {
     Observation observation = observationsByWitness.get(witness);
     return observation != null && isFresh(observation);
+  }
+
+  /** Returns the newest format that {@code node} supports, unless the node is down. */
+  OptionalInt findFormatVersion(String node) {
+    Observation observation = observationsByWitness.get(node);
+    if (observation != null && isFresh(observation)) {
+      return OptionalInt.of(observation.message().getFormatVersion());
+    }
+    return getProcessCondition(node) == NodeCondition.FAILED
+        ? OptionalInt.empty()
+        : OptionalInt.of(getNode(node).getReport().getFormatVersion());
   }
 
   /** Returns whether two witnesses have confirmed that their shares of {@code epoch} ended (E2). */

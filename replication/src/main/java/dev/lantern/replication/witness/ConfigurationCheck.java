@@ -1,8 +1,9 @@
 package dev.lantern.replication.witness;
 
 import dev.lantern.common.runtime.Topology;
-import dev.lantern.replication.proto.ShardConfiguration;
+import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.WitnessState;
+import java.util.stream.Stream;
 
 /**
  * Stops a witness whose configuration cannot describe the committed state. It would otherwise stop
@@ -18,11 +19,18 @@ final class ConfigurationCheck {
           "The cluster was initialized with %d payment shards, but the configuration has %d"
               .formatted(paymentShardCount, topology.getPaymentShardCount()));
     }
-    state.getStoresInServiceList().forEach(store -> requireNode(store, topology));
-    for (ShardConfiguration shard : state.getView().getShardsList()) {
-      shard.getReplicasList().forEach(store -> requireNode(store, topology));
-      shard.getInSyncList().forEach(member -> requireNode(member.getNode(), topology));
-    }
+    listNodesInUse(state).forEach(node -> requireNode(node, topology));
+  }
+
+  /** Returns the stores and log replicas that {@code state} depends on, with repetitions. */
+  static Stream<String> listNodesInUse(WitnessState state) {
+    Stream<String> shardHosts =
+        state.getView().getShardsList().stream()
+            .flatMap(shard ->
+                Stream.concat(
+                    shard.getReplicasList().stream(),
+                    shard.getInSyncList().stream().map(Member::getNode)));
+    return Stream.concat(state.getStoresInServiceList().stream(), shardHosts);
   }
 
   private static void requireNode(String node, Topology topology) {

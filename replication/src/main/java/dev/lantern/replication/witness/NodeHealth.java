@@ -21,6 +21,7 @@ final class NodeHealth {
   private long previousIncarnation;
   private long reportMillis = NEVER_MILLIS;
   private long merchantRequestMillis = NEVER_MILLIS;
+  private long outdatedReportMillis = NEVER_MILLIS;
   private double recentRequestCount;
   private long failureMillis;
 
@@ -50,6 +51,13 @@ final class NodeHealth {
     reportMillis = nowMillis;
     replicasByShard.clear();
     next.getStore().getReplicasList().forEach(r -> replicasByShard.put(r.getShard(), r));
+  }
+
+  /**
+   * Notes a report that was ignored, because the sender's release predates the cluster's format.
+   */
+  void recordOutdatedReport(long nowMillis) {
+    outdatedReportMillis = nowMillis;
   }
 
   /** Returns the newest report, or the default instance if there has been none. */
@@ -98,7 +106,10 @@ final class NodeHealth {
   /** Describes why the node itself has failed, if it has. */
   Optional<String> findFault(long nowMillis) {
     if (getSilenceCondition(nowMillis) == NodeCondition.FAILED) {
-      return Optional.of("sends no reports");
+      return Optional.of(
+          nowMillis - outdatedReportMillis < FAILED_SILENCE_MILLIS
+              ? "runs an older release than the cluster's format allows"
+              : "sends no reports");
     }
     if (getDiskCondition() == NodeCondition.FAILED) {
       return Optional.of("has a stalled disk");

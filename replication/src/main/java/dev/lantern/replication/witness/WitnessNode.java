@@ -7,6 +7,7 @@ import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.consensus.WitnessDisk;
 import dev.lantern.replication.consensus.WitnessGroup;
 import dev.lantern.replication.proto.ClusterView;
@@ -148,10 +149,16 @@ public final class WitnessNode {
     clocks.updateAgreement();
     trackLeadership();
     if (state.hasView()) {
+      topology.unlistRemovedNodes(this::isInUse);
       shareObservation();
       controller.observeCluster(state.getView());
       proposeDecisions(health.getNowMillis() >= warmUpEndMillis);
     }
+  }
+
+  private boolean isInUse(String node) {
+    return health.getProcessCondition(node) != NodeCondition.FAILED
+        || ConfigurationCheck.listNodesInUse(state).anyMatch(node::equals);
   }
 
   private void trackLeadership() {
@@ -173,6 +180,7 @@ public final class WitnessNode {
         WitnessObservation.newBuilder()
             .setEndedEpoch(grantor.findEndedEpoch(state.getView()))
             .addAllUnreachableSites(unreachableSites)
+            .setFormatVersion(ClusterFormat.CURRENT)
             .build();
     health.recordObservation(network.getLocalAddress().node(), observation);
     peers.forEach(peer -> network.send(peer, observation));
@@ -188,6 +196,10 @@ public final class WitnessNode {
     boolean isRelayed = peers.contains(source);
     if (topology.findNode(report.getNode()).isEmpty()
         || !(isRelayed || source.node().equals(report.getNode()))) {
+      return;
+    }
+    if (report.getFormatVersion() < state.getView().getFormatVersion()) {
+      health.getNode(report.getNode()).recordOutdatedReport(health.getNowMillis());
       return;
     }
     health.recordReport(report);
@@ -223,6 +235,7 @@ public final class WitnessNode {
     ConfigurationCheck.requireMatch(committed, topology);
     trackLeadership();
     state = committed;
+    network.requirePeerFormat(committed.getView().getFormatVersion());
     publisher.publishView(committed.getView(), group.isLeader());
     controller.observeCluster(committed.getView());
     completeCommands(proposedCommands, new CommandResult.Committed());
@@ -246,6 +259,9 @@ public final class WitnessNode {
     if (usesHealth) {
       controller.applyPolicies(next, scheduler.getWallClockMillis());
       applyCommands(next);
+      if (new FormatUpgrade(topology, health).raiseVersion(next.getViewBuilder())) {
+        eventLog.accept("Every node runs this release: formatVersion=" + ClusterFormat.CURRENT);
+      }
     }
     if (!proposedCommands.isEmpty() || !next.build().equals(state)) {
       group.proposeState(ClusterController.stampRevision(state, next));

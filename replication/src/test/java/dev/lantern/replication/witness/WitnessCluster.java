@@ -36,6 +36,10 @@ final class WitnessCluster {
   final SafetyChecker checker = new SafetyChecker();
   final List<String> events = new ArrayList<>();
   final List<BiPredicate<String, String>> cuts = new ArrayList<>();
+
+  /** The nodes whose reports arrive as release 0.1.0 sends them. */
+  final Set<String> oldReleaseNodes = new HashSet<>();
+
   double lossProbability;
   double delayProbability;
   long sentByteCount;
@@ -253,7 +257,7 @@ final class WitnessCluster {
               node,
               new WitnessNode(
                   process,
-                  process.getNetwork(0),
+                  new MixedReleaseNetwork(process.getNetwork(0), oldReleaseNodes),
                   witnessTopology,
                   getWitnessDisk(node).openFor(process),
                   WitnessTimings.DEFAULT,

@@ -1,0 +1,96 @@
+package dev.lantern.replication.witness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.ClusterFormat;
+import dev.lantern.replication.consensus.RecordFormat;
+import dev.lantern.replication.proto.OperatorAction;
+import dev.lantern.replication.proto.WitnessRecord;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class FormatUpgradeTest {
+  private final WitnessCluster cluster = new WitnessCluster(1, 3, 4);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a-gateway-1", "b-store-3", "log-replica-2", "witness-3"})
+  void waitsForTheLastNodeOfTheOldRelease(String node) {
+    startOldCluster(node);
+    assertThat(cluster.getView().getFormatVersion()).isZero();
+
+    cluster.killNodes(node);
+    cluster.runFor(3_000);
+    assertThat(cluster.getView().getFormatVersion()).isZero();
+
+    cluster.oldReleaseNodes.clear();
+    cluster.startNodes(node);
+    cluster.waitUntil(() -> ClusterFormat.isCurrent(cluster.getView()), 3_000);
+  }
+
+  @Test
+  void doesNotWaitForARetiredSite() {
+    startOldCluster("b-");
+    cluster.killNodes("b-");
+    cluster.runFor(3_000);
+
+    cluster.executeCommand(OperatorAction.OPERATOR_ACTION_RETIRE_SITE, "b");
+
+    cluster.waitUntil(() -> ClusterFormat.isCurrent(cluster.getView()), 1_000);
+  }
+
+  @Test
+  void doesNotCountANodeThatWasRemovedFromTheConfiguration() {
+    startOldCluster("b-gateway-2");
+    cluster.killNodes("b-gateway-2");
+    List<Topology.Node> nodes = cluster.topology.getNodes();
+
+    cluster.topology.updateNodes(
+        nodes.stream().filter(node -> !node.name().equals("b-gateway-2")).toList());
+
+    cluster.waitUntil(() -> ClusterFormat.isCurrent(cluster.getView()), 2_000);
+    assertThat(cluster.getStatus().nodes())
+        .hasSize(nodes.size() - 1)
+        .allMatch(node -> node.fault() == null);
+    cluster.topology.updateNodes(nodes);
+    assertThat(findFault("b-gateway-2")).isEqualTo("sends no reports");
+  }
+
+  @Test
+  void keepsTheVersionAndGrantsNothingToANodeOfTheOldRelease() {
+    cluster.startNodes("");
+    cluster.waitUntilServing("a", 4_000);
+    cluster.killNodes("a-gateway-1");
+
+    cluster.oldReleaseNodes.add("a-gateway-1");
+    cluster.startNodes("a-gateway-1");
+    cluster.runFor(3_000);
+
+    assertThat(cluster.getView().getFormatVersion()).isEqualTo(ClusterFormat.CURRENT);
+    assertThat(cluster.getGateway("a-gateway-1").client.isReady()).isFalse();
+    assertThat(findFault("a-gateway-1")).contains("older release");
+  }
+
+  private String findFault(String name) {
+    return cluster.getStatus().nodes().stream()
+        .filter(node -> node.name().equals(name))
+        .map(node -> String.valueOf(node.fault()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void startOldCluster(String oldNodePrefix) {
+    WitnessRecord.Builder record =
+        RecordFormat.decodeRecord(InitialState.createContent(cluster.topology, 2))
+            .orElseThrow()
+            .toBuilder();
+    record.getAcceptedBuilder().getStateBuilder().getViewBuilder().clearFormatVersion();
+    cluster.getWitnessDisk("witness-1").setContent(RecordFormat.encodeRecord(record.build()));
+    cluster.oldReleaseNodes.addAll(cluster.findNodes(oldNodePrefix));
+    cluster.startNodes("");
+    cluster.waitUntilServing("a", 4_000);
+    cluster.runFor(3_000);
+  }
+}
