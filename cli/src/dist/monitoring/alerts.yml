@@ -4,11 +4,15 @@ groups:
   - name: lantern-availability
     rules:
       - alert: LanternNotServing
-        expr: max(lantern_cluster_serving) == 0
+        expr: |
+          max(lantern_cluster_serving) == 0
+            or (max(lantern_cluster_payments_served) == 0 unless max(lantern_cluster_recovery_hold) == 1)
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "A shard has no working leader, or the active site has no gateway"
+          summary: >-
+            Some or all payments are not served{{ with query "lantern_cluster_payments_served == 0" }}:
+            {{ . | first | label "cause" }}{{ end }}
           runbook: docs/runbook.md#lanternnotserving
       - alert: LanternWitnessQuorumLost
         expr: max(lantern_witness_has_leader) == 0 or absent(lantern_witness_has_leader)
@@ -76,16 +80,13 @@ groups:
           summary: "The standby site lacks an in-sync replica of some shard"
           runbook: docs/runbook.md#lanternstandbyoutofsync
       - alert: LanternStandbyCannotServe
-        expr: |
-          (
-            max by (site) (lantern_site_live_gateways) == 0
-            or max by (site) (lantern_site_ingress_reachable) == 0
-            or max by (site) (lantern_site_reachable_acquirers) == 0
-          ) and on (site) max by (site) (lantern_site_active) == 0
-        for: 5m
+        expr: max(lantern_cluster_standby_can_take_over) == 0
+        for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "Standby site {{ $labels.site }} has no gateway, no ingress or no acquirer"
+          summary: >-
+            The standby cannot take over{{ with query "lantern_cluster_standby_can_take_over == 0" }}:
+            {{ . | first | label "cause" }}{{ end }}
           runbook: docs/runbook.md#lanternstandbycannotserve
       - alert: LanternNotFullyReplicated
         expr: max(lantern_cluster_fully_replicated) == 0
@@ -109,6 +110,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has used half of the journal quota for an absent site"
           runbook: docs/runbook.md#lanternjournaltailnearquota
+      - alert: LanternArchiveStale
+        expr: min(lantern_archive_age_seconds) > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No archive has been able to restore the whole ledger for 10 minutes, or no archiver reports"
+          runbook: docs/runbook.md#lanternarchivestale
       - alert: LanternDiskStalled
         expr: lantern_journal_stall_seconds > 1
         for: 1m

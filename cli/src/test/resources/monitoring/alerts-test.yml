@@ -6,6 +6,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'lantern_cluster_serving', values: 1x2000}
+      - {series: 'lantern_cluster_payments_served', values: 1x2000}
       - {series: 'lantern_witness_has_leader', values: 1x2000}
       - {series: 'lantern_cluster_recovery_hold', values: 0x2000}
       - {series: 'lantern_cluster_epoch', values: 1x1500 2x499}
@@ -23,9 +24,8 @@ tests:
       - {series: 'lantern_peer_reachable{peer="b-store-1"}', values: 1x2000}
       - {series: 'up{job="lantern"}', values: 1x2000}
       - {series: 'lantern_cluster_standby_in_sync', values: 1x2000}
-      - {series: 'lantern_site_active{site="b"}', values: 0x2000}
-      - {series: 'lantern_site_live_gateways{site="b"}', values: 2x2000}
-      - {series: 'lantern_site_ingress_reachable{site="b"}', values: 1x2000}
+      - {series: 'lantern_cluster_standby_can_take_over', values: 1x2000}
+      - {series: 'lantern_archive_age_seconds', values: 2x2000}
       - {series: 'lantern_cluster_fully_replicated', values: 1x2000}
       - {series: 'lantern_cluster_site_retired', values: 0x2000}
       - {series: 'lantern_shard_journal_bytes{instance="store", shard="1"}', values: 20x2000}
@@ -71,9 +71,8 @@ tests:
       - {series: 'lantern_peer_reachable{peer="b-store-1"}', values: 0x2000}
       - {series: 'up{job="lantern"}', values: 0x2000}
       - {series: 'lantern_cluster_standby_in_sync', values: 0x2000}
-      - {series: 'lantern_site_active{site="b"}', values: 0x2000}
-      - {series: 'lantern_site_live_gateways{site="b"}', values: 2x2000}
-      - {series: 'lantern_site_ingress_reachable{site="b"}', values: 0x2000}
+      - {series: 'lantern_cluster_standby_can_take_over', values: 0x2000}
+      - {series: 'lantern_archive_age_seconds', values: 0+60x2000}
       - {series: 'lantern_cluster_fully_replicated', values: 0x2000}
       - {series: 'lantern_cluster_site_retired', values: 1x2000}
       - {series: 'lantern_shard_journal_bytes{instance="store", shard="1"}', values: 30x2000}
@@ -111,6 +110,7 @@ tests:
           - {labels: '{alertname="LanternNotFullyReplicated"}', value: 1}
           - {labels: '{alertname="LanternSiteRetired"}', value: 1}
           - {labels: '{alertname="LanternJournalTailNearQuota"}', value: 1}
+          - {labels: '{alertname="LanternArchiveStale"}', value: 1}
           - {labels: '{alertname="LanternDiskStalled"}', value: 1}
           - {labels: '{alertname="LanternStorageCorruption"}', value: 1}
           - {labels: '{alertname="LanternPeerUnreachable"}', value: 1}
@@ -125,3 +125,26 @@ tests:
           - {labels: '{alertname="LanternBatchCloseStuck"}', value: 1}
           - {labels: '{alertname="LanternSettlementMissed"}', value: 1}
           - {labels: '{alertname="LanternSettlementExceptions"}', value: 1}
+
+  # Every node works, but no acquirer does. The summaries quote the witnesses' causes.
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_cluster_serving', values: 1x20}
+      - {series: 'lantern_cluster_recovery_hold', values: 0x20}
+      - {series: 'lantern_cluster_payments_served{cause="site a reaches no acquirer"}', values: 0x20}
+      - {series: 'lantern_cluster_standby_can_take_over{cause="site b reaches no acquirer"}', values: 0x20}
+    alert_rule_test:
+      - alertname: LanternNotServing
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "Some or all payments are not served: site a reaches no acquirer"
+              runbook: docs/runbook.md#lanternnotserving
+      - alertname: LanternStandbyCannotServe
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "The standby cannot take over: site b reaches no acquirer"
+              runbook: docs/runbook.md#lanternstandbycannotserve

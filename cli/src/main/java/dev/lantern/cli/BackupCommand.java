@@ -3,6 +3,7 @@ package dev.lantern.cli;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.admin.AdminClient;
+import dev.lantern.common.admin.AdminException;
 import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.NodeConfiguration;
@@ -19,6 +20,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -62,10 +65,32 @@ final class BackupCommand {
                 cluster::readConfiguration,
                 () -> witnesses.get(WitnessRoutes.CLUSTER_PATH, ClusterStatus.class),
                 settings)) {
+      List<Consumer<Duration>> reporters =
+          cluster.readConfiguration().getNodes(Role.WITNESS).stream()
+              .map(witness -> createAgeReporter(witnesses.withNodes(List.of(witness))))
+              .toList();
       if (isOnce) {
         archiver.archiveOnce();
+        archiver.findAge().ifPresent(age -> reportAgeOnce(reporters, age));
       } else {
-        archiver.archiveContinuously();
+        archiver.archiveContinuously(reporters);
+      }
+    }
+  }
+
+  private static Consumer<Duration> createAgeReporter(AdminClient witness) {
+    return age ->
+        witness.post(
+            WitnessRoutes.ARCHIVE_PATH, new WitnessRoutes.ArchiveReport(age.toMillis()), Map.class);
+  }
+
+  private static void reportAgeOnce(List<Consumer<Duration>> reporters, Duration age) {
+    for (Consumer<Duration> reporter : reporters) {
+      try {
+        reporter.accept(age);
+      } catch (AdminException e) {
+        System.err.println(
+            "The archive is complete, but a witness was not told: " + e.getMessage());
       }
     }
   }

@@ -3,6 +3,7 @@ package dev.lantern.cli;
 import dev.lantern.common.Json;
 import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.replication.witness.ClusterStatus;
+import dev.lantern.witness.ExternalSystems;
 import dev.lantern.witness.InDoubtSummary;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -26,18 +27,15 @@ final class StatusCommand implements Callable<Integer> {
       names = "--wait-healthy",
       paramLabel = "SECONDS",
       description =
-          "First wait, at most this long, until every node and replica has been healthy for 5 s.")
+          "First wait, at most this long, until payments have been served for 5 s with"
+              + " every node healthy and the standby ready.")
   private @Nullable Integer healthTimeoutSeconds;
 
   @Override
   public Integer call() throws InterruptedException {
     try (WitnessAdmin witnesses = new WitnessAdmin(cluster)) {
       if (healthTimeoutSeconds != null) {
-        witnesses.waitUntil(
-            witnesses.getClusterStatus(),
-            new SteadyHealthCondition(System::nanoTime),
-            SteadyHealthCondition::formatProgress,
-            Duration.ofSeconds(healthTimeoutSeconds));
+        witnesses.waitUntilHealthy(Duration.ofSeconds(healthTimeoutSeconds));
       }
       JsonNode status = witnesses.getFullStatus();
       System.out.print(
@@ -46,6 +44,7 @@ final class StatusCommand implements Callable<Integer> {
               : StatusText.formatStatus(
                   Json.MAPPER.treeToValue(status, ClusterStatus.class),
                   Json.MAPPER.treeToValue(status, InDoubtSummary.class),
+                  Json.MAPPER.treeToValue(status, ExternalSystems.class),
                   listsAllShards));
     }
     return 0;

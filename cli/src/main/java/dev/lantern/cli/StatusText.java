@@ -1,6 +1,7 @@
 package dev.lantern.cli;
 
 import dev.lantern.replication.witness.ClusterStatus;
+import dev.lantern.witness.ExternalSystems;
 import dev.lantern.witness.InDoubtSummary;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Formats the cluster's status for a terminal, the most urgent facts first. */
 final class StatusText {
@@ -17,9 +19,13 @@ final class StatusText {
 
   private StatusText() {}
 
-  static String formatStatus(ClusterStatus status, InDoubtSummary inDoubt, boolean listsAllShards) {
+  static String formatStatus(
+      ClusterStatus status,
+      InDoubtSummary inDoubt,
+      ExternalSystems external,
+      boolean listsAllShards) {
     StatusText output = new StatusText();
-    output.appendSummary(status, inDoubt);
+    output.appendSummary(status, inDoubt, external);
     output.appendSitesAndNodes(status);
     output.appendTable(
         List.of("SHARD", "STATE", "TERM", "LEADER", "STANDBY LAG", "IN SYNC"),
@@ -36,18 +42,22 @@ final class StatusText {
     return output.text.toString();
   }
 
-  private void appendSummary(ClusterStatus status, InDoubtSummary inDoubt) {
+  private void appendSummary(
+      ClusterStatus status, InDoubtSummary inDoubt, ExternalSystems external) {
     String site =
         status.incomingSite() == null
             ? "site " + status.activeSite() + " is active"
             : "%s, moving to site %s: %s"
                 .formatted(status.phase(), status.incomingSite(), status.transitionReason());
-    String standby =
-        status.fullyReplicated() ? "in sync" : "in sync, but some replicas are missing";
     List<List<?>> rows = new ArrayList<>();
     rows.add(List.of("Epoch", status.epoch() + ", " + site));
-    rows.add(List.of("Payments", describeService(status)));
-    rows.add(List.of("Standby", status.standbyInSync() ? standby : "NOT in sync"));
+    rows.add(List.of("Payments", describePayments(status.payments())));
+    rows.add(List.of("Standby", describeStandby(status)));
+    if (!external.unreachableAcquirers().isEmpty()) {
+      rows.add(
+          List.of(
+              "Acquirers", "UNREACHABLE: " + String.join(", ", external.unreachableAcquirers())));
+    }
     if (status.retiredSite() != null) {
       rows.add(
           List.of(
@@ -55,6 +65,7 @@ final class StatusText {
               "site " + status.retiredSite() + "; approvals may exist at one location only"));
     }
     rows.add(List.of("In doubt", describeInDoubt(inDoubt)));
+    rows.add(List.of("Archive", describeArchive(external.archiveAgeMs())));
     appendRows(rows);
   }
 
@@ -104,11 +115,34 @@ final class StatusText {
                 audit.reason()));
   }
 
-  private static String describeService(ClusterStatus status) {
-    if (status.recoveryHold()) {
-      return "REFUSED until an operator runs 'lantern cluster release-hold'";
-    }
-    return status.serving() ? "served" : "NOT fully served";
+  static String describePayments(ClusterStatus.Payments payments) {
+    String causes = String.join("; ", payments.causes());
+    return switch (payments.state()) {
+      case ClusterStatus.Payments.SERVED -> "served";
+      case ClusterStatus.Payments.PARTLY_SERVED -> "NOT fully served: " + causes;
+      default -> "NOT served: " + causes;
+    };
+  }
+
+  private static String describeStandby(ClusterStatus status) {
+    String replicas =
+        status.fullyReplicated() ? "in sync" : "in sync, but some replicas are missing";
+    return status.takeoverObstacle() == null
+        ? (status.standbyInSync() ? replicas : "NOT in sync")
+        : "CANNOT take over: "
+            + status.takeoverObstacle()
+            + (status.standbyInSync() ? "" : "; NOT in sync");
+  }
+
+  private static String describeArchive(@Nullable Long ageMs) {
+    return ageMs == null
+        ? "no archiver has reported a complete archive"
+        : "was complete " + formatDuration(ageMs) + " ago";
+  }
+
+  private static String formatDuration(long durationMs) {
+    long seconds = Math.ceilDiv(durationMs, 1000);
+    return seconds < 120 ? seconds + " s" : Math.round(seconds / 60.0) + " min";
   }
 
   private static String describeInDoubt(InDoubtSummary inDoubt) {

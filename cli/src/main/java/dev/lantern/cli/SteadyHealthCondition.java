@@ -11,42 +11,44 @@ import java.util.function.Predicate;
  * witnesses notice a stop only after 0.6 s, and a new gateway reports before its load balancer uses
  * it.
  */
-final class SteadyHealthCondition implements Predicate<ClusterStatus> {
+final class SteadyHealthCondition implements Predicate<Optional<String>> {
   private static final Duration STEADY_PERIOD = Duration.ofSeconds(5);
 
+  static final String PROGRESS_TEXT =
+      "Checking that the cluster stays healthy for " + STEADY_PERIOD.toSeconds() + " s";
+
   private final LongSupplier nanoClock;
-  private long lastProblemNanos;
+  private long steadyStartNanos;
+  private boolean hadProblem = true;
 
   SteadyHealthCondition(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
-    this.lastProblemNanos = nanoClock.getAsLong();
   }
 
+  /** Takes the problem that the latest poll found, if any. */
   @Override
-  public boolean test(ClusterStatus status) {
+  public boolean test(Optional<String> problem) {
     long nowNanos = nanoClock.getAsLong();
-    if (findProblem(status).isPresent()) {
-      lastProblemNanos = nowNanos;
+    if (problem.isPresent() || hadProblem) {
+      steadyStartNanos = nowNanos;
     }
-    return nowNanos - lastProblemNanos >= STEADY_PERIOD.toNanos();
+    hadProblem = problem.isPresent();
+    return nowNanos - steadyStartNanos >= STEADY_PERIOD.toNanos();
   }
 
-  static String formatProgress(ClusterStatus status) {
-    return findProblem(status)
-        .orElse("Checking that the cluster stays healthy for " + STEADY_PERIOD.toSeconds() + " s");
-  }
-
-  private static Optional<String> findProblem(ClusterStatus status) {
+  static Optional<String> findProblem(ClusterStatus status) {
     for (ClusterStatus.Node node : status.nodes()) {
       if (node.inService() && node.fault() != null) {
         return Optional.of(node.name() + " " + node.fault());
       }
     }
-    if (!status.serving()) {
-      return Optional.of("Payments are not fully served");
+    if (!status.payments().causes().isEmpty()) {
+      return Optional.of("Payments are " + StatusText.describePayments(status.payments()));
     }
-    return status.fullyReplicated()
-        ? Optional.empty()
-        : Optional.of("Some replicas are not in sync");
+    if (!status.fullyReplicated()) {
+      return Optional.of("Some replicas are not in sync");
+    }
+    return Optional.ofNullable(status.takeoverObstacle())
+        .map(obstacle -> "The standby cannot take over: " + obstacle);
   }
 }

@@ -10,6 +10,7 @@ import dev.lantern.replication.witness.ClusterStatus;
 import dev.lantern.witness.WitnessRoutes;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -54,29 +55,42 @@ final class WitnessAdmin implements AutoCloseable {
       Function<ClusterStatus, String> progressFormatter,
       Duration timeout)
       throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    String lastProgress = "";
+    ProgressWait wait = new ProgressWait(timeout);
     ClusterStatus status = initialStatus;
     while (!condition.test(status)) {
-      String progress = progressFormatter.apply(status);
-      if (System.nanoTime() - deadlineNanos >= 0) {
-        throw new OperationException(
-            "Stopped waiting after " + timeout.toSeconds() + " s. " + progress);
-      }
-      if (!progress.equals(lastProgress)) {
-        System.err.println(progress);
-        lastProgress = progress;
-      }
-      Thread.sleep(POLL_PERIOD);
+      wait.sleepOrFail(progressFormatter.apply(status));
       ClusterStatus polledStatus = getClusterStatus();
       status = polledStatus.revision() >= status.revision() ? polledStatus : status;
     }
     return status;
   }
 
+  /** Waits for {@link SteadyHealthCondition}, also while no witness answers. */
+  void waitUntilHealthy(Duration timeout) throws InterruptedException {
+    ProgressWait wait = new ProgressWait(timeout);
+    SteadyHealthCondition condition = new SteadyHealthCondition(System::nanoTime);
+    for (Optional<String> problem = findProblem();
+        !condition.test(problem);
+        problem = findProblem()) {
+      wait.sleepOrFail(problem.orElse(SteadyHealthCondition.PROGRESS_TEXT));
+    }
+  }
+
   @Override
   public void close() {
     client.close();
+  }
+
+  private Optional<String> findProblem() {
+    try {
+      return SteadyHealthCondition.findProblem(
+          client.get(WitnessRoutes.CLUSTER_PATH, ClusterStatus.class));
+    } catch (AdminException e) {
+      if (e.getStatus() != HttpURLConnection.HTTP_UNAVAILABLE) {
+        throw e;
+      }
+      return Optional.of("No witness answers. " + e.getMessage());
+    }
   }
 
   private static <T> T retryDuringElection(Supplier<T> request) throws InterruptedException {
@@ -89,6 +103,30 @@ final class WitnessAdmin implements AutoCloseable {
             || System.nanoTime() - deadlineNanos >= 0) {
           throw e;
         }
+      }
+      Thread.sleep(POLL_PERIOD);
+    }
+  }
+
+  /** The pauses between the polls of one wait. */
+  private static final class ProgressWait {
+    private final Duration timeout;
+    private final long startNanos = System.nanoTime();
+    private String lastProgress = "";
+
+    ProgressWait(Duration timeout) {
+      this.timeout = timeout;
+    }
+
+    /** Prints {@code progress} if it is new, and throws it after the timeout. */
+    void sleepOrFail(String progress) throws InterruptedException {
+      if (System.nanoTime() - startNanos >= timeout.toNanos()) {
+        throw new OperationException(
+            "Stopped waiting after " + timeout.toSeconds() + " s. " + progress);
+      }
+      if (!progress.equals(lastProgress)) {
+        System.err.println(progress);
+        lastProgress = progress;
       }
       Thread.sleep(POLL_PERIOD);
     }

@@ -47,13 +47,19 @@ final class ConsoleRoutes {
   /** The samples of the nodes that responded, in the Prometheus text format. */
   record Scrape(long timeMs, Map<String, List<String>> samplesByNode) {}
 
+  /** This witness, and the consoles to use when it fails. */
+  record Witnesses(String name, Map<String, String> otherConsoleUrls) {}
+
   private final NodeRuntime runtime;
+  private final StatusSource statusSource;
   private final Supplier<List<String>> liveGatewaysSupplier;
   private final AdminClient client;
   private final ExecutorService scrapeThreads = Executors.newVirtualThreadPerTaskExecutor();
 
-  ConsoleRoutes(NodeRuntime runtime, Supplier<List<String>> liveGatewaysSupplier) {
+  ConsoleRoutes(
+      NodeRuntime runtime, StatusSource statusSource, Supplier<List<String>> liveGatewaysSupplier) {
     this.runtime = runtime;
+    this.statusSource = statusSource;
     this.liveGatewaysSupplier = liveGatewaysSupplier;
     this.client =
         AdminClient.createRelay(runtime.getConfiguration()).withRequestTimeout(RELAY_TIMEOUT);
@@ -63,10 +69,22 @@ final class ConsoleRoutes {
     registerFile(server, PATH, "index.html", "text/html");
     registerFile(server, PATH + "/console.css", "console.css", "text/css");
     SCRIPTS.forEach(name -> registerFile(server, PATH + "/" + name, name, "text/javascript"));
+    server.addRoute("GET", PATH + "/status", statusSource::getFullStatus);
+    server.addRoute("GET", PATH + "/witnesses", _ -> listWitnesses());
     server.addRoute("GET", PATH + "/metrics", request -> scrapeNodes(client.onBehalfOf(request)));
     for (String path : RELAYED_PATHS) {
       server.addRoute("GET", PATH + path, request -> relayRequest(path, request));
     }
+  }
+
+  private Witnesses listWitnesses() {
+    String name = runtime.getNode().name();
+    Map<String, String> urls = new TreeMap<>();
+    for (NodeConfiguration witness : runtime.getConfiguration().getNodes(Role.WITNESS)) {
+      urls.put(witness.name(), "https://" + witness.admin().advertised() + PATH);
+    }
+    urls.remove(name);
+    return new Witnesses(name, urls);
   }
 
   private static void registerFile(AdminServer server, String path, String name, String type) {

@@ -7,14 +7,21 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
-/** Exports the cluster's status. A witness without a leader exports only that fact. */
+/**
+ * Exports the cluster's status. Without a leader, a witness exports only that and the archive's
+ * age.
+ */
 record WitnessMetrics(
-    String witness, Supplier<Optional<ClusterStatus>> statusSupplier, InDoubtPoller poller)
+    String witness,
+    Supplier<Optional<ClusterStatus>> statusSupplier,
+    InDoubtPoller poller,
+    ArchiveProgress archive)
     implements MultiCollector {
 
   @Override
@@ -23,6 +30,10 @@ record WitnessMetrics(
     Gauges gauges = new Gauges(MetricSnapshots.builder());
     gauges.addFlag(
         "witness_has_leader", "This witness is in contact with a leader", status.isPresent());
+    gauges.addValue(
+        "archive_age_seconds",
+        "The time since an archive could restore every committed entry",
+        archive.findAge().map(age -> age.toMillis() / 1000.0).orElse(Double.POSITIVE_INFINITY));
     status.ifPresent(known -> {
       addClusterGauges(gauges, known);
       addSiteGauges(gauges, known);
@@ -36,6 +47,14 @@ record WitnessMetrics(
         "witness_is_leader", "This witness leads", witness.equals(status.witnessLeader()));
     gauges.addValue("cluster_epoch", "The current epoch", status.epoch());
     gauges.addFlag("cluster_serving", "A gateway and every shard serve", status.serving());
+    gauges.addCheck(
+        "cluster_payments_served",
+        "No fault or hold stops new payments",
+        String.join("; ", status.payments().causes()));
+    gauges.addCheck(
+        "cluster_standby_can_take_over",
+        "The standby site could serve all payments",
+        Objects.requireNonNullElse(status.takeoverObstacle(), ""));
     gauges.addFlag(
         "cluster_standby_in_sync",
         "The standby has a member of every shard",
@@ -105,9 +124,15 @@ record WitnessMetrics(
       addValue(name, help, isSet ? 1 : 0);
     }
 
-    void addValue(String name, String help, long value) {
+    /** Adds 1 if {@code cause} is empty, and otherwise 0 with a label that alerts can quote. */
+    void addCheck(String name, String help, String cause) {
+      new Series<>(this, List.of(cause), text -> Labels.of("cause", text))
+          .addValues(name, help, text -> text.isEmpty() ? 1 : 0);
+    }
+
+    void addValue(String name, String help, Number value) {
       new Series<>(this, List.of(value), _ -> Labels.EMPTY)
-          .addValues(name, help, Long::doubleValue);
+          .addValues(name, help, Number::doubleValue);
     }
   }
 

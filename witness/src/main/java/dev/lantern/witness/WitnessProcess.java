@@ -33,13 +33,18 @@ public final class WitnessProcess {
     InDoubtPoller poller =
         loop.callAndWait(
             () -> new InDoubtPoller(loop, loop.getRpc(), runtime.getTopology(), node::getView));
-    new WitnessRoutes(loop, node, poller).registerRoutes(runtime.getAdminServer());
+    ArchiveProgress archive = new ArchiveProgress();
+    StatusSource source = new StatusSource(runtime, node, poller, archive);
+    new WitnessRoutes(loop, node, source, archive).registerRoutes(runtime.getAdminServer());
     runtime
         .getMetrics()
         .register(
             new WitnessMetrics(
-                runtime.getNode().name(), () -> loop.callAndWait(node::findStatus), poller));
-    new ConsoleRoutes(runtime, () -> loop.callAndWait(node::getView).getLiveGatewaysList())
+                runtime.getNode().name(),
+                () -> loop.callAndWait(node::findStatus),
+                poller,
+                archive));
+    new ConsoleRoutes(runtime, source, () -> loop.callAndWait(node::getView).getLiveGatewaysList())
         .registerRoutes(runtime.getAdminServer());
     startIngressProbes(runtime, node);
   }

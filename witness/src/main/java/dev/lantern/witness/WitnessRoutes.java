@@ -4,7 +4,6 @@ import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
-import dev.lantern.common.Json;
 import dev.lantern.common.admin.AdminException;
 import dev.lantern.common.admin.AdminRequest;
 import dev.lantern.common.admin.AdminServer;
@@ -17,18 +16,28 @@ import dev.lantern.replication.witness.WitnessNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.node.ObjectNode;
 
 /** The witness's admin API. */
 public final class WitnessRoutes {
   /** Returns a {@link ClusterStatus}. */
   public static final String CLUSTER_PATH = "/v1/cluster";
 
-  /** Returns the members of a {@link ClusterStatus} and of an {@link InDoubtSummary}. */
+  /**
+   * Returns the members of a {@link ClusterStatus}, an {@link InDoubtSummary} and {@link
+   * ExternalSystems}.
+   */
   public static final String STATUS_PATH = "/v1/status";
 
+  /** Takes an {@link ArchiveReport}. */
+  public static final String ARCHIVE_PATH = "/v1/archive";
+
+  /** Returns the {@link ClusterStatus} that this witness itself observes. */
+  static final String LOCAL_PATH = CLUSTER_PATH + "/local";
+
+  private static final Duration MAX_ARCHIVE_AGE = Duration.ofDays(36_500);
   private static final Duration LOOP_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_TEXT_LENGTH = 200;
 
@@ -36,14 +45,20 @@ public final class WitnessRoutes {
   public record CommandBody(
       @Nullable String target, @Nullable String operator, @Nullable String reason) {}
 
+  /** {@code ageMs} ago, the archive could restore every entry that was committed. */
+  public record ArchiveReport(long ageMs) {}
+
   private final Executor controlLoop;
   private final WitnessNode node;
-  private final InDoubtPoller poller;
+  private final StatusSource source;
+  private final ArchiveProgress archive;
 
-  WitnessRoutes(Executor controlLoop, WitnessNode node, InDoubtPoller poller) {
+  WitnessRoutes(
+      Executor controlLoop, WitnessNode node, StatusSource source, ArchiveProgress archive) {
     this.controlLoop = controlLoop;
     this.node = node;
-    this.poller = poller;
+    this.source = source;
+    this.archive = archive;
   }
 
   /** Returns the path that takes a {@link CommandBody} and returns a {@link ClusterStatus}. */
@@ -52,8 +67,10 @@ public final class WitnessRoutes {
   }
 
   void registerRoutes(AdminServer server) {
-    server.addRoute("GET", CLUSTER_PATH, _ -> getClusterStatus());
-    server.addRoute("GET", STATUS_PATH, _ -> getFullStatus());
+    server.addRoute("GET", CLUSTER_PATH, source::getLeaderStatus);
+    server.addRoute("GET", LOCAL_PATH, _ -> source.getLocalStatus());
+    server.addRoute("GET", STATUS_PATH, source::pollFullStatus);
+    server.addRoute("POST", ARCHIVE_PATH, this::recordArchiveAge);
     for (OperatorAction action :
         EnumSet.complementOf(
             EnumSet.of(
@@ -64,22 +81,14 @@ public final class WitnessRoutes {
     }
   }
 
-  private ClusterStatus getClusterStatus() {
-    return LoopCalls.awaitResult(
-        controlLoop,
-        LOOP_TIMEOUT,
-        onResult ->
-            onResult.accept(
-                node.findStatus()
-                    .orElseThrow(
-                        () -> new AdminException(HTTP_UNAVAILABLE, node.describeObstacle()))));
-  }
-
-  private ObjectNode getFullStatus() {
-    // The counts are taken after the status, so they are never older than its epoch.
-    ObjectNode status = Json.MAPPER.valueToTree(getClusterStatus());
-    InDoubtSummary summary = LoopCalls.awaitResult(controlLoop, LOOP_TIMEOUT, poller::pollShards);
-    return status.setAll(Json.MAPPER.<ObjectNode>valueToTree(summary));
+  private Map<String, Object> recordArchiveAge(AdminRequest request) throws IOException {
+    long ageMs = request.readJson(ArchiveReport.class).ageMs();
+    if (ageMs < 0 || ageMs > MAX_ARCHIVE_AGE.toMillis()) {
+      throw new AdminException(
+          HTTP_BAD_REQUEST, "age_ms=" + ageMs + " is not from 0 to " + MAX_ARCHIVE_AGE.toMillis());
+    }
+    archive.recordAge(Duration.ofMillis(ageMs));
+    return Map.of();
   }
 
   private ClusterStatus executeCommand(OperatorAction action, AdminRequest request)
@@ -97,7 +106,7 @@ public final class WitnessRoutes {
         LoopCalls.awaitResult(
             controlLoop, LOOP_TIMEOUT, onResult -> node.submitCommand(command, onResult));
     return switch (result) {
-      case CommandResult.Committed _ -> getClusterStatus();
+      case CommandResult.Committed _ -> source.getLocalStatus();
       case CommandResult.Refused(String cause) -> throw new AdminException(HTTP_CONFLICT, cause);
       case CommandResult.NotLeader _ ->
           throw new AdminException(HTTP_UNAVAILABLE, "it does not lead the witness group");

@@ -11,7 +11,9 @@ import dev.lantern.sandbox.cluster.Launcher;
 import dev.lantern.store.backup.ShardArchive;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -37,6 +39,11 @@ final class BackupIT extends FaultTestBase {
   void restoresEveryPaymentFromArchiveThatFollowedTakeover() throws Exception {
     startArchiver();
     waitUntilArchived();
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(() ->
+            assertThat(cluster.runCommand("status"))
+                .containsPattern("Archive +was complete \\d s"));
     assertThat(runBackup("run", "--once").errorOutput()).contains("in use by another process");
     killArchiver();
     Thread.sleep(FAULT_DURATION);
@@ -66,6 +73,9 @@ final class BackupIT extends FaultTestBase {
   @Test
   void refusesPaymentsAndVoidsNoLostApprovalAfterRestoreWithGap() throws Exception {
     runBackup("run", "--once").requireSuccess();
+    assertThat(cluster.runCommand("status")).contains("was complete");
+    assertThat(Files.getPosixFilePermissions(getArchive()))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     assertThat(runBackup("restore", "--node=a-store-1").errorOutput()).contains("in use");
     Thread.sleep(FAULT_DURATION);
 

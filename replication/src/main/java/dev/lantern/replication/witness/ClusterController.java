@@ -8,6 +8,7 @@ import dev.lantern.replication.proto.MembershipChange;
 import dev.lantern.replication.proto.OperatorCommand;
 import dev.lantern.replication.proto.WitnessState;
 import java.util.Collection;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -20,6 +21,7 @@ final class ClusterController {
   private final Topology topology;
   private final ClusterHealth health;
   private final Consumer<String> eventLog;
+  private final CandidateSelector selector;
   private final MembershipRules membership;
   private final LeaderPolicy leaders;
   private final TakeoverDetector detector;
@@ -33,7 +35,7 @@ final class ClusterController {
     this.topology = topology;
     this.health = health;
     this.eventLog = eventLog;
-    CandidateSelector selector = new CandidateSelector(topology, health);
+    this.selector = new CandidateSelector(topology, health);
     this.membership = new MembershipRules(topology, eventLog);
     this.leaders = new LeaderPolicy(topology, health, selector, eventLog);
     this.detector = new TakeoverDetector(health, selector, leaders, timings);
@@ -57,6 +59,14 @@ final class ClusterController {
 
   SiteAssessment assessSite(ClusterView view, Location site) {
     return detector.assessSite(view, site);
+  }
+
+  Optional<String> findSwitchoverObstacle(ClusterView view) {
+    return epochs.findSwitchoverObstacle(view);
+  }
+
+  boolean hasLiveLogReplica() {
+    return selector.hasLiveLogReplica();
   }
 
   void applyChanges(WitnessState.Builder next, Collection<MembershipChange> changes) {

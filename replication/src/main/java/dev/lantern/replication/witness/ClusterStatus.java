@@ -7,6 +7,7 @@ import dev.lantern.replication.proto.OperatorAction;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param phase active, draining or revoking
  * @param transitionReason the cause of the last change of phase within this epoch
  * @param serving whether the active site has a live gateway and every shard serves
+ * @param payments whether merchants' payments are served, which takes more than {@code serving}
+ * @param takeoverObstacle why the standby cannot take over, or null if it can
  * @param standbyInSync whether every shard has an in-sync member in the standby site
  * @param fullyReplicated whether every shard's in-sync stores are exactly its replicas
  * @param movingReplicas whether replicas are still moving to an added store or off a retired one
@@ -27,6 +30,8 @@ public record ClusterStatus(
     @Nullable String incomingSite,
     @Nullable String transitionReason,
     boolean serving,
+    Payments payments,
+    @Nullable String takeoverObstacle,
     boolean standbyInSync,
     boolean fullyReplicated,
     boolean movingReplicas,
@@ -40,12 +45,38 @@ public record ClusterStatus(
     List<Takeover> epochHistory,
     List<Audit> auditLog) {
 
-  /** What a site does, or could do if it were active. */
+  /** Accepts the status of a witness of release 0.1.0, which lacks {@code payments}. */
+  public ClusterStatus {
+    payments =
+        Objects.requireNonNullElse(
+            payments,
+            serving && !recoveryHold
+                ? new Payments(Payments.SERVED, List.of())
+                : new Payments(
+                    recoveryHold ? Payments.NOT_SERVED : Payments.PARTLY_SERVED,
+                    List.of(
+                        recoveryHold ? "the recovery hold is set" : "a shard or site is down")));
+  }
+
+  /** Whether new payments are served. {@code causes} is empty only if they all are. */
+  public record Payments(String state, List<String> causes) {
+    public static final String SERVED = "served";
+    public static final String PARTLY_SERVED = "partly_served";
+    public static final String NOT_SERVED = "not_served";
+  }
+
+  /**
+   * What a site does, or could do if it were active.
+   *
+   * @param reachableAcquirerCount of the best connected gateway
+   * @param reachableAcquirers those that any gateway reaches; null from a witness of release 0.1.0
+   */
   public record Site(
       String name,
       int liveGatewayCount,
       boolean ingressReachable,
       int reachableAcquirerCount,
+      @Nullable List<String> reachableAcquirers,
       int servableShardCount) {}
 
   /**

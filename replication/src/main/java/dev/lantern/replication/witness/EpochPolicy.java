@@ -70,8 +70,16 @@ final class EpochPolicy {
     eventLog.accept("epoch=%d: entering %s, because %s".formatted(view.getEpoch(), phase, reason));
   }
 
+  /** Describes why a switchover to the standby site is refused, if it is. */
+  Optional<String> findSwitchoverObstacle(ClusterView view) {
+    String site = getStandbySite(view).getLabel();
+    return view.getRetiredSite().equals(site)
+        ? Optional.of("site " + site + " is retired; reinstate it first")
+        : findStandbyDisadvantage(view);
+  }
+
   /** Describes why the standby site should not receive the epoch now, if it should not. */
-  Optional<String> findStandbyDisadvantage(ClusterView view) {
+  private Optional<String> findStandbyDisadvantage(ClusterView view) {
     Location standbySite = getStandbySite(view);
     return detector
         .assessSite(view, standbySite)

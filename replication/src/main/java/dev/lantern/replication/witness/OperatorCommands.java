@@ -74,10 +74,7 @@ final class OperatorCommands {
     if (view.getActiveSite().equals(site)) {
       return COMMITTED;
     }
-    if (view.getRetiredSite().equals(site)) {
-      return refuseCommand("site " + site + " is retired; reinstate it first");
-    }
-    String obstacle = epochs.findStandbyDisadvantage(view).orElse("");
+    String obstacle = epochs.findSwitchoverObstacle(view).orElse("");
     if (!obstacle.isEmpty()) {
       return refuseCommand(obstacle);
     }

@@ -23,6 +23,7 @@ record StatusReporter(Topology topology, ClusterHealth health, ClusterController
     Location standbySite = EpochPolicy.getStandbySite(view);
     boolean isRevoking = view.getPhase() == EpochPhase.EPOCH_PHASE_REVOKING;
     List<ShardConfiguration> shards = view.getShardsList();
+    ServiceDiagnosis diagnosis = new ServiceDiagnosis(topology, health, controller, view);
     return new ClusterStatus(
         view.getEpoch(),
         isRevoking ? null : view.getActiveSite(),
@@ -30,6 +31,8 @@ record StatusReporter(Topology topology, ClusterHealth health, ClusterController
         mapEmptyToNull(view.getIncomingSite()),
         mapEmptyToNull(state.getTransitionReason()),
         !isRevoking && view.getLiveGatewaysCount() > 0 && shards.stream().allMatch(this::isServing),
+        diagnosis.diagnosePayments(),
+        diagnosis.findTakeoverObstacle().orElse(null),
         shards.stream().allMatch(shard -> isInSync(shard, standbySite)),
         shards.stream().allMatch(this::isFullyReplicated),
         isMovingReplicas(state),
@@ -79,6 +82,12 @@ record StatusReporter(Topology topology, ClusterHealth health, ClusterController
         health.getLiveGateways(site).size(),
         assessment.isIngressReachable(),
         assessment.acquirerCount(),
+        health.getLiveGateways(site).stream()
+            .map(gateway -> health.getNode(gateway).getReport().getGateway())
+            .flatMap(report -> report.getReachableAcquirersList().stream())
+            .distinct()
+            .sorted()
+            .toList(),
         assessment.servableShards().cardinality());
   }
 

@@ -6,6 +6,7 @@ import dev.lantern.common.admin.AdminException;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.node.DataDirectoryLock;
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.witness.ClusterStatus;
@@ -13,13 +14,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +32,9 @@ import org.slf4j.LoggerFactory;
 public final class Archiver implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
   private static final Duration POLL_PERIOD = Duration.ofSeconds(1);
+
+  private static final Duration MAX_FILE_CLOCK_LEAD = Duration.ofMinutes(1);
+  private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(10);
 
   /** How often, and how fast, snapshots are taken. */
   public record Settings(Duration snapshotInterval, long snapshotBytesPerSecond) {}
@@ -44,6 +51,7 @@ public final class Archiver implements AutoCloseable {
   private final List<ShardArchiveWriter> writers = new ArrayList<>();
   private volatile ClusterConfiguration configuration;
   private volatile ClusterStatus status;
+  private volatile long statusNanos;
 
   /** Locks {@code directory}, and continues the archive in it. */
   public Archiver(
@@ -57,7 +65,12 @@ public final class Archiver implements AutoCloseable {
     this.settings = settings;
     this.configuration = configurationReader.get();
     this.status = statusReader.get();
-    this.lock = new DataDirectoryLock(directory, configuration.paymentShardCount());
+    this.statusNanos = System.nanoTime();
+    this.lock =
+        new DataDirectoryLock(
+            PrivateFiles.createDirectories(directory), configuration.paymentShardCount());
+    // An older release would misread the commands that this archive can come to hold.
+    lock.pinFormatVersion(FormatVersions.CURRENT);
     this.client = new AdminClient(configuration);
     for (int shard = 0; shard <= configuration.paymentShardCount(); shard++) {
       writers.add(new ShardArchiveWriter(new ShardArchive(directory, shard)));
@@ -67,19 +80,48 @@ public final class Archiver implements AutoCloseable {
   /** Returns when the archive can restore everything that was committed before the call. */
   public void archiveOnce() throws IOException {
     for (ShardArchiveWriter writer : writers) {
+      refreshStatus();
       copyEntries(writer);
       copySnapshotIfDue(writer);
     }
+    // Only a shard that has a snapshot records that it is up to date.
+    for (ShardArchiveWriter writer : writers) {
+      refreshStatus();
+      copyEntries(writer);
+    }
   }
 
-  /** Retries every failure of the network or a disk. Ends only if the archive has diverged. */
-  public void archiveContinuously() throws InterruptedException {
+  /** Returns the time since every shard could restore all of its entries, if that ever held. */
+  public Optional<Duration> findAge() throws IOException {
+    Instant now = Instant.now();
+    Instant oldestTime = now;
+    for (ShardArchiveWriter writer : writers) {
+      Optional<Instant> time = writer.findLastSyncTime();
+      if (time.isEmpty() || time.get().isAfter(now.plus(MAX_FILE_CLOCK_LEAD))) {
+        return Optional.empty();
+      }
+      oldestTime = time.get().isBefore(oldestTime) ? time.get() : oldestTime;
+    }
+    return Optional.of(Duration.between(oldestTime, now));
+  }
+
+  /**
+   * Retries every failure of the network or a disk. Ends only if the archive has diverged.
+   *
+   * @param ageReporters each is called every second, on its own thread, with {@link #findAge}
+   */
+  public void archiveContinuously(List<Consumer<Duration>> ageReporters)
+      throws InterruptedException {
     CompletionService<Void> tasks =
         new ExecutorCompletionService<>(Executors.newVirtualThreadPerTaskExecutor());
     tasks.submit(() -> repeatStep("read the cluster status", this::refreshStatus));
     for (ShardArchiveWriter writer : writers) {
       tasks.submit(
           () -> repeatStep("archive shard " + writer.getShard(), () -> copyEntries(writer)));
+    }
+    for (Consumer<Duration> reporter : ageReporters) {
+      tasks.submit(
+          () -> repeatStep("report the archive's age", () -> findAge().ifPresent(reporter)));
     }
     tasks.submit(() -> repeatStep("take snapshots", this::copyDueSnapshots));
     try {
@@ -107,6 +149,7 @@ public final class Archiver implements AutoCloseable {
       configuration = configurationReader.get();
     }
     status = newStatus;
+    statusNanos = System.nanoTime();
   }
 
   /** Reads from the leader, because a follower that is cut off would look up to date. */
@@ -117,6 +160,10 @@ public final class Archiver implements AutoCloseable {
       try (InputStream source = openStream(listStores(writer.getShard(), true), path)) {
         isCurrent = writer.appendEntries(source);
       }
+    }
+    // The leader in an old status may be deposed, and would look up to date too.
+    if (System.nanoTime() - statusNanos < MAX_STATUS_AGE.toNanos()) {
+      writer.recordSync();
     }
   }
 

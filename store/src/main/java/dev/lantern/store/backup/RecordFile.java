@@ -11,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 
 /** The format of backup files: magic, version, then records with a length and a CRC-32C. */
 final class RecordFile {
@@ -63,12 +62,7 @@ final class RecordFile {
     private final FileChannel channel;
 
     Writer(Path file) throws IOException {
-      channel =
-          FileChannel.open(
-              file,
-              StandardOpenOption.CREATE,
-              StandardOpenOption.TRUNCATE_EXISTING,
-              StandardOpenOption.WRITE);
+      channel = PrivateFiles.createFile(file);
       writeFrame(MAGIC, VERSION, new byte[0]);
     }
 

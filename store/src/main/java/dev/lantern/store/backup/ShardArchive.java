@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * The backup files of one shard, named {@code CHAIN-INDEX.KIND}.
  *
  * <p>A chain is an unbroken run of entries, named by the index that precedes it. A new one starts
- * when the stores have trimmed entries that the archive lacks. A journal file holds the entries
- * after its index, and a snapshot the state at its index.
+ * when the stores have trimmed entries that the archive lacks, or the archive has lost some. A
+ * journal file holds the entries after its index, and a snapshot the state at its index.
  */
 public final class ShardArchive {
   private static final Logger LOG = LoggerFactory.getLogger(ShardArchive.class);
@@ -63,7 +64,7 @@ public final class ShardArchive {
     return visitContents(new Visitor() {});
   }
 
-  /** Returns when the archive last held every entry that the shard's leader had committed. */
+  /** Returns when the archive could last restore every entry that the leader had committed. */
   public Optional<Instant> findLastSyncTime() throws IOException {
     return Files.exists(getSyncMarker())
         ? Optional.of(Files.getLastModifiedTime(getSyncMarker()).toInstant())
@@ -103,6 +104,15 @@ public final class ShardArchive {
     }
   }
 
+  /** Returns the journal files that can hold an entry after {@code index}, oldest first. */
+  List<File> listJournalsAfter(long index) throws IOException {
+    List<File> journals = listFiles(false);
+    return IntStream.range(0, journals.size())
+        .filter(i -> i + 1 == journals.size() || journals.get(i + 1).index() > index)
+        .mapToObj(journals::get)
+        .toList();
+  }
+
   /** Visits the newest snapshot and every later entry, or throws if any of that is missing. */
   Contents visitContents(Visitor visitor) throws IOException {
     // Read first, because a running archiver advances it.
@@ -113,11 +123,8 @@ public final class ShardArchive {
     }
     LogPosition snapshot = visitSnapshot(snapshots.getLast().path(), visitor);
     Replay replay = new Replay(snapshot, visitor);
-    List<File> journals = listFiles(false);
-    for (int index = 0; index < journals.size(); index++) {
-      if (index + 1 == journals.size() || journals.get(index + 1).index() > snapshot.getIndex()) {
-        replay.visitJournal(journals.get(index));
-      }
+    for (File journal : listJournalsAfter(snapshot.getIndex())) {
+      replay.visitJournal(journal);
     }
     if (replay.last.getIndex() < syncedIndex) {
       throw new OperationException(

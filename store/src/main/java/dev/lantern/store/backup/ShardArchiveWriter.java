@@ -1,5 +1,7 @@
 package dev.lantern.store.backup;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.lantern.common.DurableFiles;
 import dev.lantern.common.OperationException;
 import dev.lantern.replication.proto.EntryRange;
@@ -7,12 +9,16 @@ import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.store.proto.BackupRecord;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -24,22 +30,25 @@ final class ShardArchiveWriter implements AutoCloseable {
   private final ShardArchive archive;
   private volatile long chain;
   private LogPosition last = LogPosition.getDefaultInstance();
+  private List<ShardArchive.File> knownJournals;
   private RecordFile.@Nullable Writer journal;
 
   /** Continues after the last intact entry. */
   ShardArchiveWriter(ShardArchive archive) throws IOException {
     this.archive = archive;
-    Files.createDirectories(archive.getDirectory());
+    PrivateFiles.restrictDirectory(PrivateFiles.createDirectories(archive.getDirectory()));
     DurableFiles.syncPath(archive.getDirectory().resolve(".."));
     for (ShardArchive.File file : archive.listFiles(false).reversed()) {
       ShardArchive.visitRanges(file, range -> last = ShardArchive.getLastPosition(range));
       if (last.getIndex() > 0) {
         chain = file.chain();
-        return;
+        break;
       }
       Files.move(
           file.path(), Path.of(file.path() + ".damaged"), StandardCopyOption.REPLACE_EXISTING);
     }
+    knownJournals = archive.listFiles(false);
+    skipDamagedJournals();
   }
 
   int getShard() {
@@ -60,20 +69,35 @@ final class ShardArchiveWriter implements AutoCloseable {
     if (journal != null) {
       journal.syncRecords();
     }
-    if (isCurrent) {
-      Files.writeString(archive.getSyncMarker(), last.getIndex() + "\n");
-    }
     return isCurrent;
+  }
+
+  /**
+   * Records that the archive has caught up with the leader, unless a restore could not reach the
+   * last entry because the current chain has no snapshot.
+   */
+  void recordSync() throws IOException {
+    skipDeletedJournals();
+    if (findChainSnapshot().isPresent()) {
+      try (FileChannel marker = PrivateFiles.createFile(archive.getSyncMarker())) {
+        marker.write(UTF_8.encode(last.getIndex() + "\n"));
+      }
+    }
+  }
+
+  Optional<Instant> findLastSyncTime() throws IOException {
+    return archive.findLastSyncTime();
   }
 
   /** Returns whether the current chain lacks a snapshot that is younger than {@code maxAge}. */
   boolean needsSnapshot(Duration maxAge) throws IOException {
-    List<ShardArchive.File> snapshots = archive.listFiles(true);
-    return snapshots.isEmpty()
-        || snapshots.getLast().index() < chain
-        || Files.getLastModifiedTime(snapshots.getLast().path())
-            .toInstant()
-            .isBefore(Instant.now().minus(maxAge));
+    Optional<ShardArchive.File> snapshot = findChainSnapshot();
+    if (snapshot.isEmpty()) {
+      return true;
+    }
+    // A clock that was ahead leaves a time in the future, which must not postpone the renewal.
+    Instant time = Files.getLastModifiedTime(snapshot.get().path()).toInstant();
+    return Duration.between(time, Instant.now()).abs().compareTo(maxAge) >= 0;
   }
 
   /** Stores the snapshot in {@code source}, and deletes the files that it makes unnecessary. */
@@ -109,6 +133,48 @@ final class ShardArchiveWriter implements AutoCloseable {
     if (openJournal != null) {
       openJournal.close();
     }
+  }
+
+  private Optional<ShardArchive.File> findChainSnapshot() throws IOException {
+    return archive.listFiles(true).reversed().stream()
+        .findFirst()
+        .filter(snapshot -> snapshot.index() >= chain);
+  }
+
+  /** Starts the chain after the last break in the entries that follow the newest snapshot. */
+  private void skipDamagedJournals() throws IOException {
+    List<ShardArchive.File> snapshots = archive.listFiles(true);
+    if (snapshots.isEmpty()) {
+      return;
+    }
+    long chainStart = Math.max(chain, snapshots.getLast().chain());
+    AtomicLong endIndex = new AtomicLong(snapshots.getLast().index());
+    for (ShardArchive.File file : archive.listJournalsAfter(endIndex.get())) {
+      if (file.index() > endIndex.get()) {
+        chainStart = Math.max(chainStart, file.index());
+      }
+      ShardArchive.visitRanges(
+          file,
+          range ->
+              endIndex.accumulateAndGet(ShardArchive.getLastPosition(range).getIndex(), Math::max));
+    }
+    chain = chainStart;
+  }
+
+  /** Starts the chain after the last journal file that has disappeared since the previous call. */
+  private void skipDeletedJournals() throws IOException {
+    List<ShardArchive.File> journals = archive.listFiles(false);
+    Set<ShardArchive.File> presentJournals = Set.copyOf(journals);
+    for (int index = 0; index < knownJournals.size(); index++) {
+      if (!presentJournals.contains(knownJournals.get(index))) {
+        boolean isNewest = index + 1 == knownJournals.size();
+        chain = Math.max(chain, isNewest ? last.getIndex() : knownJournals.get(index + 1).index());
+        if (isNewest) {
+          close();
+        }
+      }
+    }
+    knownJournals = journals;
   }
 
   private void appendRange(BackupRecord record) throws IOException {

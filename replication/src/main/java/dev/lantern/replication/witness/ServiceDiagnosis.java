@@ -1,0 +1,115 @@
+package dev.lantern.replication.witness;
+
+import dev.lantern.common.runtime.Location;
+import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.EpochPhase;
+import dev.lantern.replication.proto.ReplicaReport;
+import dev.lantern.replication.proto.ShardConfiguration;
+import dev.lantern.replication.shard.ReplicationSettings;
+import dev.lantern.replication.witness.ClusterStatus.Payments;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** Explains to operators why payments are not served, and why the standby cannot take over. */
+record ServiceDiagnosis(
+    Topology topology, ClusterHealth health, ClusterController controller, ClusterView view) {
+
+  Payments diagnosePayments() {
+    List<String> causes = new ArrayList<>();
+    if (view.getRecoveryHold()) {
+      causes.add("the recovery hold is set until an operator runs 'lantern cluster release-hold'");
+    }
+    if (view.getPhase() == EpochPhase.EPOCH_PHASE_REVOKING) {
+      causes.add("the epoch is moving to site " + view.getIncomingSite());
+      return new Payments(Payments.NOT_SERVED, causes);
+    }
+    causes.addAll(listOutages(Location.parseLabel(view.getActiveSite())));
+    List<Integer> leaderlessShards = findPaymentShards(shard -> !hasWorkingLeader(shard));
+    List<Integer> fullShards = findPaymentShards(s -> hasWorkingLeader(s) && isTailFull(s));
+    boolean isOutage =
+        !causes.isEmpty()
+            || leaderlessShards.size() + fullShards.size() == topology.getPaymentShardCount();
+    if (!leaderlessShards.isEmpty()) {
+      causes.add("no leader works in " + formatShare(leaderlessShards));
+    }
+    if (!fullShards.isEmpty()) {
+      causes.add("the journal for the absent site is at its quota in " + formatShare(fullShards));
+    }
+    if (!hasWorkingLeader(view.getShards(Topology.SYSTEM_SHARD))) {
+      causes.add("no leader works in shard 0, which holds merchants and API keys");
+    }
+    if (isOutage) {
+      return new Payments(Payments.NOT_SERVED, causes);
+    }
+    return new Payments(causes.isEmpty() ? Payments.SERVED : Payments.PARTLY_SERVED, causes);
+  }
+
+  /**
+   * Returns the cause for which a switchover is refused. A switchover only compares the sites, so
+   * without such a cause this also reports a fault that both have, or that only a takeover meets.
+   */
+  Optional<String> findTakeoverObstacle() {
+    Location standby = EpochPolicy.getStandbySite(view);
+    return controller
+        .findSwitchoverObstacle(view)
+        .or(() -> listOutages(standby).stream().findFirst())
+        .or(() -> findShardObstacle(standby));
+  }
+
+  private Optional<String> findShardObstacle(Location standby) {
+    int missingCount =
+        view.getShardsCount() - controller.assessSite(view, standby).servableShards().cardinality();
+    if (missingCount > 0) {
+      return Optional.of(
+          "site %s has no store that can lead %d of the shards"
+              .formatted(standby.getLabel(), missingCount));
+    }
+    return controller.hasLiveLogReplica() || view.getRetiredSite().equals(view.getActiveSite())
+        ? Optional.empty()
+        : Optional.of(
+            "no log replica runs, so without site %s there is no second location"
+                .formatted(view.getActiveSite()));
+  }
+
+  /** Lists the faults that each stop every payment at {@code site}, apart from its stores. */
+  private List<String> listOutages(Location site) {
+    SiteAssessment assessment = controller.assessSite(view, site);
+    String subject = "site " + site.getLabel();
+    if (!assessment.hasGateways()) {
+      return List.of(subject + " has no working gateway");
+    }
+    List<String> outages = new ArrayList<>();
+    if (!assessment.isIngressReachable()) {
+      outages.add("the merchant address of " + subject + " does not respond");
+    }
+    if (assessment.acquirerCount() == 0) {
+      outages.add(subject + " reaches no acquirer");
+    }
+    return outages;
+  }
+
+  private boolean hasWorkingLeader(ShardConfiguration shard) {
+    return controller.getProgress(shard.getShard()).getStatus() == ShardProgress.Status.SERVING;
+  }
+
+  private boolean isTailFull(ShardConfiguration shard) {
+    ReplicaReport leader = health.getNode(shard.getLeader().getNode()).getReplica(shard.getShard());
+    return shard.hasBase()
+        && leader.getJournalBytes()
+            > ReplicationSettings.DEFAULT.tailQuotaBytes() / topology.getPaymentShardCount();
+  }
+
+  private List<Integer> findPaymentShards(Predicate<ShardConfiguration> filter) {
+    return view.getShardsList().stream()
+        .filter(shard -> shard.getShard() != Topology.SYSTEM_SHARD && filter.test(shard))
+        .map(ShardConfiguration::getShard)
+        .toList();
+  }
+
+  private String formatShare(List<Integer> shards) {
+    return shards.size() + " of " + topology.getPaymentShardCount() + " payment shards";
+  }
+}

@@ -1,0 +1,88 @@
+package dev.lantern.replication.witness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.common.runtime.Location;
+import dev.lantern.replication.proto.OperatorAction;
+import dev.lantern.replication.witness.ClusterStatus.Payments;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ServiceDiagnosisTest {
+  private final WitnessCluster cluster = WitnessCluster.startCluster(4);
+
+  @Test
+  void reportsNothingInAHealthyCluster() {
+    assertPayments(Payments.SERVED);
+    assertThat(cluster.getStatus().takeoverObstacle()).isNull();
+  }
+
+  @Test
+  void reportsAnOutageWhenNoSiteReachesAnAcquirer() {
+    Stream.of("a", "b")
+        .flatMap(site -> cluster.getGateways(site).stream())
+        .forEach(gateway -> gateway.reachableAcquirers = List.of());
+
+    assertPayments(Payments.NOT_SERVED, "site a reaches no acquirer");
+    assertThat(cluster.getStatus().takeoverObstacle()).isEqualTo("site b reaches no acquirer");
+  }
+
+  @Test
+  void reportsAnOutageWhenNeitherMerchantAddressResponds() {
+    for (String witness : cluster.findNodes("witness")) {
+      cluster.getWitness(witness).setIngressReachable(Location.A, false);
+      cluster.getWitness(witness).setIngressReachable(Location.B, false);
+    }
+
+    assertPayments(Payments.NOT_SERVED, "the merchant address of site a does not respond");
+    assertThat(cluster.getStatus().takeoverObstacle()).contains("address of site b");
+  }
+
+  @Test
+  void reportsTheRecoveryHold() {
+    cluster.executeCommand(OperatorAction.OPERATOR_ACTION_SET_HOLD, "");
+
+    assertPayments(Payments.NOT_SERVED, "the recovery hold");
+  }
+
+  @Test
+  void reportsShardsWithoutALeader() {
+    List.of("b-", "a-store-1", "a-store-2").forEach(cluster::killNodes);
+
+    assertPayments(Payments.PARTLY_SERVED, " of 12 payment shards");
+    cluster.killNodes("a-store-3");
+    assertPayments(Payments.NOT_SERVED, "no leader works in 12 of 12 payment shards", "shard 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b-gateway", "b-store", "b-"})
+  void namesTheCauseForWhichASwitchoverIsRefused(String killedPrefix) {
+    cluster.killNodes(killedPrefix);
+
+    assertPayments(Payments.SERVED);
+    assertThat(cluster.executeCommand(OperatorAction.OPERATOR_ACTION_SWITCHOVER, "b"))
+        .isEqualTo(
+            new CommandResult.Refused(String.valueOf(cluster.getStatus().takeoverObstacle())));
+  }
+
+  @Test
+  void predictsThatATakeoverFailsWithoutALogReplica() {
+    cluster.killNodes("log");
+
+    assertPayments(Payments.SERVED);
+    assertThat(cluster.getStatus().takeoverObstacle()).startsWith("no log replica runs");
+    cluster.killNodes("a-");
+    assertThat(cluster.runUntil(() -> cluster.isServing("b"), 20_000)).isFalse();
+  }
+
+  private void assertPayments(String state, String... causeFragments) {
+    cluster.runFor(4000);
+    Payments payments = cluster.getStatus().payments();
+    assertThat(payments.state()).as("%s", payments).isEqualTo(state);
+    assertThat(payments.causes().isEmpty()).isEqualTo(causeFragments.length == 0);
+    assertThat(causeFragments).allMatch(String.join("; ", payments.causes())::contains);
+  }
+}
