@@ -59,13 +59,19 @@ export const isCharged = (payment) =>
  */
 function getExpectedEventTypes(payment) {
   const isApproved = getOutcome(payment) === "approved";
+  const isRefused = (/** @type {Exchange} */ e) => e.status === 402;
+  const hasPaidRefund = countApprovedKeys(payment, "refund") > 0;
+  const hasFailedRefund = getExchanges(payment, "refund").some(isRefused);
   const conditions = {
+    "charge.refunded": hasPaidRefund,
     "payment_intent.amount_capturable_updated": isApproved && payment.exchanges[0].manual,
     "payment_intent.canceled": countApprovedKeys(payment, "cancel") > 0,
-    "payment_intent.payment_failed": !isApproved,
+    "payment_intent.payment_failed":
+      !isApproved || getExchanges(payment, "capture").some(isRefused),
     "payment_intent.succeeded": isCharged(payment),
-    "refund.created": countApprovedKeys(payment, "refund") > 0,
-    "refund.failed": getExchanges(payment, "refund").some((e) => e.status === 402),
+    "refund.created": hasPaidRefund,
+    "refund.failed": hasFailedRefund,
+    "refund.updated": hasPaidRefund || hasFailedRefund,
   };
   return Object.entries(conditions).flatMap(([type, isExpected]) => (isExpected ? [type] : []));
 }
@@ -208,10 +214,19 @@ export const PAYMENT_CHECKS = {
   "read-returns-outcome"(payment) {
     // The merchants read a payment only after its final response.
     const final = getExchanges(payment, "payment").find(isFinal);
+    const captures = getExchanges(payment, "capture");
+    /** @param {Exchange} read */
+    const showsOpenCapture = (read) =>
+      read.outcome === "pending" &&
+      captures.some(
+        ({ key, sentAt }) =>
+          sentAt <= read.receivedAt &&
+          !captures.some((e) => e.key === key && isFinal(e) && e.receivedAt < read.sentAt),
+      );
     const stale = getExchanges(payment, "retrieve").find(
       (e) =>
         !REFUSAL_STATUSES.includes(e.status) &&
-        (e.id !== final?.id || e.outcome !== final?.outcome),
+        (e.id !== final?.id || (e.outcome !== final?.outcome && !showsOpenCapture(e))),
     );
     if (stale) return `a read got ${stale.status} ${stale.outcome} after ${final?.outcome}`;
   },

@@ -3,7 +3,7 @@ info:
   title: Lantern merchant API
   version: "1"
   description: >-
-    A subset of Stripe's API. Amounts are integer minor units and times are Unix seconds. Nested
+    A subset of Stripe's API. Amounts are integers in Stripe's units and times are Unix seconds. Nested
     form and query parameters use brackets, as in metadata[order]=7. See api.md for the guide.
 servers:
   - url: https://localhost:8443
@@ -133,6 +133,22 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
       responses:
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/charges/{id}:
+    get:
+      operationId: retrieveCharge
+      summary: Get the captured and refunded amounts of a payment's latest_charge
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: The Charge.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Charge"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -530,7 +546,7 @@ components:
           schema: {$ref: "#/components/schemas/ErrorResponse"}
 
   schemas:
-    Amount: {type: integer, minimum: 1, maximum: 99999999}
+    Amount: {type: integer, minimum: 1, maximum: 999999999999}
     Currency: {type: string, pattern: "^[a-z]{3}$"}
     Text: {type: [string, "null"]}
     Outcome: {enum: [approved, declined, pending, failed]}
@@ -585,13 +601,26 @@ components:
         capture_method: {enum: [automatic, automatic_async, manual], default: automatic}
         description: {type: string, maxLength: 1000}
         metadata: {$ref: "#/components/schemas/Metadata"}
-        receipt_email: {type: string, maxLength: 320}
+        receipt_email: {type: string, maxLength: 320, description: Stored. No email is sent.}
         shipping: {$ref: "#/components/schemas/Shipping"}
-        statement_descriptor_suffix: {type: string, maxLength: 22}
         expand: {$ref: "#/components/schemas/Expansion"}
         payment_method_options:
           type: object
-          description: Only card[capture_method]=manual has an effect.
+          additionalProperties: false
+          properties:
+            card:
+              type: object
+              additionalProperties: false
+              properties:
+                capture_method: {const: manual}
+                moto: {const: false}
+                request_extended_authorization: {enum: [if_available, never]}
+                request_incremental_authorization: {enum: [if_available, never]}
+                request_multicapture: {enum: [if_available, never]}
+                request_overcapture: {enum: [if_available, never]}
+                request_three_d_secure: {const: automatic}
+                require_cvc_recollection: {const: false}
+                setup_future_usage: {const: none}
         payment_method_types: {type: array, contains: {const: card}}
         allowed_payment_method_types: {type: array, contains: {const: card}}
         automatic_payment_methods:
@@ -602,7 +631,7 @@ components:
             allow_redirects: {enum: [always, never]}
         confirmation_method: {enum: [automatic, manual]}
         error_on_requires_action: {type: boolean}
-        off_session: {enum: [true, false, one_off, recurring]}
+        off_session: {const: false}
         return_url: {type: string, maxLength: 2048}
     PaymentMethodRequest:
       type: object
@@ -690,6 +719,67 @@ components:
         statement_descriptor_suffix: {$ref: "#/components/schemas/Text"}
         shipping: {$ref: "#/components/schemas/Shipping"}
         metadata: {$ref: "#/components/schemas/Metadata"}
+    Charge:
+      type: object
+      additionalProperties: false
+      required:
+        [id, object, created, status, paid, disputed, livemode, payment_intent, failure_code,
+         failure_message, amount, amount_captured, amount_refunded, currency, captured, refunded,
+         balance_transaction, payment_method, billing_details, payment_method_details, description,
+         receipt_email, statement_descriptor_suffix, shipping, metadata]
+      properties:
+        id: {type: string, pattern: "^ch_"}
+        object: {const: charge}
+        created: {type: integer}
+        status: {enum: [succeeded, failed], description: Of the authorization; see captured.}
+        paid: {type: boolean, description: The authorization is approved.}
+        disputed: {const: false}
+        livemode: {type: boolean}
+        payment_intent: {type: string, pattern: "^pi_"}
+        failure_code: {$ref: "#/components/schemas/Text"}
+        failure_message: {$ref: "#/components/schemas/Text"}
+        amount: {$ref: "#/components/schemas/Amount"}
+        amount_captured: {type: integer, minimum: 0}
+        amount_refunded: {type: integer, minimum: 0, description: Without pending refunds.}
+        currency: {$ref: "#/components/schemas/Currency"}
+        captured: {type: boolean}
+        refunded: {type: boolean, description: All of amount_captured is refunded.}
+        balance_transaction: {type: [string, "null"], pattern: "^txn_"}
+        payment_method: {type: string, pattern: "^pm_"}
+        billing_details: {$ref: "#/components/schemas/BillingDetails"}
+        payment_method_details:
+          type: object
+          additionalProperties: false
+          required: [type, card]
+          properties:
+            type: {const: card}
+            card:
+              $ref: "#/components/schemas/Card"
+              unevaluatedProperties: false
+              required: [three_d_secure, checks]
+              properties:
+                three_d_secure: {type: "null"}
+                checks:
+                  type: object
+                  additionalProperties: false
+                  properties:
+                    address_line1_check: {enum: [unchecked, null]}
+                    address_postal_code_check: {enum: [unchecked, null]}
+                    cvc_check: {type: "null"}
+        description: {$ref: "#/components/schemas/Text"}
+        receipt_email: {$ref: "#/components/schemas/Text"}
+        statement_descriptor_suffix: {$ref: "#/components/schemas/Text"}
+        shipping: {$ref: "#/components/schemas/Shipping"}
+        metadata: {$ref: "#/components/schemas/Metadata"}
+    Card:
+      type: object
+      required: [brand, last4, exp_month, exp_year, funding]
+      properties:
+        brand: {enum: [visa, mastercard, amex, discover, diners, jcb, unionpay, unknown]}
+        last4: {type: string, pattern: "^[0-9]{4}$"}
+        exp_month: {type: integer, minimum: 1, maximum: 12}
+        exp_year: {type: integer, minimum: 2000}
+        funding: {const: unknown}
     PaymentMethod:
       type: object
       additionalProperties: false
@@ -701,16 +791,7 @@ components:
         type: {const: card}
         livemode: {type: boolean}
         customer: {type: "null"}
-        card:
-          type: object
-          additionalProperties: false
-          required: [brand, last4, exp_month, exp_year, funding]
-          properties:
-            brand: {enum: [visa, mastercard, amex, discover, diners, jcb, unionpay, unknown]}
-            last4: {type: string, pattern: "^[0-9]{4}$"}
-            exp_month: {type: integer, minimum: 1, maximum: 12}
-            exp_year: {type: integer, minimum: 2000}
-            funding: {const: unknown}
+        card: {$ref: "#/components/schemas/Card", unevaluatedProperties: false}
         billing_details: {$ref: "#/components/schemas/BillingDetails"}
         metadata: {$ref: "#/components/schemas/Metadata"}
     Refund:
@@ -787,6 +868,8 @@ components:
             - payment_intent.canceled
             - refund.created
             - refund.failed
+            - refund.updated
+            - charge.refunded
         api_version: {type: string, description: The request's Stripe-Version if it has one.}
         livemode: {type: boolean}
         pending_webhooks: {type: integer}
@@ -806,6 +889,7 @@ components:
               oneOf:
                 - $ref: "#/components/schemas/PaymentIntent"
                 - $ref: "#/components/schemas/Refund"
+                - $ref: "#/components/schemas/Charge"
     WebhookEndpointRequest:
       type: object
       additionalProperties: false
@@ -818,7 +902,7 @@ components:
           description: Required on creation. A final * matches any suffix.
         description: {type: string, maxLength: 1000}
         metadata: {$ref: "#/components/schemas/Metadata"}
-        api_version: {type: string, maxLength: 64, description: Only on creation.}
+        api_version: {type: string, maxLength: 64, description: "Only on creation. Defaults to Stripe-Version."}
         disabled: {type: boolean, description: Only in an update.}
     WebhookEndpoint:
       type: object

@@ -57,6 +57,7 @@ public final class GatewayWorker {
   private final GatewayPorts ports;
   private final GatewaySettlement settlement;
   private final @Nullable WebhookService webhooks;
+  private final MerchantApi api;
   private final RequestDispatcher dispatcher;
   private final ConnectionGroup connections;
   private volatile Statistics statistics = new Statistics(0, 0, 0, 0, 0);
@@ -88,7 +89,7 @@ public final class GatewayWorker {
         new PaymentClient(loop, shardClient, topology, lease, acquirers, acquirers.getRouter());
     ports = new GatewayPorts(loop, topology, shardClient, lease, acquirers, paymentClient);
     settlement = new GatewaySettlement(address, ports, runtime.getConfiguration().acquirers());
-    MerchantApi api =
+    api =
         new MerchantApi(
             loop,
             process.getApiSettings(),
@@ -156,6 +157,7 @@ public final class GatewayWorker {
 
   void updateView(ClusterView view) {
     shardClient.updateView(view);
+    api.updateView(view);
     settlement.updateView(view);
     if (webhooks != null) {
       webhooks.updateView(view);

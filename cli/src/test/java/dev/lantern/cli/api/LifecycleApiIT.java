@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.cli.api.MerchantClient.Response;
 import dev.lantern.cli.fixture.TestCluster;
+import dev.lantern.common.Json;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,13 +43,17 @@ final class LifecycleApiIT {
     String hold = PAYMENTS + "/" + merchant.post(PAYMENTS, AUTHORIZATION).getId();
     Response refund = merchant.post(REFUNDS, "amount=1&charge=" + sale.getText("/latest_charge"));
     List<String> lists = List.of(PAYMENTS, REFUNDS, "/v1/balance_transactions", "/v1/events");
-    List<String> objects = new ArrayList<>(List.of("/v1/payment_methods/" + methodId));
+    List<String> objects =
+        new ArrayList<>(
+            List.of(
+                "/v1/payment_methods/" + methodId,
+                "/v1/charges/" + sale.getText("/latest_charge")));
     for (String list : lists) {
       merchant.get(list).listTexts("/id").forEach(id -> objects.add(list + "/" + id));
     }
     MerchantClient other = createMerchant();
 
-    assertThat(objects).hasSize(9).contains(REFUNDS + "/" + refund.getId());
+    assertThat(objects).hasSize(12).contains(REFUNDS + "/" + refund.getId());
     for (String object : objects) {
       assertThat(object).endsWith(merchant.get(object).getId());
       assertThat(other.get(object).describeError()).isEqualTo("404 resource_missing id");
@@ -96,7 +101,9 @@ final class LifecycleApiIT {
     assertThat(capture.requireSuccess().getText("/amount_received")).isEqualTo("1500");
     assertThat(merchant.get(path).http().body()).isEqualTo(capture.http().body());
     for (String action : List.of("/capture", "/cancel", "/confirm")) {
-      assertThat(merchant.post(path + action, "").describeError()).isEqualTo(UNEXPECTED_STATE);
+      Response refusal = merchant.post(path + action, "");
+      assertThat(refusal.describeError()).isEqualTo(UNEXPECTED_STATE);
+      assertThat(refusal.getJson("/error/payment_intent")).isEqualTo(capture.getJson(""));
     }
     assertThat(merchant.post(REFUNDS, "amount=1501&payment_intent=" + hold.getId()).describeError())
         .isEqualTo("400 amount_too_large amount");
@@ -187,6 +194,80 @@ final class LifecycleApiIT {
   }
 
   @Test
+  void refundsHaveEventsWithTheChargeOfTheirTimeAndPagesCanEndAmongThem() {
+    Response hold = merchant.post(PAYMENTS, AUTHORIZATION);
+    merchant.post(PAYMENTS + "/" + hold.getId() + "/capture", "amount_to_capture=1500").getId();
+    merchant.post(REFUNDS, "amount=300&payment_intent=" + hold.getId()).requireSuccess();
+    merchant.post(REFUNDS, "payment_intent=" + hold.getId()).requireSuccess();
+    Response charge = merchant.get("/v1/charges/" + hold.getText("/latest_charge"));
+    Response chargeEvents = merchant.get("/v1/events?type=charge.refunded");
+
+    assertThat(chargeEvents.listTexts("/data/object/amount_refunded"))
+        .containsExactly("1500", "300");
+    assertThat(chargeEvents.listTexts("/data/object/refunded")).containsExactly("true", "false");
+    assertThat(chargeEvents.getJson("/data/0/data/object")).isEqualTo(charge.getJson(""));
+    assertThat(
+            merchant
+                .get("/v1/balance_transactions/" + charge.getText("/balance_transaction"))
+                .getText("/amount"))
+        .isEqualTo("1500");
+    Response events = merchant.get("/v1/events");
+    List<String> ids = events.listTexts("/id");
+    assertThat(ids).hasSize(8).doesNotHaveDuplicates();
+    assertThat(events.listTexts("/type"))
+        .startsWith("charge.refunded", "refund.updated", "refund.created", "charge.refunded");
+    for (int index = 0; index < ids.size(); index++) {
+      List<String> older = ids.subList(index + 1, Math.min(index + 3, ids.size()));
+      List<String> newer = ids.subList(Math.max(0, index - 2), index);
+      assertPage(
+          "/v1/events", "limit=2&starting_after=" + ids.get(index), older, index + 3 < ids.size());
+      assertPage("/v1/events", "limit=2&ending_before=" + ids.get(index), newer, index > 2);
+    }
+    assertThat(merchant.get("/v1/events/" + ids.getLast() + "1").getStatus()).isEqualTo(404);
+  }
+
+  @Test
+  void amountsSettleWithTheValueThatTheyHaveAtStripe() {
+    List<String> currencies = List.of("idr", "isk", "mga", "ugx");
+    sendConcurrently(
+        currencies.size(),
+        index -> {
+          String currency = currencies.get(index);
+          Response hold =
+              merchant.post(
+                  PAYMENTS,
+                  AUTHORIZATION.replace("2000&currency=usd", "1000000000&currency=" + currency));
+          Response capture =
+              merchant.post(PAYMENTS + "/" + hold.getId() + "/capture", "amount_to_capture=500000");
+          Response refund = merchant.post(REFUNDS, "amount=100000&payment_intent=" + hold.getId());
+          assertThat(hold.getText("/amount_capturable")).isEqualTo("1000000000");
+          assertThat(capture.getText("/amount_received")).isEqualTo("500000");
+          assertThat(refund.getText("/amount")).isEqualTo("100000");
+          assertThat(merchant.post(REFUNDS, "amount=50&payment_intent=" + hold.getId()).getStatus())
+              .isEqualTo(List.of("isk", "ugx").contains(currency) ? 400 : 200);
+          return refund;
+        });
+    CLUSTER.runCommand("settlement", "close");
+
+    assertThat(merchant.get("/v1/balance").getJson("/available").findValuesAsString("amount"))
+        .containsExactly("399950", "400000", "399950", "400000");
+    assertThat(
+            CLUSTER
+                .runCommand("dev", "acquirer-log")
+                .lines()
+                .map(Json.MAPPER::readTree)
+                .filter(record -> record.path("event").asString().equals("settled"))
+                .filter(record -> currencies.contains(record.path("currency").asString()))
+                .map(record -> record.path("amount") + " " + record.path("currency").asString()))
+        .containsExactlyInAnyOrder("500000 idr", "5000 isk", "50000000 mga", "5000 ugx");
+    assertThat(
+            merchant
+                .post(PAYMENTS, SALE.replace("2000", "1000000000").replace("visa", "amex"))
+                .describeError())
+        .isEqualTo("400 amount_too_large amount");
+  }
+
+  @Test
   void anIdOfTheWrongKindOrShardFindsNothing() {
     Response sale = merchant.post(PAYMENTS, SALE);
     String suffix = sale.getId().substring("pi_".length());
@@ -211,7 +292,12 @@ final class LifecycleApiIT {
   }
 
   private void assertPage(String query, List<String> expectedIds, boolean expectedHasMore) {
-    Response page = merchant.get(PAYMENTS + "?" + query);
+    assertPage(PAYMENTS, query, expectedIds, expectedHasMore);
+  }
+
+  private void assertPage(
+      String path, String query, List<String> expectedIds, boolean expectedHasMore) {
+    Response page = merchant.get(path + "?" + query);
     assertThat(page.listTexts("/id")).as(query).isEqualTo(expectedIds);
     assertThat(page.getJson("/has_more").asBoolean()).as(query).isEqualTo(expectedHasMore);
   }

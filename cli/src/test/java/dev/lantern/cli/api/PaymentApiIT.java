@@ -82,11 +82,12 @@ final class PaymentApiIT {
            "billing_details": {"name": "Zoë", "address": {"postal_code": "01234"}}},
          "description": "\\"<b>\\n😀", "metadata": {"0": "zero"}, "receipt_email": "a@example.com",
          "shipping": {"name": "N", "address": {"line1": "1 Main St"}},
-         "statement_descriptor_suffix": "ORDER 1", "expand": ["payment_method"],
-         "payment_method_options": {"card": {"request_three_d_secure": "automatic"}},
+         "expand": ["payment_method"],
+         "payment_method_options": {"card": {"request_three_d_secure": "automatic", "moto": false,
+           "require_cvc_recollection": false, "request_overcapture": "if_available"}},
          "payment_method_types": ["card"], "allowed_payment_method_types": ["link", "card"],
          "automatic_payment_methods": {"enabled": true, "allow_redirects": "never"},
-         "confirmation_method": "manual", "error_on_requires_action": true, "off_session": true,
+         "confirmation_method": "manual", "error_on_requires_action": true, "off_session": false,
          "return_url": "https://example.com/return"}
         """;
     OPEN_API.checkSchema("PaymentIntentRequest", json);
@@ -104,6 +105,11 @@ final class PaymentApiIT {
     assertThat(response.getText("/payment_method/card/brand")).isEqualTo("amex");
     assertThat(response.getText("/payment_method/card/last4")).isEqualTo("0005");
     assertThat(response.getText("/payment_method/billing_details/name")).isEqualTo("Zoë");
+    assertThat(
+            merchant
+                .get("/v1/charges/" + response.getText("/latest_charge"))
+                .getText("/payment_method_details/card/checks/address_postal_code_check"))
+        .isEqualTo("unchecked");
     assertThat(
             merchant
                 .get(PAYMENTS + "/" + response.getId() + "?expand%5B%5D=payment_method")
@@ -158,7 +164,15 @@ final class PaymentApiIT {
         =2000             | =19.99             | 400 parameter_invalid_integer amount
         =2000             | =49                | 400 amount_too_small amount
         =2000             | =-2000             | 400 amount_too_small amount
-        =2000             | =100000000         | 400 amount_too_large amount
+        =2000             | =1000000000000     | 400 amount_too_large amount
+        2000&currency=usd | 10000000000&currency=mga | 400 amount_too_large amount
+        2000&currency=usd | 17499&currency=huf | 400 amount_too_small amount
+        2000&currency=usd | 2050&currency=isk  | 400 amount
+        =usd              | =iqd               | 400 currency
+        =usd              | =lyd               | 400 currency
+        =true             | =true&off_session=true | 400 off_session
+        =true             | =true&off_session=recurring | 400 off_session
+        =true             | =true&statement_descriptor_suffix=A | 400 statement_descriptor_suffix
         2000&currency=usd | 2001&currency=kwd  | 400 amount
         =usd              | =xxx               | 400 currency
         =true             | =false             | 400 confirm
@@ -186,6 +200,25 @@ final class PaymentApiIT {
                 .requireSuccess()
                 .getHeader("Idempotent-Replayed"))
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "[card][request_three_d_secure], any, 400",
+    "[card][request_three_d_secure], challenge, 400",
+    "[card][require_cvc_recollection], true, 400",
+    "[card][moto], true, 400",
+    "[card][setup_future_usage], off_session, 400",
+    "[card][request_overcapture], always, 400",
+    "[card][request_3d_secure], any, 400 parameter_unknown",
+    "[card][network], visa, 400 parameter_unknown",
+    "[cards], x, 400 parameter_unknown"
+  })
+  void refusesAnOptionThatWouldHaveNoEffect(String option, String value, String expectedError) {
+    String name = "payment_method_options" + option;
+
+    assertThat(merchant.post(PAYMENTS, SALE + "&" + name + "=" + value).describeError())
+        .isEqualTo(expectedError + " " + name);
   }
 
   @Test

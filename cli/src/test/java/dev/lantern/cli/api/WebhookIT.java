@@ -6,11 +6,13 @@ import static dev.lantern.cli.api.MerchantClient.createKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.stripe.Stripe;
 import com.stripe.exception.SignatureVerificationException;
+import com.stripe.model.Charge;
 import com.stripe.model.Event;
-import com.stripe.model.PaymentIntent;
+import com.stripe.model.HasId;
 import com.stripe.net.Webhook;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -24,7 +26,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -38,7 +42,7 @@ final class WebhookIT {
   @RegisterExtension final TestCluster cluster = new TestCluster();
 
   private final OpenApiDocument openApi = new OpenApiDocument();
-  private final Map<String, String> eventTypesByPayment = new ConcurrentHashMap<>();
+  private final Map<String, Set<String>> eventTypesByObject = new ConcurrentHashMap<>();
   private final List<Throwable> serverFailures = new CopyOnWriteArrayList<>();
   private final HttpServer server = HttpServer.create(new InetSocketAddress(LOOPBACK, 0), 0);
   private final ServerSocket silentServer = new ServerSocket(0, 1, LOOPBACK);
@@ -60,23 +64,44 @@ final class WebhookIT {
   void signedEventsSurviveRejectionAndSiteLossBesideADeadEndpoint() throws Exception {
     MerchantClient merchant = new MerchantClient(cluster, openApi, 0);
     merchant.post(ENDPOINTS, createForm(silentServer.getLocalPort())).requireSuccess();
-    secret = merchant.post(ENDPOINTS, createForm(server.getAddress().getPort())).getText("/secret");
+    secret =
+        merchant
+            .sendUntilFinal(
+                merchant
+                    .createPost(ENDPOINTS, createForm(server.getAddress().getPort()))
+                    .header("Idempotency-Key", createKey())
+                    .header("Stripe-Version", Stripe.API_VERSION))
+            .getText("/secret");
     Map<String, String> expected = new HashMap<>();
-    expected.put(merchant.post(PAYMENTS, SALE).getId(), "payment_intent.succeeded");
+    Response sale = merchant.post(PAYMENTS, SALE);
+    expected.put(sale.getId(), "payment_intent.succeeded");
+    String holdId = merchant.post(PAYMENTS, MerchantClient.AUTHORIZATION).getId();
     Response decline = merchant.post(PAYMENTS, SALE + "_chargeDeclined");
     expected.put(decline.getText("/error/payment_intent/id"), "payment_intent.payment_failed");
+    expected.put(holdId, "payment_intent.amount_capturable_updated");
     waitForEvents(expected);
 
     responseStatus = 500;
     MerchantClient.sendConcurrently(20, _ -> merchant.post(PAYMENTS, SALE))
-        .forEach(sale -> expected.put(sale.getId(), "payment_intent.succeeded"));
+        .forEach(payment -> expected.put(payment.getId(), "payment_intent.succeeded"));
     cluster.injectFault("acquirer all reject-recovery");
     cluster.injectFault("acquirer all drop-responses");
-    Response pending =
-        merchant.sendOnce(
-            merchant.createPost(PAYMENTS, SALE).header("Idempotency-Key", createKey()));
-    assertThat(pending.getStatus()).isEqualTo(202);
-    expected.put(pending.getText("/id"), "payment_intent.succeeded");
+    expected.put(postPending(merchant, PAYMENTS, SALE).getText("/id"), "payment_intent.succeeded");
+    List<Response> followUps =
+        MerchantClient.sendConcurrently(
+            2,
+            index ->
+                index == 0
+                    ? postPending(merchant, PAYMENTS + "/" + holdId + "/capture", "")
+                    : postPending(
+                        merchant, "/v1/refunds", "amount=300&payment_intent=" + sale.getId()));
+    for (Response capture : List.of(followUps.getFirst(), merchant.get(PAYMENTS + "/" + holdId))) {
+      assertThat(capture.getText("/status") + " " + capture.getText("/outcome"))
+          .isEqualTo("processing pending");
+    }
+    expected.put(holdId, "payment_intent.amount_capturable_updated payment_intent.succeeded");
+    expected.put(followUps.getLast().getText("/id"), "refund.created refund.updated");
+    expected.put(sale.getText("/latest_charge") + " 300", "charge.refunded");
     cluster.injectFault("kill a");
     cluster.injectFault("acquirer all normal");
     responseStatus = 200;
@@ -84,17 +109,31 @@ final class WebhookIT {
     waitForEvents(expected);
   }
 
+  private static Response postPending(MerchantClient merchant, String path, String form) {
+    Response response =
+        assertDoesNotThrow(() ->
+            merchant.sendOnce(
+                merchant.createPost(path, form).header("Idempotency-Key", createKey())));
+    assertThat(response.getStatus()).isEqualTo(202);
+    return response;
+  }
+
   private void waitForEvents(Map<String, String> expected) {
     await()
         .atMost(Duration.ofMinutes(2))
-        .until(() -> eventTypesByPayment.size() >= expected.size() || !serverFailures.isEmpty());
+        .until(() -> describeEvents().equals(expected) || !serverFailures.isEmpty());
     assertThat(serverFailures).isEmpty();
-    assertThat(eventTypesByPayment).isEqualTo(expected);
+    assertThat(describeEvents()).isEqualTo(expected);
+  }
+
+  private Map<String, String> describeEvents() {
+    Map<String, String> descriptions = new HashMap<>();
+    eventTypesByObject.forEach((id, types) -> descriptions.put(id, String.join(" ", types)));
+    return descriptions;
   }
 
   private static String createForm(int port) {
-    return "url=http://%s:%d/hook&enabled_events[]=*&api_version=%s"
-        .formatted(LOOPBACK.getHostAddress(), port, Stripe.API_VERSION);
+    return "url=http://%s:%d/hook&enabled_events[]=*".formatted(LOOPBACK.getHostAddress(), port);
   }
 
   private void receiveEvent(HttpExchange exchange) throws IOException {
@@ -104,11 +143,16 @@ final class WebhookIT {
           Webhook.constructEvent(
               body, exchange.getRequestHeaders().getFirst("Stripe-Signature"), secret);
       openApi.checkSchema("Event", body);
-      PaymentIntent payment =
-          (PaymentIntent) event.getDataObjectDeserializer().getObject().orElseThrow();
+      HasId object = (HasId) event.getDataObjectDeserializer().getObject().orElseThrow();
+      String key =
+          object instanceof Charge charge
+              ? charge.getId() + " " + charge.getAmountRefunded()
+              : object.getId();
       int status = responseStatus;
       if (status == 200) {
-        eventTypesByPayment.put(payment.getId(), event.getType());
+        eventTypesByObject
+            .computeIfAbsent(key, _ -> new ConcurrentSkipListSet<>())
+            .add(event.getType());
       }
       exchange.sendResponseHeaders(status, -1);
     } catch (SignatureVerificationException | RuntimeException | AssertionError e) {

@@ -18,6 +18,11 @@ import tools.jackson.core.JsonGenerator;
 
 /** One authenticated and admitted request, as an endpoint sees it. It is answered exactly once. */
 public final class ApiCall {
+  static final int MAX_API_VERSION_LENGTH = 64;
+
+  /** The version of a request that names none. Objects are the same in every version. */
+  private static final String DEFAULT_API_VERSION = "2026-12-16.endive";
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiCall.class);
 
   private final Merchant merchant;
@@ -52,6 +57,20 @@ public final class ApiCall {
   /** Returns the path segment that matched {@code {id}} in the route. */
   public String getPathId() {
     return pathId;
+  }
+
+  /**
+   * Returns the request's Stripe-Version, without the beta features that can follow a semicolon.
+   * Typed SDKs decode an event's object only if its {@code api_version} is their own.
+   */
+  String getApiVersion() {
+    String header = Objects.requireNonNullElse(getHead().stripeVersion(), "");
+    String version = header.split(";", 2)[0].strip();
+    if (version.length() > MAX_API_VERSION_LENGTH) {
+      throw ApiException.ofInvalidParameter(
+          "Stripe-Version", "it must be at most " + MAX_API_VERSION_LENGTH + " characters long");
+    }
+    return version.isEmpty() ? DEFAULT_API_VERSION : version;
   }
 
   public Parameters getParameters() {

@@ -12,6 +12,7 @@ import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
+import dev.lantern.gateway.validation.Amounts;
 import dev.lantern.gateway.validation.CardParameters;
 import dev.lantern.gateway.validation.CommonParameters;
 import dev.lantern.gateway.validation.PaymentParameters;
@@ -19,6 +20,7 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import java.security.GeneralSecurityException;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** The endpoints that handle card numbers: new payments and stored payment methods. */
@@ -29,6 +31,7 @@ final class CardEndpoints {
   private final OperationStore store;
   private final CardCipher cipher;
   private final LongSupplier wallClockMillis;
+  private final BooleanSupplier isFormatCurrent;
   private final boolean isLiveMode;
   private final PaymentWriter writer;
 
@@ -37,11 +40,13 @@ final class CardEndpoints {
       OperationStore store,
       CardCipher cipher,
       LongSupplier wallClockMillis,
+      BooleanSupplier isFormatCurrent,
       boolean isLiveMode) {
     this.submissions = submissions;
     this.store = store;
     this.cipher = cipher;
     this.wallClockMillis = wallClockMillis;
+    this.isFormatCurrent = isFormatCurrent;
     this.isLiveMode = isLiveMode;
     this.writer = new PaymentWriter(isLiveMode);
   }
@@ -67,7 +72,8 @@ final class CardEndpoints {
   }
 
   private void selectCard(Submission submission, Parameters parameters) {
-    PaymentParameters payment = PaymentParameters.parsePayment(parameters);
+    PaymentParameters payment =
+        PaymentParameters.parsePayment(parameters, isFormatCurrent.getAsBoolean());
     Parameters methodData = parameters.findObject("payment_method_data");
     if (methodData != null) {
       if (parameters.findText(PAYMENT_METHOD) != null) {
@@ -116,11 +122,12 @@ final class CardEndpoints {
 
   private void submitPayment(
       Submission submission, PaymentParameters payment, CardParameters method) {
+    Amounts.checkBrandLimit(payment.amount(), method.details().getBrand());
     Operation.Builder operation =
         createOperation(method, payment.details())
             .setKind(payment.isManualCapture() ? OperationKind.AUTHORIZATION : OperationKind.SALE)
-            .setAmount(payment.amount())
-            .setCurrency(payment.currency());
+            .setAmount(payment.currency().toMinorUnits(payment.amount()))
+            .setCurrency(payment.currency().code());
     submissions.submitOperation(submission, operation, method.card().toAuthorizeCall());
   }
 

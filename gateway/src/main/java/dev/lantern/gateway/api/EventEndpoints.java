@@ -4,10 +4,12 @@ import dev.lantern.gateway.api.OperationStore.ObjectId;
 import dev.lantern.gateway.objects.EventWriter;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.parameters.Parameters;
-import dev.lantern.payments.proto.OperationView;
+import dev.lantern.payments.operation.Event;
+import dev.lantern.payments.operation.EventType;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import tools.jackson.core.JsonGenerator;
 
 /** The endpoints of Events. */
@@ -26,26 +28,22 @@ final class EventEndpoints {
   }
 
   private void listEvents(ApiCall call) {
-    ListQuery query =
-        new ListQuery(
-            store,
-            call,
-            ObjectType.EVENT,
-            Set.of("type", "types"),
-            (json, view) -> writeEvent(json, view, call));
-    query.respondWithListings(
+    ListParameters parameters = new ListParameters(call, ObjectType.EVENT, Set.of("type", "types"));
+    List<EventType> types =
         parseTypePatterns(call.getParameters()).stream()
-            .flatMap(pattern -> EventWriter.findListings(pattern).stream())
+            .flatMap(EventType::findTypes)
             .distinct()
-            .toList());
+            .toList();
+    new EventListQuery(store, call, parameters, types, createWriter(call)).respondWithPage();
   }
 
   private void retrieveEvent(ApiCall call) {
     call.getParameters().requireKnownKeys(Set.of());
-    store.findOriginal(
+    BiConsumer<JsonGenerator, Event> eventWriter = createWriter(call);
+    store.findEvent(
         call,
         ObjectId.fromPath(ObjectType.EVENT, call),
-        view -> call.respondWithObject(json -> writeEvent(json, view, call)));
+        event -> call.respondWithObject(json -> eventWriter.accept(json, event)));
   }
 
   private static List<String> parseTypePatterns(Parameters parameters) {
@@ -57,12 +55,8 @@ final class EventEndpoints {
     return types.isEmpty() ? List.of(Objects.requireNonNullElse(type, "*")) : types;
   }
 
-  /** Typed SDKs decode an event's object only if {@code api_version} is their own. */
-  private void writeEvent(JsonGenerator json, OperationView view, ApiCall call) {
-    writer.writeEvent(
-        json,
-        view,
-        Objects.requireNonNullElse(
-            call.getHead().stripeVersion(), EventWriter.DEFAULT_API_VERSION));
+  private BiConsumer<JsonGenerator, Event> createWriter(ApiCall call) {
+    String apiVersion = call.getApiVersion();
+    return (json, event) -> writer.writeEvent(json, event, apiVersion);
   }
 }

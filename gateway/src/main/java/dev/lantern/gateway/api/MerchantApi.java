@@ -15,6 +15,8 @@ import dev.lantern.payments.client.PaymentQueries;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.operation.KeyHash;
+import dev.lantern.replication.cluster.ClusterFormat;
+import dev.lantern.replication.proto.ClusterView;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -35,6 +37,7 @@ public final class MerchantApi {
   private final int paymentShardCount;
   private final KeyHash keyHash = new KeyHash();
   private final Router router = new Router();
+  private boolean isFormatCurrent;
 
   public MerchantApi(
       Scheduler scheduler,
@@ -51,12 +54,22 @@ public final class MerchantApi {
         new SubmissionService(
             submitter, store, new RequestFingerprinter(settings.fingerprintKey()), admission);
     CardCipher cipher = new CardCipher(settings.cardKeys());
-    new CardEndpoints(submissions, store, cipher, scheduler::getWallClockMillis, isLiveMode)
+    new CardEndpoints(
+            submissions,
+            store,
+            cipher,
+            scheduler::getWallClockMillis,
+            () -> isFormatCurrent,
+            isLiveMode)
         .addRoutes(router);
     new PaymentIntentEndpoints(submissions, store, isLiveMode).addRoutes(router);
     new RefundEndpoints(submissions, store).addRoutes(router);
     new BalanceEndpoints(store, isLiveMode).addRoutes(router);
     new EventEndpoints(store, isLiveMode).addRoutes(router);
+  }
+
+  public void updateView(ClusterView view) {
+    isFormatCurrent = ClusterFormat.isCurrent(view);
   }
 
   /** Returns the router, to which further endpoints can be added. */

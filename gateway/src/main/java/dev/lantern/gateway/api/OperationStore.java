@@ -1,9 +1,12 @@
 package dev.lantern.gateway.api;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
+import dev.lantern.gateway.objects.EventIds;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.payments.client.PaymentQueries;
+import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Balance;
@@ -16,8 +19,10 @@ import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.OperationView;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /**
  * The endpoints' only way to read from the shards. Every query is restricted to the merchant of its
@@ -65,10 +70,35 @@ final class OperationStore {
     findObject(call, id, FindOperation.newBuilder(), found -> onFound.accept(found.getView()));
   }
 
+  /** Answers with {@code error}, which carries the current state of the payment {@code id}. */
+  void respondWithPaymentError(
+      ApiCall call, ObjectId id, ApiError error, BiConsumer<JsonGenerator, OperationView> writer) {
+    findCurrent(
+        call,
+        id,
+        view ->
+            call.respond(
+                error.createResponse(
+                    json -> writer.accept(json.writeName(id.type().getLabel()), view))));
+  }
+
   /** Finds an object as its own operation left it, without a replication round if it is final. */
   void findOriginal(ApiCall call, ObjectId id, Consumer<OperationView> onFound) {
     FindOperation.Builder query = FindOperation.newBuilder().setAsEvent(true);
     findObject(call, id, query, found -> onFound.accept(found.getView()));
+  }
+
+  /** Finds an event, which is one of those of its operation. */
+  void findEvent(ApiCall call, ObjectId id, Consumer<Event> onFound) {
+    findOriginal(
+        call,
+        id,
+        view ->
+            onFound.accept(
+                Event.listEvents(view).stream()
+                    .filter(event -> EventIds.formatId(event).equals(id.text()))
+                    .findFirst()
+                    .orElseThrow(id::createMissingError)));
   }
 
   /** Finds the position of an object in {@code listing}, without a replication round. */

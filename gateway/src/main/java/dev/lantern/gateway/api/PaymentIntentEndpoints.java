@@ -3,11 +3,11 @@ package dev.lantern.gateway.api;
 import com.google.protobuf.ByteString;
 import dev.lantern.gateway.api.OperationStore.ObjectId;
 import dev.lantern.gateway.errors.ApiException;
+import dev.lantern.gateway.objects.ChargeWriter;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.ObjectDetails;
-import dev.lantern.gateway.validation.Amounts;
 import dev.lantern.gateway.validation.CommonParameters;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
@@ -19,7 +19,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import tools.jackson.core.JsonGenerator;
 
-/** The endpoints of existing PaymentIntents. {@link CardEndpoints} creates them. */
+/** The endpoints of existing PaymentIntents and Charges. {@link CardEndpoints} creates them. */
 final class PaymentIntentEndpoints {
   private static final List<String> CANCELLATION_REASONS =
       List.of("abandoned", "duplicate", "fraudulent", "requested_by_customer");
@@ -27,11 +27,13 @@ final class PaymentIntentEndpoints {
   private final SubmissionService submissions;
   private final OperationStore store;
   private final PaymentWriter writer;
+  private final ChargeWriter chargeWriter;
 
   PaymentIntentEndpoints(SubmissionService submissions, OperationStore store, boolean isLiveMode) {
     this.submissions = submissions;
     this.store = store;
     this.writer = new PaymentWriter(isLiveMode);
+    this.chargeWriter = new ChargeWriter(isLiveMode);
   }
 
   void addRoutes(Router router) {
@@ -40,6 +42,7 @@ final class PaymentIntentEndpoints {
     router.addRoute("POST", "/v1/payment_intents/{id}/capture", this::capturePayment);
     router.addRoute("POST", "/v1/payment_intents/{id}/cancel", this::cancelPayment);
     router.addRoute("POST", "/v1/payment_intents/{id}/confirm", this::refuseConfirmation);
+    router.addRoute("GET", "/v1/charges/{id}", this::retrieveCharge);
   }
 
   private void listPayments(ApiCall call) {
@@ -76,6 +79,14 @@ final class PaymentIntentEndpoints {
         view -> call.respondWithObject(json -> viewWriter.accept(json, view)));
   }
 
+  private void retrieveCharge(ApiCall call) {
+    call.getParameters().requireKnownKeys(Set.of());
+    store.findCurrent(
+        call,
+        ObjectId.fromPath(ObjectType.CHARGE, call),
+        view -> call.respondWithObject(json -> chargeWriter.writeCharge(json, view)));
+  }
+
   private void capturePayment(ApiCall call) {
     Parameters parameters =
         call.getParameters()
@@ -83,11 +94,8 @@ final class PaymentIntentEndpoints {
     if (parameters.findText("final_capture") != null && !parameters.getFlag("final_capture")) {
       throw parameters.createError("final_capture", "a PaymentIntent can be captured only once");
     }
-    submitFollowUp(
-        call,
-        Operation.newBuilder()
-            .setKind(OperationKind.CAPTURE)
-            .setAmount(Amounts.parsePartialAmount(parameters, "amount_to_capture")));
+    submissions.submitWithAmount(
+        createSubmission(call), createFollowUp(call, OperationKind.CAPTURE), "amount_to_capture");
   }
 
   private void cancelPayment(ApiCall call) {
@@ -97,33 +105,37 @@ final class PaymentIntentEndpoints {
             .findChoice("cancellation_reason", CANCELLATION_REASONS);
     ObjectDetails details =
         ObjectDetails.newBuilder().setReason(Objects.requireNonNullElse(reason, "")).build();
-    submitFollowUp(
-        call,
-        Operation.newBuilder().setKind(OperationKind.CANCEL).setDetails(details.toByteString()));
+    submissions.submitOperation(
+        createSubmission(call),
+        createFollowUp(call, OperationKind.CANCEL).setDetails(details.toByteString()));
   }
 
   private void refuseConfirmation(ApiCall call) {
-    store.findOriginal(
+    store.respondWithPaymentError(
         call,
         ObjectId.fromPath(ObjectType.PAYMENT_INTENT, call),
-        _ -> {
-          throw ApiException.ofInvalidRequest(
-                  "A PaymentIntent has exactly one attempt, which was made when it was created."
-                      + " To try again, create another with a new Idempotency-Key.")
-              .withCode("payment_intent_unexpected_state");
-        });
+        ApiException.ofInvalidRequest(
+                "A PaymentIntent has exactly one attempt, which was made when it was created."
+                    + " If that failed, create another with a new Idempotency-Key.")
+            .withCode("payment_intent_unexpected_state")
+            .getError(),
+        (json, view) -> writer.writePaymentIntent(json, view, false));
   }
 
-  private void submitFollowUp(ApiCall call, Operation.Builder operation) {
-    ObjectId paymentId = ObjectId.fromPath(ObjectType.PAYMENT_INTENT, call);
-    submissions.submitOperation(
-        new Submission(
-            call,
-            IdempotencyKeys.getOrGenerateKey(call.getHead()),
-            ObjectType.PAYMENT_INTENT,
-            createWriter(call, "payment_method"),
-            paymentId),
-        operation.setPaymentReference(store.parseReference(paymentId)));
+  private Submission createSubmission(ApiCall call) {
+    return new Submission(
+        call,
+        IdempotencyKeys.getOrGenerateKey(call.getHead()),
+        ObjectType.PAYMENT_INTENT,
+        createWriter(call, "payment_method"),
+        ObjectId.fromPath(ObjectType.PAYMENT_INTENT, call));
+  }
+
+  private Operation.Builder createFollowUp(ApiCall call, OperationKind kind) {
+    return Operation.newBuilder()
+        .setKind(kind)
+        .setPaymentReference(
+            store.parseReference(ObjectId.fromPath(ObjectType.PAYMENT_INTENT, call)));
   }
 
   private BiConsumer<JsonGenerator, OperationView> createWriter(

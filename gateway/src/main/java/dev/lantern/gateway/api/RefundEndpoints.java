@@ -6,17 +6,14 @@ import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.RefundWriter;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.ObjectDetails;
-import dev.lantern.gateway.validation.Amounts;
 import dev.lantern.gateway.validation.CommonParameters;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
-import dev.lantern.payments.proto.OperationView;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JsonGenerator;
 
 /** The endpoints of Refunds. */
 final class RefundEndpoints {
@@ -53,13 +50,13 @@ final class RefundEndpoints {
             .setReason(Objects.requireNonNullElse(parameters.findChoice("reason", REASONS), ""))
             .addAllMetadata(CommonParameters.parseMetadata(parameters))
             .build();
-    submissions.submitOperation(
-        new Submission(call, key, ObjectType.REFUND, RefundEndpoints::writeRefund, paymentId),
+    submissions.submitWithAmount(
+        new Submission(call, key, ObjectType.REFUND, RefundWriter::writeRefund, paymentId),
         Operation.newBuilder()
             .setKind(OperationKind.REFUND)
             .setPaymentReference(store.parseReference(paymentId))
-            .setAmount(Amounts.parsePartialAmount(parameters, "amount"))
-            .setDetails(details.toByteString()));
+            .setDetails(details.toByteString()),
+        "amount");
   }
 
   private void listRefunds(ApiCall call) {
@@ -69,7 +66,7 @@ final class RefundEndpoints {
             call,
             ObjectType.REFUND,
             Set.of(PAYMENT_INTENT, CHARGE),
-            RefundEndpoints::writeRefund);
+            RefundWriter::writeRefund);
     ObjectId paymentId = findPaymentId(call.getParameters());
     if (paymentId == null) {
       query.respondWithListings(List.of(Listing.REFUNDS));
@@ -88,7 +85,7 @@ final class RefundEndpoints {
     store.findOriginal(
         call,
         ObjectId.fromPath(ObjectType.REFUND, call),
-        view -> call.respondWithObject(json -> writeRefund(json, view)));
+        view -> call.respondWithObject(json -> RefundWriter.writeRefund(json, view)));
   }
 
   private static @Nullable ObjectId findPaymentId(Parameters parameters) {
@@ -103,9 +100,5 @@ final class RefundEndpoints {
     return intentId == null
         ? null
         : new ObjectId(ObjectType.PAYMENT_INTENT, intentId, PAYMENT_INTENT);
-  }
-
-  private static void writeRefund(JsonGenerator json, OperationView view) {
-    RefundWriter.writeRefund(json, view.getOperation());
   }
 }

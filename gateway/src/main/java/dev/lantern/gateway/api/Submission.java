@@ -60,7 +60,7 @@ record Submission(
         status, JsonDocuments.renderDocument(json -> writer.accept(json, view)));
   }
 
-  private ApiError describeRejection(Rejection rejection) {
+  ApiError describeRejection(Rejection rejection) {
     boolean isRefund = resultType == ObjectType.REFUND;
     return switch (rejection) {
       case KEY_REUSED -> ApiError.KEY_REUSED;
@@ -95,7 +95,8 @@ record Submission(
       case NO_LEASE -> ApiError.NOT_ACTIVE;
       case NO_ACQUIRER -> ApiError.NO_ACQUIRER;
       case AT_CAPACITY -> ApiError.OVERLOADED;
-      case SHARD_TIMEOUT, RECOVERY_HOLD, PAYMENT_BUSY -> ApiError.UNAVAILABLE;
+      case PAYMENT_BUSY -> ApiError.PAYMENT_BUSY;
+      case SHARD_TIMEOUT, RECOVERY_HOLD -> ApiError.UNAVAILABLE;
     };
   }
 

@@ -4,7 +4,10 @@ import com.google.protobuf.ByteString;
 import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
+import dev.lantern.gateway.objects.ObjectType;
+import dev.lantern.gateway.objects.PaymentUnits;
 import dev.lantern.gateway.parameters.RequestFingerprinter;
+import dev.lantern.gateway.validation.Amounts;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.OperationSubmitter;
 import dev.lantern.payments.client.SubmissionResult;
@@ -13,6 +16,8 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.proto.Rejection;
+import java.util.Objects;
 
 /** Submits operations under their merchant, idempotency key and fingerprint. */
 final class SubmissionService {
@@ -66,8 +71,26 @@ final class SubmissionService {
               && isOverload(reason, kind)) {
             admission.getRateLimiter().recordFullAcquirers();
           }
-          call.respond(submission.createResponse(answer));
+          respondWithResult(submission, answer);
         }));
+  }
+
+  /** Submits a capture or refund of the amount in the parameter {@code amountKey}. */
+  void submitWithAmount(Submission submission, Operation.Builder operation, String amountKey) {
+    long amount = Amounts.parsePartialAmount(submission.call().getParameters(), amountKey);
+    if (amount == 0) {
+      submitOperation(submission, operation);
+      return;
+    }
+    store.findOriginal(
+        submission.call(),
+        Objects.requireNonNull(submission.target()),
+        payment ->
+            submitOperation(
+                submission,
+                operation.setAmount(
+                    Amounts.convertPartialAmount(
+                        amountKey, amount, PaymentUnits.getUnits(payment)))));
   }
 
   /**
@@ -101,6 +124,21 @@ final class SubmissionService {
   private static boolean isOverload(SubmissionResult.Reason reason, OperationKind kind) {
     return reason == SubmissionResult.Reason.AT_CAPACITY
         || (reason == SubmissionResult.Reason.NO_ACQUIRER && Operations.isPayment(kind));
+  }
+
+  /** A refused capture or cancellation shows the payment, whose status says what preceded it. */
+  private void respondWithResult(Submission submission, SubmissionResult result) {
+    if (submission.resultType() == ObjectType.PAYMENT_INTENT
+        && result instanceof SubmissionResult.Rejected(Rejection rejection)
+        && rejection == Rejection.UNEXPECTED_STATE) {
+      store.respondWithPaymentError(
+          submission.call(),
+          Objects.requireNonNull(submission.target()),
+          submission.describeRejection(rejection),
+          submission.writer());
+    } else {
+      submission.call().respond(submission.createResponse(result));
+    }
   }
 
   private ByteString computeFingerprint(Submission submission) {

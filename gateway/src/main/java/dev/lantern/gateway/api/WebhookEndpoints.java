@@ -79,7 +79,7 @@ public final class WebhookEndpoints {
     byte[] secretSeed = new byte[SECRET_SEED_BYTES];
     random.nextBytes(secretSeed);
     WebhookEndpoint endpoint =
-        WebhookParameters.parseNewEndpoint(call.getParameters(), policy)
+        WebhookParameters.parseNewEndpoint(call.getParameters(), call.getApiVersion(), policy)
             .setId(keyHash.hashKey(call.getMerchant().number(), IdempotencyKeys.encodeKey(key)))
             .setCreatedAtMs(scheduler.getWallClockMillis())
             .setSecretSeed(ByteString.copyFrom(secretSeed))

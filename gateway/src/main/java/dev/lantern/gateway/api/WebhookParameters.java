@@ -1,11 +1,11 @@
 package dev.lantern.gateway.api;
 
 import dev.lantern.gateway.errors.ApiException;
-import dev.lantern.gateway.objects.EventWriter;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.MetadataEntry;
 import dev.lantern.gateway.validation.CommonParameters;
 import dev.lantern.gateway.webhook.AddressPolicy;
+import dev.lantern.payments.operation.EventType;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.webhook.proto.WebhookEndpoint;
 import java.util.LinkedHashSet;
@@ -22,17 +22,18 @@ final class WebhookParameters {
   private static final String DISABLED = "disabled";
   private static final int MAX_URL_LENGTH = 2_048;
   private static final int MAX_DESCRIPTION_LENGTH = 1_000;
-  private static final int MAX_API_VERSION_LENGTH = 64;
+
   private static final int MAX_METADATA_COUNT = 50;
 
   private WebhookParameters() {}
 
-  static WebhookEndpoint.Builder parseNewEndpoint(Parameters parameters, AddressPolicy policy) {
+  static WebhookEndpoint.Builder parseNewEndpoint(
+      Parameters parameters, String requestApiVersion, AddressPolicy policy) {
     parameters.requireKnownKeys(Set.of(URL, ENABLED_EVENTS, DESCRIPTION, METADATA, API_VERSION));
-    String apiVersion = parameters.getOptionalText(API_VERSION, MAX_API_VERSION_LENGTH);
+    String apiVersion = parameters.getOptionalText(API_VERSION, ApiCall.MAX_API_VERSION_LENGTH);
     WebhookEndpoint.Builder endpoint =
         WebhookEndpoint.newBuilder()
-            .setApiVersion(apiVersion.isEmpty() ? EventWriter.DEFAULT_API_VERSION : apiVersion);
+            .setApiVersion(apiVersion.isEmpty() ? requestApiVersion : apiVersion);
     return applyCommonParameters(endpoint, parameters, policy);
   }
 
@@ -77,12 +78,14 @@ final class WebhookParameters {
     }
     Set<Listing> listings = new LinkedHashSet<>();
     for (String type : types) {
-      List<Listing> matches = EventWriter.findListings(type);
+      List<EventType> matches = EventType.findTypes(type).toList();
       if (matches.isEmpty()) {
         throw parameters.createError(
             ENABLED_EVENTS, "Lantern sends no event of type " + ApiException.quoteInput(type));
       }
-      listings.addAll(matches);
+      matches.stream()
+          .filter(match -> match.getIndex() == 0)
+          .forEach(match -> listings.addAll(match.getListings()));
     }
     endpoint
         .clearEnabledEvents()

@@ -46,6 +46,10 @@ public record ApiError(
       ofUnavailable("acquirer_unavailable", "No acquirer can take the payment now.");
   public static final ApiError UNAVAILABLE =
       ofUnavailable("service_unavailable", "The result of the request is not available yet.");
+  public static final ApiError PAYMENT_BUSY =
+      ofUnavailable(
+          "service_unavailable",
+          "The answer depends on a pending capture or refund of this payment.");
   public static final ApiError INTERNAL =
       new ApiError(500, API_ERROR, null, null, null, "An internal error occurred." + RETRY_ADVICE);
 
@@ -53,6 +57,14 @@ public record ApiError(
   public static ApiError ofStatus(int status, String message) {
     return new ApiError(
         status, status >= 500 ? API_ERROR : INVALID_REQUEST_ERROR, null, null, null, message);
+  }
+
+  /**
+   * Returns the error of a request that two releases would treat differently, for {@code reason}.
+   */
+  public static ApiError ofUpgrade(String reason) {
+    return ofUnavailable(
+        "service_unavailable", "This request must wait until an upgrade is complete. " + reason);
   }
 
   private static ApiError ofUnavailable(String code, String message) {

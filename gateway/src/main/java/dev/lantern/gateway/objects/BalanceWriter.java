@@ -1,5 +1,6 @@
 package dev.lantern.gateway.objects;
 
+import dev.lantern.common.money.Currencies;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Balance;
 import dev.lantern.payments.proto.Operation;
@@ -9,7 +10,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import tools.jackson.core.JsonGenerator;
 
-/** Writes the Balance and BalanceTransactions. */
+/**
+ * Writes the Balance and BalanceTransactions. They add up payments of every release, so they are
+ * always in Stripe's units, whatever {@link PaymentUnits} says.
+ */
 public final class BalanceWriter {
   /** Every acquirer has a daily cutoff, so this is the latest regular time of settlement. */
   private static final long SETTLEMENT_DELAY_MILLIS = TimeUnit.DAYS.toMillis(1);
@@ -29,7 +33,9 @@ public final class BalanceWriter {
   public static void writeTransaction(JsonGenerator json, OperationView view) {
     Operation operation = view.getOperation();
     boolean isRefund = operation.getKind() == OperationKind.REFUND;
-    long amount = isRefund ? -operation.getAmount() : operation.getAmount();
+    long amount =
+        Currencies.getCurrency(operation.getCurrency())
+            .toApiUnits(isRefund ? -operation.getAmount() : operation.getAmount());
     long createdAtMs = Operations.getDecidedAtMs(operation);
     String type = isRefund ? "refund" : "charge";
     ObjectFields.startObject(
@@ -60,7 +66,9 @@ public final class BalanceWriter {
     json.writeArrayPropertyStart(name);
     for (Balance.Amounts amounts : balance.getAmountsList()) {
       json.writeStartObject()
-          .writeNumberProperty("amount", amount.applyAsLong(amounts))
+          .writeNumberProperty(
+              "amount",
+              Currencies.getCurrency(amounts.getCurrency()).toApiUnits(amount.applyAsLong(amounts)))
           .writeStringProperty("currency", amounts.getCurrency())
           .writeEndObject();
     }

@@ -21,8 +21,12 @@ public final class ObjectFields {
 
   /** Starts an object and writes {@code id}, {@code object} and {@code created}. */
   static void startObject(JsonGenerator json, ObjectType type, long reference, long createdAtMs) {
+    startObject(json, type, type.formatId(reference), createdAtMs);
+  }
+
+  static void startObject(JsonGenerator json, ObjectType type, String id, long createdAtMs) {
     json.writeStartObject()
-        .writeStringProperty("id", type.formatId(reference))
+        .writeStringProperty("id", id)
         .writeStringProperty("object", type.getLabel());
     writeTime(json, "created", createdAtMs);
   }

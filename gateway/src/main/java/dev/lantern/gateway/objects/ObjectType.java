@@ -36,14 +36,18 @@ public enum ObjectType {
 
   /** Returns the reference in {@code id}, or nothing if it is not an id of this type. */
   public OptionalLong parseId(String id) {
-    return References.parseId(idPrefix, id);
+    return References.parseId(idPrefix, this == EVENT ? EventIds.getOperationId(id) : id);
   }
 
   /** Returns whether an object of this type exists for {@code operation}. */
   public boolean existsFor(Operation operation) {
     OperationKind kind = operation.getKind();
     return switch (this) {
-      case PAYMENT_INTENT, CHARGE -> Operations.isPayment(kind);
+      case PAYMENT_INTENT -> Operations.isPayment(kind);
+      case CHARGE ->
+          Operations.isPayment(kind)
+              && (operation.getOutcome() == Outcome.APPROVED
+                  || operation.getOutcome() == Outcome.DECLINED);
       case PAYMENT_METHOD -> kind == OperationKind.PAYMENT_METHOD || Operations.isPayment(kind);
       case REFUND -> kind == OperationKind.REFUND;
       case BALANCE_TRANSACTION -> {

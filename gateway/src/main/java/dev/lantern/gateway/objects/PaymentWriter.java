@@ -3,6 +3,7 @@ package dev.lantern.gateway.objects;
 import static dev.lantern.gateway.objects.ObjectFields.parseDetails;
 import static dev.lantern.gateway.objects.ObjectFields.writeNullableString;
 
+import dev.lantern.common.money.CurrencyDefinition;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
@@ -33,17 +34,21 @@ public final class PaymentWriter {
     Operation payment = view.hasPayment() ? view.getPayment() : view.getOperation();
     ObjectDetails details = parseDetails(payment.getDetails());
     PaymentStatus status = PaymentStatus.getStatus(payment, view.getState());
+    CurrencyDefinition units = PaymentUnits.getUnits(view);
+    long amount = units.toApiUnits(payment.getAmount());
     long receivedAmount =
         payment.getKind() == OperationKind.SALE
-            ? payment.getAmount()
-            : view.getState().getCapturedAmount();
+            ? amount
+            : units.toApiUnits(view.getState().getCapturedAmount());
+    // During a pending capture, the authorization's approval would read as the capture's.
+    Outcome outcome = status == PaymentStatus.PROCESSING ? Outcome.PENDING : payment.getOutcome();
     ObjectFields.startObject(
         json, ObjectType.PAYMENT_INTENT, payment.getReference(), payment.getCreatedAtMs());
     json.writeStringProperty("status", status.getLabel())
-        .writeStringProperty("outcome", Operations.getOutcomeLabel(payment.getOutcome()))
-        .writeNumberProperty("amount", payment.getAmount())
+        .writeStringProperty("outcome", Operations.getOutcomeLabel(outcome))
+        .writeNumberProperty("amount", amount)
         .writeNumberProperty(
-            "amount_capturable", status == PaymentStatus.REQUIRES_CAPTURE ? payment.getAmount() : 0)
+            "amount_capturable", status == PaymentStatus.REQUIRES_CAPTURE ? amount : 0)
         .writeNumberProperty(
             "amount_received", status == PaymentStatus.SUCCEEDED ? receivedAmount : 0)
         .writeStringProperty("currency", payment.getCurrency())
@@ -53,7 +58,7 @@ public final class PaymentWriter {
         .writeNullProperty("client_secret")
         .writeNullProperty("next_action");
     json.writeArrayPropertyStart("payment_method_types").writeString("card").writeEndArray();
-    writeAttempt(json, payment, details.getPaymentMethod(), isMethodExpanded);
+    writeAttempt(json, view, payment, details.getPaymentMethod(), isMethodExpanded);
     writeCancellation(json, view.getState());
     writeMerchantFields(json, details);
     json.writeEndObject();
@@ -73,26 +78,34 @@ public final class PaymentWriter {
         method.getStoredReference() == 0 ? operation.getCreatedAtMs() : method.getStoredAtMs());
     json.writeStringProperty("type", "card")
         .writeBooleanProperty("livemode", isLiveMode)
-        .writeNullProperty("customer")
-        .writeObjectPropertyStart("card")
-        .writeStringProperty("brand", method.getBrand().name().toLowerCase(Locale.ROOT))
-        .writeStringProperty(
-            "last4", Integer.toString(10_000 + method.getLastFourDigits()).substring(1))
-        .writeNumberProperty("exp_month", method.getExpiryMonth())
-        .writeNumberProperty("exp_year", method.getExpiryYear())
-        .writeStringProperty("funding", "unknown")
-        .writeEndObject();
+        .writeNullProperty("customer");
+    startCard(json, method);
+    json.writeEndObject();
     ObjectFields.writeContact(
         json, "billing_details", method.getBillingDetails(), ContactFields.BILLING);
     ObjectFields.writeMetadata(json, method.getMetadataList());
     json.writeEndObject();
   }
 
+  /** Starts the property {@code card}, and writes the card's summary. */
+  static void startCard(JsonGenerator json, PaymentMethodDetails method) {
+    json.writeObjectPropertyStart("card")
+        .writeStringProperty("brand", method.getBrand().name().toLowerCase(Locale.ROOT))
+        .writeStringProperty(
+            "last4", Integer.toString(10_000 + method.getLastFourDigits()).substring(1))
+        .writeNumberProperty("exp_month", method.getExpiryMonth())
+        .writeNumberProperty("exp_year", method.getExpiryYear())
+        .writeStringProperty("funding", "unknown");
+  }
+
   private void writeAttempt(
-      JsonGenerator json, Operation payment, PaymentMethodDetails method, boolean isExpanded) {
+      JsonGenerator json,
+      OperationView view,
+      Operation payment,
+      PaymentMethodDetails method,
+      boolean isExpanded) {
     ApiError error = OperationErrors.findError(payment);
-    boolean hasCharge =
-        payment.getOutcome() == Outcome.APPROVED || payment.getOutcome() == Outcome.DECLINED;
+    boolean hasCharge = ObjectType.CHARGE.existsFor(payment);
     writeNullableString(
         json, "latest_charge", hasCharge ? ObjectType.CHARGE.formatId(payment.getReference()) : "");
     if (error != null) {
@@ -108,7 +121,19 @@ public final class PaymentWriter {
     } else {
       json.writeString(ObjectType.PAYMENT_METHOD.formatId(getMethodReference(payment, method)));
     }
-    json.writeNullProperty("last_payment_error");
+    writeCaptureError(json, view.getOperation());
+  }
+
+  /** The response of a capture that release 0.1.0 decided has no error, nor has its replay. */
+  private static void writeCaptureError(JsonGenerator json, Operation operation) {
+    ApiError error =
+        operation.getDecision().hasPaymentState() ? OperationErrors.findError(operation) : null;
+    if (error == null) {
+      json.writeNullProperty("last_payment_error");
+    } else {
+      error.writeProperties(json.writeObjectPropertyStart("last_payment_error"));
+      json.writeEndObject();
+    }
   }
 
   private static void writeCancellation(JsonGenerator json, PaymentState state) {
@@ -123,7 +148,7 @@ public final class PaymentWriter {
         state.getIsExpired() ? "automatic" : parseDetails(state.getCancelDetails()).getReason());
   }
 
-  private static void writeMerchantFields(JsonGenerator json, ObjectDetails details) {
+  static void writeMerchantFields(JsonGenerator json, ObjectDetails details) {
     writeNullableString(json, "description", details.getDescription());
     writeNullableString(json, "receipt_email", details.getReceiptEmail());
     writeNullableString(
@@ -143,7 +168,7 @@ public final class PaymentWriter {
     return details.getIsCaptureAsync() ? "automatic_async" : "automatic";
   }
 
-  private static long getMethodReference(Operation operation, PaymentMethodDetails method) {
+  static long getMethodReference(Operation operation, PaymentMethodDetails method) {
     return method.getStoredReference() == 0
         ? operation.getReference()
         : method.getStoredReference();

@@ -5,6 +5,7 @@ import static dev.lantern.gateway.objects.ObjectFields.writeNullableString;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import tools.jackson.core.JsonGenerator;
 
@@ -12,14 +13,15 @@ import tools.jackson.core.JsonGenerator;
 public final class RefundWriter {
   private RefundWriter() {}
 
-  public static void writeRefund(JsonGenerator json, Operation refund) {
+  public static void writeRefund(JsonGenerator json, OperationView view) {
+    Operation refund = view.getOperation();
     ObjectDetails details = ObjectFields.parseDetails(refund.getDetails());
     long paymentReference = refund.getPaymentReference();
     ObjectFields.startObject(
         json, ObjectType.REFUND, refund.getReference(), refund.getCreatedAtMs());
     json.writeStringProperty("status", getStatus(refund.getOutcome()))
         .writeStringProperty("outcome", Operations.getOutcomeLabel(refund.getOutcome()))
-        .writeNumberProperty("amount", refund.getAmount())
+        .writeNumberProperty("amount", PaymentUnits.getUnits(view).toApiUnits(refund.getAmount()))
         .writeStringProperty("currency", refund.getCurrency())
         .writeStringProperty("payment_intent", ObjectType.PAYMENT_INTENT.formatId(paymentReference))
         .writeStringProperty("charge", ObjectType.CHARGE.formatId(paymentReference));

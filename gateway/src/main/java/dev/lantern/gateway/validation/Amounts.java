@@ -1,34 +1,22 @@
 package dev.lantern.gateway.validation;
 
+import dev.lantern.common.money.Currencies;
+import dev.lantern.common.money.CurrencyDefinition;
+import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.parameters.Parameters;
-import java.util.Arrays;
-import java.util.Currency;
+import dev.lantern.gateway.proto.CardBrand;
 import java.util.Locale;
-import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 
-/** Validates currencies, and amounts in minor units. */
+/** Validates currencies, and amounts in the API's units. */
 public final class Amounts {
-  private static final long MAX_AMOUNT = 99_999_999;
-  private static final long MIN_AMOUNT = 50;
-  private static final long MIN_GBP_AMOUNT = 30;
-  private static final Set<String> THREE_DECIMAL_CURRENCIES =
-      Set.of("bhd", "jod", "kwd", "omr", "tnd");
-
-  /** The currencies that a country uses today. */
-  private static final Set<String> CURRENCIES =
-      Arrays.stream(Locale.getISOCountries())
-          .map(country -> Currency.getInstance(Locale.of("", country)))
-          .filter(Objects::nonNull)
-          .map(currency -> currency.getCurrencyCode().toLowerCase(Locale.ROOT))
-          .collect(Collectors.toUnmodifiableSet());
+  private static final String AMOUNT = "amount";
+  private static final long MAX_AMEX_AMOUNT = 999_999_999;
 
   private Amounts() {}
 
   /** Returns the amount of a capture or refund, or 0, which stands for all that remains. */
   public static long parsePartialAmount(Parameters parameters, String key) {
-    Long amount = parameters.findInteger(key, 1, MAX_AMOUNT);
+    Long amount = parameters.findInteger(key, 1, CurrencyDefinition.MAX_AMOUNT);
     if (amount == null && parameters.getKeys().contains(key)) {
       // More likely an unset variable in the merchant's code than a request for the whole amount.
       throw parameters
@@ -38,31 +26,57 @@ public final class Amounts {
     return amount == null ? 0 : amount;
   }
 
-  /** Returns the lower-case ISO 4217 code in {@code currency}. */
-  public static String parseCurrency(Parameters parameters) {
-    String currency = parameters.requireText("currency").toLowerCase(Locale.ROOT);
-    if (!CURRENCIES.contains(currency)) {
-      throw parameters.createError("currency", "it must be an ISO 4217 code, such as usd");
+  /** Converts the {@code amount} of a capture or refund to ISO 4217 minor units. */
+  public static long convertPartialAmount(String key, long amount, CurrencyDefinition currency) {
+    requireMultiple(key, amount, currency.getApiUnitsPerMinorUnit(), currency);
+    return currency.toMinorUnits(amount);
+  }
+
+  /** Refuses an {@code amount} above the card network's own limit. */
+  public static void checkBrandLimit(long amount, CardBrand brand) {
+    if (brand == CardBrand.AMEX) {
+      requireAtMost(amount, MAX_AMEX_AMOUNT, "with American Express");
+    }
+  }
+
+  static CurrencyDefinition parseCurrency(Parameters parameters) {
+    String code = parameters.requireText("currency").toLowerCase(Locale.ROOT);
+    CurrencyDefinition currency = Currencies.findAcceptedCurrency(code);
+    if (currency == null) {
+      throw parameters.createError(
+          "currency",
+          Currencies.isAmbiguous(code)
+              ? code + " is not supported, because its amounts could have two or three decimals"
+              : "it must be a current ISO 4217 code, such as usd");
     }
     return currency;
   }
 
-  static long parsePaymentAmount(Parameters parameters, String currency) {
-    long amount = parameters.requireInteger("amount");
-    long minAmount = currency.equals("gbp") ? MIN_GBP_AMOUNT : MIN_AMOUNT;
-    if (amount < minAmount) {
-      throw parameters
-          .createError("amount", "it must be at least " + minAmount + " minor units of " + currency)
+  static void checkPaymentAmount(long amount, CurrencyDefinition currency) {
+    if (amount < currency.minApiAmount()) {
+      throw ApiException.ofInvalidParameter(
+              AMOUNT, "it must be at least " + currency.minApiAmount() + " in " + currency.code())
           .withCode("amount_too_small");
     }
-    if (amount > MAX_AMOUNT) {
-      throw parameters
-          .createError("amount", "it must be at most " + MAX_AMOUNT + " minor units")
+    requireAtMost(amount, currency.getMaxApiAmount(), "in " + currency.code());
+    requireMultiple(AMOUNT, amount, currency.getApiIncrement(), currency);
+  }
+
+  private static void requireAtMost(long amount, long maxAmount, String condition) {
+    if (amount > maxAmount) {
+      throw ApiException.ofInvalidParameter(
+              AMOUNT, "it must be at most " + maxAmount + " " + condition)
           .withCode("amount_too_large");
     }
-    if (amount % 10 != 0 && THREE_DECIMAL_CURRENCIES.contains(currency)) {
-      throw parameters.createError("amount", "it must be a multiple of 10 in " + currency);
+  }
+
+  private static void requireMultiple(
+      String key, long amount, long increment, CurrencyDefinition currency) {
+    if (amount % increment != 0) {
+      throw ApiException.ofInvalidParameter(
+          key,
+          "it must be a multiple of %d in %s, whose amounts have %d decimals"
+              .formatted(increment, currency.code(), currency.apiExponent()));
     }
-    return amount;
   }
 }

@@ -1,5 +1,8 @@
 package dev.lantern.gateway.validation;
 
+import dev.lantern.common.money.CurrencyDefinition;
+import dev.lantern.gateway.errors.ApiError;
+import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.ObjectDetails;
 import java.util.List;
@@ -8,10 +11,11 @@ import java.util.Set;
 /**
  * The validated parameters of a new PaymentIntent, except its payment method.
  *
+ * @param amount in the API's units
  * @param details everything to be stored but the payment method
  */
 public record PaymentParameters(
-    long amount, String currency, boolean isManualCapture, ObjectDetails details) {
+    long amount, CurrencyDefinition currency, boolean isManualCapture, ObjectDetails details) {
   private static final Set<String> KEYS =
       Set.of(
           "allowed_payment_method_types",
@@ -41,15 +45,32 @@ public record PaymentParameters(
       List.of("payment_method_types", "allowed_payment_method_types");
   private static final int MAX_DESCRIPTION_LENGTH = 1_000;
   private static final int MAX_EMAIL_LENGTH = 320;
-  private static final int MAX_DESCRIPTOR_LENGTH = 22;
+
   private static final int MAX_URL_LENGTH = 2_048;
 
-  /** Validates the top-level {@code parameters} of a request. */
-  public static PaymentParameters parsePayment(Parameters parameters) {
+  /**
+   * Validates the top-level {@code parameters} of a request.
+   *
+   * @param isFormatCurrent false while a gateway of release 0.1.0 may serve the same key. It
+   *     accepts more requests and converts no amount, so a request on which the two could differ
+   *     must wait.
+   */
+  public static PaymentParameters parsePayment(Parameters parameters, boolean isFormatCurrent) {
     parameters.requireKnownKeys(KEYS);
-    parameters.requireText("amount");
-    String currency = Amounts.parseCurrency(parameters);
-    long amount = Amounts.parsePaymentAmount(parameters, currency);
+    long amount = parameters.requireInteger("amount");
+    CurrencyDefinition currency;
+    boolean isManualCardCapture;
+    try {
+      currency = Amounts.parseCurrency(parameters);
+      Amounts.checkPaymentAmount(amount, currency);
+      PaymentOptions.refuseNetworkParameters(parameters);
+      isManualCardCapture = PaymentOptions.parseManualCardCapture(parameters);
+    } catch (ApiException e) {
+      throw isFormatCurrent ? e : new ApiException(ApiError.ofUpgrade(e.getError().message()));
+    }
+    if (currency.isConverted() && !isFormatCurrent) {
+      throw new ApiException(ApiError.ofUpgrade("The units of " + currency.code() + " change."));
+    }
     if (!parameters.getFlag("confirm")) {
       throw parameters.createError(
           "confirm", "it must be true, because a PaymentIntent is confirmed when it is created");
@@ -61,25 +82,14 @@ public record PaymentParameters(
             .addAllMetadata(CommonParameters.parseMetadata(parameters))
             .setDescription(parameters.getOptionalText("description", MAX_DESCRIPTION_LENGTH))
             .setReceiptEmail(parameters.getOptionalText("receipt_email", MAX_EMAIL_LENGTH))
-            .setStatementDescriptorSuffix(
-                parameters.getOptionalText("statement_descriptor_suffix", MAX_DESCRIPTOR_LENGTH))
+            .setIsAmountConverted(currency.isConverted())
             .setIsCaptureAsync("automatic_async".equals(captureMethod));
     Parameters shipping = parameters.findObject("shipping");
     if (shipping != null) {
       details.setShipping(CommonParameters.parseContact(shipping, ContactFields.SHIPPING));
     }
-    boolean isManualCapture = "manual".equals(captureMethod) || hasManualCardCapture(parameters);
+    boolean isManualCapture = "manual".equals(captureMethod) || isManualCardCapture;
     return new PaymentParameters(amount, currency, isManualCapture, details.build());
-  }
-
-  /**
-   * Ignoring this card option would charge a customer whom the merchant only meant to authorize.
-   */
-  private static boolean hasManualCardCapture(Parameters parameters) {
-    Parameters options = parameters.findObject("payment_method_options");
-    Parameters cardOptions = options == null ? null : options.findObject("card");
-    return cardOptions != null
-        && cardOptions.findChoice("capture_method", List.of("manual")) != null;
   }
 
   /** Checks what existing integrations send, and what has no effect on a card payment here. */
@@ -95,10 +105,7 @@ public record PaymentParameters(
       automaticMethods.requireKnownKeys(Set.of("enabled", "allow_redirects")).getFlag("enabled");
       automaticMethods.findChoice("allow_redirects", List.of("always", "never"));
     }
-    String offSession = parameters.findText("off_session");
-    if (!"one_off".equals(offSession) && !"recurring".equals(offSession)) {
-      parameters.getFlag("off_session");
-    }
+
     parameters.findChoice("confirmation_method", CONFIRMATION_METHODS);
     parameters.getFlag("error_on_requires_action");
     parameters.getOptionalText("return_url", MAX_URL_LENGTH);

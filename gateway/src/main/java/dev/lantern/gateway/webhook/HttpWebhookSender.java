@@ -4,7 +4,7 @@ import dev.lantern.common.JsonDocuments;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.objects.EventWriter;
-import dev.lantern.payments.proto.OperationView;
+import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.webhook.WebhookSender;
 import dev.lantern.payments.webhook.proto.WebhookEndpoint;
 import io.netty.handler.ssl.SslContext;
@@ -44,7 +44,7 @@ public final class HttpWebhookSender implements WebhookSender {
   }
 
   @Override
-  public void sendEvent(WebhookEndpoint endpoint, OperationView event, Consumer<Result> onResult) {
+  public void sendEvent(WebhookEndpoint endpoint, Event event, Consumer<Result> onResult) {
     byte[] body =
         JsonDocuments.renderDocument(
             json -> writer.writeEvent(json, event, endpoint.getApiVersion()));

@@ -54,7 +54,9 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
 
   final SimulatedProcess process;
   final Lease lease;
+  final MerchantApi api;
   final RequestDispatcher dispatcher;
+  final List<Operation> submissions = new ArrayList<>();
   final List<MerchantResponse> responses = new ArrayList<>();
   FindOperationResponse findResponse = FindOperationResponse.getDefaultInstance();
   int submissionCount;
@@ -85,13 +87,16 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
             new SecretKeySpec(new byte[32], "HmacSHA256"),
             1,
             isLiveMode);
+    api =
+        new MerchantApi(
+            process, settings, this, new PaymentQueries(shardClient, topology), admission);
+    api.updateView(view.build());
     dispatcher =
         new RequestDispatcher(
             process,
             topology.getNode(node).location(),
             lease,
-            new MerchantApi(
-                process, settings, this, new PaymentQueries(shardClient, topology), admission),
+            api,
             new RequestForwarder(
                 process,
                 rpc,
@@ -119,8 +124,12 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   }
 
   void sendPost(String path, String form) {
+    sendRequest("POST", path, form);
+  }
+
+  void sendRequest(String method, String path, String form) {
     MerchantRequest.Head head =
-        new MerchantRequest.Head("POST", path, "Bearer " + API_KEY, "key", null, null);
+        new MerchantRequest.Head(method, path, "Bearer " + API_KEY, "key", null, null);
     dispatcher.handleRequest(new MerchantRequest(head, form.getBytes(UTF_8)), responses::add);
   }
 
@@ -135,6 +144,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
       Runnable onIntent,
       Consumer<SubmissionResult> onAnswer) {
     submissionCount++;
+    submissions.add(request);
     if (request.getKind() == OperationKind.REFUND) {
       onAnswer.accept(new SubmissionResult.Unavailable(SubmissionResult.Reason.NO_ACQUIRER));
       return;

@@ -110,7 +110,10 @@ public final class Operations {
     return switch (operation.getKind()) {
       case SALE -> isApproved ? Listing.PAYMENT_SUCCEEDED : Listing.PAYMENT_FAILED;
       case AUTHORIZATION -> isApproved ? Listing.PAYMENT_AUTHORIZED : Listing.PAYMENT_FAILED;
-      case CAPTURE -> isApproved ? Listing.PAYMENT_SUCCEEDED : null;
+      case CAPTURE -> {
+        Listing failure = operation.getDecision().hasPaymentState() ? Listing.PAYMENT_FAILED : null;
+        yield isApproved ? Listing.PAYMENT_SUCCEEDED : failure;
+      }
       case CANCEL -> Listing.PAYMENT_CANCELED;
       case REFUND -> isApproved ? Listing.REFUND_SUCCEEDED : Listing.REFUND_FAILED;
       case PAYMENT_METHOD, KEY_CLAIM, STRAY_REFUND, TOMBSTONE, UNRECOGNIZED -> null;

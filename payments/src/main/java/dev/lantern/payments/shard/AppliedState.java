@@ -6,6 +6,7 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.account.MerchantAccounts;
 import dev.lantern.payments.account.MerchantListings;
 import dev.lantern.payments.ledger.Ledger;
+import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Decision;
@@ -262,7 +263,7 @@ final class AppliedState implements ShardState {
         Operations.applyDecision(
             intent,
             outcome,
-            decision.toBuilder()
+            addPaymentState(intent, outcome, decision)
                 .setEpoch(epoch)
                 .setDelayMs(journalTimeMs - intent.getCreatedAtMs())
                 .build());
@@ -279,6 +280,17 @@ final class AppliedState implements ShardState {
     }
     settlement.recordDecision(operation);
     return operation;
+  }
+
+  private Decision.Builder addPaymentState(Operation intent, Outcome outcome, Decision decision) {
+    if (!isFormatCurrent
+        || (intent.getKind() != OperationKind.CAPTURE
+            && intent.getKind() != OperationKind.REFUND)) {
+      return decision.toBuilder();
+    }
+    Operation payment = operations.getOperation(intent.getPaymentReference());
+    return decision.toBuilder()
+        .setPaymentState(Event.computeStateAfter(intent, outcome, lifecycle.getState(payment)));
   }
 
   private void recordIfStray(Operation operation, long transactionId) {

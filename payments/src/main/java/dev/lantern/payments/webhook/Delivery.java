@@ -1,6 +1,6 @@
 package dev.lantern.payments.webhook;
 
-import dev.lantern.payments.proto.OperationView;
+import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.webhook.proto.DeliveryKey;
 import dev.lantern.payments.webhook.proto.PendingDelivery;
 import dev.lantern.payments.webhook.proto.WebhookEndpoint;
@@ -37,12 +37,12 @@ final class Delivery {
     this.isStored = record.getKey().getDueAtMs() != 0;
   }
 
-  void sendEvents(EndpointLanes lanes, WebhookEndpoint endpoint, List<OperationView> events) {
+  void sendEvents(EndpointQueues queues, WebhookEndpoint endpoint, List<Event> events) {
     openCount = events.size();
     isFinished = events.isEmpty();
-    for (OperationView event : events) {
+    for (Event event : events) {
       long reference = event.getOperation().getReference();
-      lanes.submitEvent(endpoint, event, status -> recordStatus(reference, status));
+      queues.submitEvent(endpoint, event, status -> recordStatus(reference, status));
     }
   }
 
@@ -85,11 +85,11 @@ final class Delivery {
     return true;
   }
 
-  private void recordStatus(long reference, EndpointLanes.Status status) {
-    if (status != EndpointLanes.Status.NOT_SENT) {
+  private void recordStatus(long reference, EndpointQueues.Status status) {
+    if (status != EndpointQueues.Status.NOT_SENT) {
       undeliveredReferences.remove(reference);
     }
-    if (status == EndpointLanes.Status.FAILED) {
+    if (status == EndpointQueues.Status.FAILED) {
       // To the end, so that an event which always times out cannot block the others.
       undeliveredReferences.add(reference);
     }

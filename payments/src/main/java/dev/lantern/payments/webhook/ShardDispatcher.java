@@ -2,9 +2,8 @@ package dev.lantern.payments.webhook;
 
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Scheduler;
-import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.proto.EventBatch;
-import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.ReadEvents;
@@ -16,10 +15,12 @@ import dev.lantern.payments.webhook.proto.WebhookEndpoint;
 import dev.lantern.payments.webhook.proto.WebhookProgress;
 import dev.lantern.payments.webhook.proto.WebhookWork;
 import dev.lantern.replication.shard.ShardClient;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -41,20 +42,22 @@ final class ShardDispatcher {
   /** Bounds the size of a progress command. */
   private static final int MAX_UNCOMMITTED_COUNT = 4_096;
 
-  private record Recipient(int merchant, WebhookEndpoint endpoint) {}
+  private record Recipient(int merchant, WebhookEndpoint endpoint, int eventIndex) {}
 
   private final int shard;
   private final Scheduler scheduler;
   private final ShardClient shardClient;
   private final EndpointDirectory directory;
-  private final EndpointLanes lanes;
+  private final EndpointQueues queues;
   private final Map<Long, Delivery> deliveriesById = new LinkedHashMap<>();
+  private final Queue<Runnable> waitingRetries = new ArrayDeque<>();
   private DeliveryKey lastDueKey = DeliveryKey.getDefaultInstance();
   private long position = -1;
   private long shardTimeMs;
   private long commitNanos;
   private int uncommittedCount;
   private boolean hasMoved;
+  private boolean isReadingRetry;
   private boolean isStopped;
 
   ShardDispatcher(
@@ -62,12 +65,12 @@ final class ShardDispatcher {
       Scheduler scheduler,
       ShardClient shardClient,
       EndpointDirectory directory,
-      EndpointLanes lanes) {
+      EndpointQueues queues) {
     this.shard = shard;
     this.scheduler = scheduler;
     this.shardClient = shardClient;
     this.directory = directory;
-    this.lanes = lanes;
+    this.queues = queues;
     this.commitNanos = scheduler.getMonotonicNanos();
     scheduler.execute(this::pollLeader);
   }
@@ -97,13 +100,16 @@ final class ShardDispatcher {
     shardTimeMs = Math.max(shardTimeMs, work.getNowMs());
     // Only the first response counts: what another gateway stores later may lie before lastDueKey.
     position = position < 0 ? work.getPosition() : position;
-    if (work.getDueCount() == 0 && position >= work.getEventCount()) {
+    // What is not taken now is offered again by a later poll.
+    List<PendingDelivery> due = isReadingRetry ? List.of() : work.getDueList();
+    if (due.isEmpty() && position >= work.getEventCount()) {
       scheduler.schedule(POLL_INTERVAL_NANOS, this::pollLeader);
       return;
     }
     directory.refreshEndpoints(() -> {
-      work.getDueList().forEach(this::retryDelivery);
-      readEvents(work.getEventCount(), work.getDueCount() > 0 ? 0 : POLL_INTERVAL_NANOS);
+      due.forEach(this::enqueueRetry);
+      startRetries();
+      readEvents(work.getEventCount(), due.isEmpty() ? POLL_INTERVAL_NANOS : 0);
     });
   }
 
@@ -136,38 +142,52 @@ final class ShardDispatcher {
     }
   }
 
-  private Map<Recipient, List<OperationView>> groupEvents(List<OperationView> events) {
-    Map<Recipient, List<OperationView>> groups = new LinkedHashMap<>();
-    for (OperationView event : events) {
-      Operation operation = event.getOperation();
-      for (WebhookEndpoint endpoint : directory.getEndpoints(operation.getMerchant())) {
-        if (endpoint.getListingsList().contains(Operations.findEventListing(operation))) {
-          groups
-              .computeIfAbsent(
-                  new Recipient(operation.getMerchant(), endpoint), _ -> new ArrayList<>())
-              .add(event);
+  private Map<Recipient, List<Event>> groupEvents(List<OperationView> views) {
+    Map<Recipient, List<Event>> groups = new LinkedHashMap<>();
+    for (OperationView view : views) {
+      int merchant = view.getOperation().getMerchant();
+      for (WebhookEndpoint endpoint : directory.getEndpoints(merchant)) {
+        for (Event event : Event.listEvents(view)) {
+          if (endpoint.getEnabledEventsList().stream().anyMatch(event.type()::matchesPattern)) {
+            Recipient recipient = new Recipient(merchant, endpoint, event.type().getIndex());
+            groups.computeIfAbsent(recipient, _ -> new ArrayList<>()).add(event);
+          }
         }
       }
     }
     return groups;
   }
 
-  private void startDelivery(Recipient recipient, List<OperationView> events) {
+  private void startDelivery(Recipient recipient, List<Event> events) {
     PendingDelivery.Builder record =
         PendingDelivery.newBuilder()
             .setKey(DeliveryKey.newBuilder().setId(scheduler.getRandom().nextLong(Long.MAX_VALUE)))
             .setMerchant(recipient.merchant())
-            .setEndpointId(recipient.endpoint().getId());
+            .setEndpointId(recipient.endpoint().getId())
+            .setEventIndex(recipient.eventIndex());
     events.forEach(event -> record.addReferences(event.getOperation().getReference()));
-    trackDelivery(record.build()).sendEvents(lanes, recipient.endpoint(), events);
+    trackDelivery(record.build()).sendEvents(queues, recipient.endpoint(), events);
   }
 
-  private void retryDelivery(PendingDelivery record) {
+  private void enqueueRetry(PendingDelivery record) {
     lastDueKey = record.getKey();
-    if (deliveriesById.containsKey(record.getKey().getId())) {
-      return;
+    if (!deliveriesById.containsKey(record.getKey().getId())) {
+      Delivery delivery = trackDelivery(record);
+      waitingRetries.add(() -> retryDelivery(record, delivery));
     }
-    Delivery delivery = trackDelivery(record);
+  }
+
+  /**
+   * Reads one retry's events at a time. Each read then sees the capacity that the previous one
+   * left, and new events never wait behind megabytes that a slow endpoint cannot take.
+   */
+  private void startRetries() {
+    while (!isReadingRetry && !waitingRetries.isEmpty()) {
+      waitingRetries.remove().run();
+    }
+  }
+
+  private void retryDelivery(PendingDelivery record, Delivery delivery) {
     WebhookEndpoint endpoint =
         directory.getEndpoints(record.getMerchant()).stream()
             .filter(candidate -> candidate.getId() == record.getEndpointId())
@@ -175,16 +195,26 @@ final class ShardDispatcher {
             .orElse(null);
     if (endpoint == null) {
       delivery.discardEvents();
-    } else if (!lanes.hasCapacity(record.getMerchant(), endpoint.getId())) {
+    } else if (!queues.hasCapacity(record.getMerchant(), endpoint.getId())) {
       delivery.deferEvents();
     } else {
+      isReadingRetry = true;
       callLeader(
           ReadOperations.newBuilder()
               .addAllReferences(record.getReferencesList())
               .setAsEvents(true)
               .build(),
           OperationPage.getDefaultInstance(),
-          page -> delivery.sendEvents(lanes, endpoint, page.getViewsList()));
+          page -> {
+            delivery.sendEvents(
+                queues,
+                endpoint,
+                page.getViewsList().stream()
+                    .flatMap(view -> Event.findEvent(view, record.getEventIndex()).stream())
+                    .toList());
+            isReadingRetry = false;
+            startRetries();
+          });
     }
   }
 

@@ -1,6 +1,6 @@
 package dev.lantern.payments.webhook;
 
-import dev.lantern.payments.proto.OperationView;
+import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.webhook.proto.WebhookEndpoint;
 import java.util.function.Consumer;
 
@@ -21,5 +21,5 @@ public interface WebhookSender {
   }
 
   /** Sends {@code event} once. {@code onResult} runs once, later, on the caller's loop. */
-  void sendEvent(WebhookEndpoint endpoint, OperationView event, Consumer<Result> onResult);
+  void sendEvent(WebhookEndpoint endpoint, Event event, Consumer<Result> onResult);
 }

@@ -15,7 +15,7 @@ public final class WebhookService {
   private final String node;
   private final Scheduler scheduler;
   private final ShardClient shardClient;
-  private final EndpointLanes lanes;
+  private final EndpointQueues queues;
   private final Map<Integer, ShardDispatcher> dispatchersByShard = new HashMap<>();
   private EndpointDirectory directory;
 
@@ -29,7 +29,7 @@ public final class WebhookService {
     this.scheduler = scheduler;
     this.shardClient = shardClient;
     this.directory = new EndpointDirectory(shardClient);
-    this.lanes = new EndpointLanes(sender, () -> lease.getValidEpoch() != Lease.NO_EPOCH);
+    this.queues = new EndpointQueues(sender, () -> lease.getValidEpoch() != Lease.NO_EPOCH);
   }
 
   /** Starts and stops work as {@code view} requires. */
@@ -53,6 +53,6 @@ public final class WebhookService {
   }
 
   private ShardDispatcher startDispatcher(int shard) {
-    return new ShardDispatcher(shard, scheduler, shardClient, directory, lanes);
+    return new ShardDispatcher(shard, scheduler, shardClient, directory, queues);
   }
 }

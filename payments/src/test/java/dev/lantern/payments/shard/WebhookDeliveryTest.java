@@ -8,10 +8,9 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.merchants.proto.MerchantCommand;
+import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.operation.Operations;
-import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
-import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.webhook.WebhookSender;
 import dev.lantern.payments.webhook.WebhookSender.Result;
 import dev.lantern.payments.webhook.WebhookService;
@@ -216,7 +215,7 @@ final class WebhookDeliveryTest {
     service.updateView(cluster.getView().toBuilder().addLiveGateways("a-gateway").build());
   }
 
-  private void sendEvent(WebhookEndpoint endpoint, OperationView event, Consumer<Result> onResult) {
+  private void sendEvent(WebhookEndpoint endpoint, Event event, Consumer<Result> onResult) {
     Result result = server.apply(endpoint.getId(), event.getOperation());
     requests.add(
         new Request(
@@ -229,7 +228,7 @@ final class WebhookDeliveryTest {
     MerchantWebhooks.Builder webhooks =
         MerchantWebhooks.newBuilder().setMerchant(MERCHANT).setVersion(++version);
     for (long id : ids) {
-      webhooks.addEndpointsBuilder().setId(id).addListings(Listing.PAYMENT_SUCCEEDED);
+      webhooks.addEndpointsBuilder().setId(id).addEnabledEvents("payment_intent.succeeded");
     }
     return cluster.callLeader(
         Topology.SYSTEM_SHARD,

@@ -126,7 +126,9 @@ final class ResponseChecker {
     requireEqual("status", getExpectedStatus(specification, result), body.status);
     // After a capture or a cancellation, the PaymentIntent's outcome is still its authorization's.
     boolean hasOwnOutcome =
-        specification.type() == Operation.AUTHORIZE || specification.type() == Operation.REFUND;
+        result == Result.PENDING
+            || specification.type() == Operation.AUTHORIZE
+            || specification.type() == Operation.REFUND;
     requireEqual(
         "outcome",
         OUTCOME_LABELS.get(hasOwnOutcome ? result.getNumber() : Result.APPROVED_VALUE),

@@ -1,0 +1,73 @@
+package dev.lantern.gateway.validation;
+
+import dev.lantern.gateway.parameters.Parameters;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The parameters of a payment that ask for a check or a treatment at the card network. A value that
+ * Lantern cannot honor is refused, because the merchant would otherwise rely on it.
+ */
+final class PaymentOptions {
+  /** Features that a merchant requests {@code if_available}. None is ever available. */
+  private static final List<String> OPTIONAL_FEATURE_KEYS =
+      List.of(
+          "request_extended_authorization",
+          "request_incremental_authorization",
+          "request_multicapture",
+          "request_overcapture");
+
+  private static final Set<String> CARD_KEYS =
+      Stream.concat(
+              OPTIONAL_FEATURE_KEYS.stream(),
+              Stream.of(
+                  "capture_method",
+                  "moto",
+                  "request_three_d_secure",
+                  "require_cvc_recollection",
+                  "setup_future_usage"))
+          .collect(Collectors.toUnmodifiableSet());
+
+  private PaymentOptions() {}
+
+  /** Validates the top-level {@code parameters}, and returns whether a card is only authorized. */
+  static boolean parseManualCardCapture(Parameters parameters) {
+    Parameters options = parameters.findObject("payment_method_options");
+    Parameters card =
+        options == null ? null : options.requireKnownKeys(Set.of("card")).findObject("card");
+    if (card == null) {
+      return false;
+    }
+    card.requireKnownKeys(CARD_KEYS);
+    requireDefault(card, "request_three_d_secure", "automatic", "Lantern has no 3-D Secure");
+    requireDefault(card, "require_cvc_recollection", "false", "a stored card is sent without CVC");
+    requireDefault(card, "moto", "false", "Lantern cannot mark a mail or telephone order");
+    requireDefault(card, "setup_future_usage", "none", "POST /v1/payment_methods stores a card");
+    OPTIONAL_FEATURE_KEYS.forEach(key -> card.findChoice(key, List.of("if_available", "never")));
+    return card.findChoice("capture_method", List.of("manual")) != null;
+  }
+
+  /** Refuses the top-level {@code parameters} that would have to reach the acquirer. */
+  static void refuseNetworkParameters(Parameters parameters) {
+    requireDefault(
+        parameters,
+        "off_session",
+        "false",
+        "Lantern cannot mark a payment as merchant-initiated for the issuer");
+    if (parameters.findText("statement_descriptor_suffix") != null) {
+      throw parameters.createError(
+          "statement_descriptor_suffix",
+          "it is not supported, because Lantern sends no statement descriptor to the acquirer");
+    }
+  }
+
+  private static void requireDefault(
+      Parameters parameters, String key, String defaultValue, String reason) {
+    String value = parameters.findText(key);
+    if (value != null && !value.equalsIgnoreCase(defaultValue)) {
+      throw parameters.createError(key, "it must be " + defaultValue + " or absent; " + reason);
+    }
+  }
+}

@@ -1,0 +1,128 @@
+package dev.lantern.gateway.dispatch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.common.Json;
+import dev.lantern.common.runtime.Location;
+import dev.lantern.common.runtime.Role;
+import dev.lantern.common.runtime.Topology;
+import dev.lantern.gateway.http.MerchantRequest;
+import dev.lantern.gateway.parameters.RequestDecoder;
+import dev.lantern.gateway.parameters.RequestFingerprinter;
+import dev.lantern.gateway.proto.ObjectDetails;
+import dev.lantern.payments.merchants.MerchantIds;
+import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.FindOperationResponse;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.Outcome;
+import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.testkit.SimulatedWorld;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import javax.crypto.spec.SecretKeySpec;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.FieldSource;
+import tools.jackson.databind.JsonNode;
+
+/** Payments that release 0.1.0 accepted, and that are now refused or read in other units. */
+final class PreviousReleaseTest {
+  private static final String PAYMENTS = "/v1/payment_intents";
+  private static final String CARD = "&confirm=true&payment_method=pm_card_visa";
+  private static final long REFERENCE = References.createReference(1, 1);
+  private static final List<String> CHANGED_REQUESTS =
+      List.of(
+          "amount=5000&currency=isk",
+          "amount=5001&currency=ugx",
+          "amount=5000&currency=mga",
+          "amount=5000&currency=iqd",
+          "amount=5000&currency=huf",
+          "amount=5000&currency=usd&off_session=true",
+          "amount=5000&currency=usd&statement_descriptor_suffix=ORDER",
+          "amount=5000&currency=usd&payment_method_options[card][request_three_d_secure]=any");
+
+  private final SimulatedWorld world = new SimulatedWorld(1);
+  private final SimulatedGateway gateway =
+      new SimulatedGateway(
+          world.startProcess("a"),
+          new Topology(List.of(new Topology.Node("a", Role.GATEWAY, Location.A, 1)), 1),
+          false);
+
+  PreviousReleaseTest() {
+    gateway.startServing(1);
+  }
+
+  @ParameterizedTest
+  @FieldSource("CHANGED_REQUESTS")
+  void neitherRefusesNorChargesDuringAnUpgradeAndReplaysWhatIsStored(String form) {
+    gateway.api.updateView(ClusterView.getDefaultInstance());
+    sendRequest("POST", PAYMENTS, form + CARD);
+    storePayment(form + CARD, "usd");
+    sendRequest("POST", PAYMENTS, form + CARD);
+
+    assertThat(gateway.getStatuses()).containsExactly(503, 200);
+    assertThat(gateway.submissions).isEmpty();
+  }
+
+  @Test
+  void replaysAStoredRequestThatIsNowRefused() {
+    String form = "amount=5000&currency=usd&off_session=true" + CARD;
+    sendRequest("POST", PAYMENTS, form);
+    storePayment(form, "usd");
+    sendRequest("POST", PAYMENTS, form);
+
+    assertThat(gateway.getStatuses()).containsExactly(400, 200);
+    assertThat(gateway.submissions).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"isk, 500000", "ugx, 500000", "mga, 50", "iqd, 5000"})
+  void keepsTheUnitsOfAStoredPaymentAndShowsItsValueInTheBalance(
+      String currency, long expectedBalanceAmount) {
+    storePayment("", currency);
+    String id = References.formatId("", REFERENCE);
+
+    assertThat(sendRequest("GET", PAYMENTS + "/pi_" + id, "").path("amount").asLong())
+        .isEqualTo(5000);
+    assertThat(sendRequest("GET", "/v1/charges/ch_" + id, "").path("amount").asLong())
+        .isEqualTo(5000);
+    assertThat(sendRequest("GET", "/v1/balance_transactions/txn_" + id, "").path("net").asLong())
+        .isEqualTo(expectedBalanceAmount);
+    sendRequest("POST", "/v1/refunds", "amount=1234&payment_intent=pi_" + id);
+    assertThat(gateway.submissions).map(Operation::getAmount).containsExactly(1234L);
+  }
+
+  /** Makes the shard answer with a sale of 5,000 minor units that {@code form} created. */
+  private void storePayment(String form, String currency) {
+    MerchantRequest request =
+        new MerchantRequest(
+            new MerchantRequest.Head("POST", PAYMENTS, null, "key", null, null),
+            form.getBytes(StandardCharsets.UTF_8));
+    Operation payment =
+        Operation.newBuilder()
+            .setReference(REFERENCE)
+            .setAmount(5000)
+            .setCurrency(currency)
+            .setOutcome(Outcome.APPROVED)
+            .setDetails(ObjectDetails.newBuilder().setDescription("stored").build().toByteString())
+            .setFingerprint(
+                new RequestFingerprinter(new SecretKeySpec(new byte[32], "HmacSHA256"))
+                    .computeFingerprint(
+                        MerchantIds.formatId(1),
+                        "key",
+                        PAYMENTS,
+                        RequestDecoder.decodeParameters(request)))
+            .build();
+    gateway.findResponse =
+        FindOperationResponse.newBuilder().setView(Operations.createView(payment)).build();
+  }
+
+  private JsonNode sendRequest(String method, String path, String form) {
+    gateway.sendRequest(method, path, form);
+    world.runFor(TimeUnit.SECONDS.toNanos(2));
+    return Json.MAPPER.readTree(gateway.responses.getLast().getBody());
+  }
+}
