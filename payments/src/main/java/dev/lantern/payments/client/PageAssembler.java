@@ -11,6 +11,7 @@ import dev.lantern.payments.proto.ReadOperations;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -22,7 +23,9 @@ final class PageAssembler {
   private final boolean isEventListing;
   private final int entryCount;
 
-  /** The operations within the query's limit, in the page's order. */
+  /** The entries within the query's limit, in the page's order. */
+  private final List<ListCursor> pageEntries;
+
   private final List<Long> references;
 
   PageAssembler(ListOperations query, List<ListCursor> entries) {
@@ -30,12 +33,14 @@ final class PageAssembler {
         entries.stream().filter(entry -> MerchantListings.isWithinBounds(query, entry)).toList();
     this.isEventListing = Operations.isEventListing(query.getListings(0));
     this.entryCount = matches.size();
-    this.references =
-        matches.stream()
-            .sorted(MerchantListings.getOrder(query))
-            .limit(query.getLimit())
-            .map(ListCursor::getReference)
-            .toList();
+    this.pageEntries =
+        matches.stream().sorted(MerchantListings.getOrder(query)).limit(query.getLimit()).toList();
+    this.references = pageEntries.stream().map(ListCursor::getReference).toList();
+  }
+
+  /** Returns the time of the page's newest entry, unless the page is empty. */
+  OptionalLong findNewestTimeMs() {
+    return pageEntries.stream().mapToLong(ListCursor::getTimeMs).max();
   }
 
   /** Returns each shard's read, with a share of the size limit in proportion to its entries. */

@@ -16,13 +16,15 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.replication.shard.ShardClient;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Reads from the payment shards' leaders, on one event loop. For each call exactly one of the two
@@ -66,6 +68,10 @@ public final class PaymentQueries {
   /**
    * Returns one page of one listing, or of several event listings. Every shard offers a page of
    * entries, and only the records of those that remain after the merge are read.
+   *
+   * <p>Any item of the page may become a cursor, so no shard may later add an entry before it. A
+   * shard whose journal time has not passed the page's newest item commits a later time, and lists
+   * again.
    */
   public void listOperations(
       ListOperations query, Consumer<OperationPage> onPage, Runnable onTimeout) {
@@ -73,10 +79,15 @@ public final class PaymentQueries {
         addressAllShards(query),
         ListEntries.getDefaultInstance(),
         lists ->
-            readPage(
-                query,
-                lists.stream().flatMap(list -> list.getEntriesList().stream()).toList(),
-                onPage,
+            callShards(
+                createFinalQueries(query, lists),
+                ListEntries.getDefaultInstance(),
+                finalLists ->
+                    readPage(
+                        query,
+                        mergeEntries(Stream.concat(lists.stream(), finalLists.stream())),
+                        onPage,
+                        onTimeout),
                 onTimeout),
         onTimeout);
   }
@@ -110,6 +121,33 @@ public final class PaymentQueries {
         onTimeout);
   }
 
+  /** Returns the second query for each shard that needs one; {@code lists} starts with shard 1. */
+  private static Map<Integer, ListOperations> createFinalQueries(
+      ListOperations query, List<ListEntries> lists) {
+    OptionalLong newestTimeMs =
+        new PageAssembler(query, mergeEntries(lists.stream())).findNewestTimeMs();
+    Map<Integer, ListOperations> queriesByShard = new TreeMap<>();
+    if (newestTimeMs.isEmpty()) {
+      return queriesByShard;
+    }
+    long endTimeMs = newestTimeMs.getAsLong() + 1;
+    ListOperations.Builder finalQuery = query.toBuilder().setMinJournalTimeMs(endTimeMs);
+    if (!query.hasOlderThan() || query.getOlderThan().getTimeMs() >= endTimeMs) {
+      finalQuery.setOlderThan(ListCursor.newBuilder().setTimeMs(endTimeMs));
+    }
+    for (int shard = 1; shard <= lists.size(); shard++) {
+      ListEntries list = lists.get(shard - 1);
+      if (list.hasJournalTimeMs() && list.getJournalTimeMs() < endTimeMs) {
+        queriesByShard.put(shard, finalQuery.build());
+      }
+    }
+    return queriesByShard;
+  }
+
+  private static List<ListCursor> mergeEntries(Stream<ListEntries> lists) {
+    return lists.flatMap(list -> list.getEntriesList().stream()).distinct().toList();
+  }
+
   private void findInShard(
       int shard,
       FindOperation query,
@@ -131,26 +169,27 @@ public final class PaymentQueries {
     return requests;
   }
 
+  /** Passes the responses on in the order of their shards. */
   private <R extends Message> void callShards(
       Map<Integer, ? extends Message> requestsByShard,
       R prototype,
       Consumer<List<R>> onResponses,
       Runnable onTimeout) {
-    List<Optional<R>> results = new ArrayList<>();
+    Map<Integer, Optional<R>> results = new TreeMap<>();
     Runnable finishIfComplete =
         () -> {
           if (results.size() < requestsByShard.size()) {
             return;
           }
-          if (results.contains(Optional.empty())) {
+          if (results.containsValue(Optional.empty())) {
             onTimeout.run();
           } else {
-            onResponses.accept(results.stream().flatMap(Optional::stream).toList());
+            onResponses.accept(results.values().stream().flatMap(Optional::stream).toList());
           }
         };
-    Consumer<Optional<R>> addResult =
-        result -> {
-          results.add(result);
+    BiConsumer<Integer, Optional<R>> addResult =
+        (shard, result) -> {
+          results.put(shard, result);
           finishIfComplete.run();
         };
     if (requestsByShard.isEmpty()) {
@@ -162,7 +201,7 @@ public final class PaymentQueries {
             request,
             prototype,
             TIMEOUT_NANOS,
-            response -> addResult.accept(Optional.of(response)),
-            () -> addResult.accept(Optional.empty())));
+            response -> addResult.accept(shard, Optional.of(response)),
+            () -> addResult.accept(shard, Optional.empty())));
   }
 }

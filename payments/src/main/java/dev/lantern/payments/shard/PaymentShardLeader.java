@@ -139,8 +139,9 @@ final class PaymentShardLeader implements ShardLeader {
     leadership.registerHandler(
         ReadOperations.getDefaultInstance(),
         (query, responder) -> responder.accept(queries.readOperations(query)));
-    leadership.registerConfirmedRead(
-        ListOperations.getDefaultInstance(), state.getListings()::findEntries);
+    leadership.registerHandler(
+        ListOperations.getDefaultInstance(),
+        new ListingService(state, leadership, proposer)::handleListOperations);
     leadership.registerConfirmedRead(
         GetBalance.getDefaultInstance(),
         query -> state.getLedger().getBalance(query.getMerchant()));

@@ -43,6 +43,14 @@ final class Proposer {
     leadership.proposeCommand(command.toByteString());
   }
 
+  /** Moves the journal clock forward to {@code timeMs}, unless it is already later. */
+  void advanceJournalClock(long timeMs) {
+    if (readJournalClock() < timeMs) {
+      baseTimeMs = timeMs;
+      baseNanos = scheduler.getMonotonicNanos();
+    }
+  }
+
   /** Returns the oldest proposal, which is the next command that the journal applies. */
   Proposal takeProposal() {
     return proposals.remove();

@@ -1,0 +1,61 @@
+package dev.lantern.payments.shard;
+
+import com.google.protobuf.Message;
+import dev.lantern.payments.proto.ListEntries;
+import dev.lantern.payments.proto.ListOperations;
+import dev.lantern.payments.proto.ShardCommand;
+import dev.lantern.replication.shard.Leadership;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Lists one shard's entries, with the committed journal time before which that list is final. A
+ * later leader continues from that time, whatever its own clock says.
+ */
+final class ListingService {
+  private record WaitingQuery(ListOperations query, Consumer<Message> responder) {}
+
+  private final AppliedState state;
+  private final Leadership leadership;
+  private final Proposer proposer;
+
+  /** Not empty exactly while one command that advances the journal time is uncommitted. */
+  private final List<WaitingQuery> waitingQueries = new ArrayList<>();
+
+  ListingService(AppliedState state, Leadership leadership, Proposer proposer) {
+    this.state = state;
+    this.leadership = leadership;
+    this.proposer = proposer;
+  }
+
+  void handleListOperations(ListOperations query, Consumer<Message> responder) {
+    long minTimeMs = query.getMinJournalTimeMs();
+    if (minTimeMs == 0) {
+      leadership.confirmLeadership(() -> responder.accept(findEntries(query)));
+    } else if (state.getJournalTimeMs() >= minTimeMs) {
+      // These entries are final, so even a deposed leader has all of them (R7).
+      responder.accept(findEntries(query));
+    } else {
+      proposer.advanceJournalClock(minTimeMs);
+      waitingQueries.add(new WaitingQuery(query, responder));
+      if (waitingQueries.size() == 1) {
+        // In every format this command has no effect besides its time.
+        proposer.proposeCommand(
+            ShardCommand.newBuilder().setSkippedSequenceCount(0), _ -> resumeQueries());
+      }
+    }
+  }
+
+  private void resumeQueries() {
+    List<WaitingQuery> queries = List.copyOf(waitingQueries);
+    waitingQueries.clear();
+    queries.forEach(waiting -> handleListOperations(waiting.query(), waiting.responder()));
+  }
+
+  private ListEntries findEntries(ListOperations query) {
+    return state.getListings().findEntries(query).toBuilder()
+        .setJournalTimeMs(state.getJournalTimeMs())
+        .build();
+  }
+}
