@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lantern.common.runtime.Location;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Every system clock of the active site is wrong. */
+/** The system clocks of the active site, or of every location, are wrong. */
 final class WrongClockTest {
   private final SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1);
 
@@ -33,6 +35,37 @@ final class WrongClockTest {
     fixture.runFor(Duration.ofMinutes(2));
 
     assertThat(fixture.getSentCalls(REVERSE)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"P30D", "-P30D"})
+  void keepsAuthorizationsAndDatesAcrossABriefStepOfAllClocks(Duration error) {
+    assertThat(fixture.createAuthorizations(20)).isNotEmpty();
+
+    fixture.setAllClockErrors(error.toMillis());
+    fixture.runFor(Duration.ofSeconds(4));
+    fixture.startPayments(20);
+    fixture.runFor(Duration.ofSeconds(4));
+    fixture.setAllClockErrors(0);
+    fixture.runFor(Duration.ofMinutes(2));
+    fixture.startPayments(20);
+
+    assertThat(fixture.getSentCalls(REVERSE)).isEmpty();
+    assertThat(fixture.getSentCalls(AUTHORIZE))
+        .hasSize(60)
+        .allSatisfy(sent ->
+            assertThat(sent.call().getAuthorize().getOperation().getCreatedAtMs())
+                .isBetween(sent.timeMs() - 1_000, sent.timeMs()));
+  }
+
+  @Test
+  void expiresAuthorizationsWhenAllClocksStayAhead() {
+    int approvalCount = fixture.createAuthorizations(20).size();
+
+    fixture.setAllClockErrors(Duration.ofDays(8).toMillis());
+    fixture.runFor(Duration.ofMinutes(3));
+
+    assertThat(fixture.getSentCalls(REVERSE)).isNotEmpty().hasSize(approvalCount);
   }
 
   private void setClockError(Duration error) {

@@ -17,6 +17,7 @@ public final class WallClock {
   private final LongSupplier systemClock;
   private final LongSupplier monotonicClock;
   private volatile @Nullable Reference reference;
+  private @Nullable StepFilter stepFilter;
 
   /** {@code systemClock} returns milliseconds, and {@code monotonicClock} nanoseconds. */
   public WallClock(LongSupplier systemClock, LongSupplier monotonicClock) {
@@ -34,6 +35,22 @@ public final class WallClock {
   /** Returns the system clock without correction. */
   public long getSystemMillis() {
     return systemClock.getAsLong();
+  }
+
+  /**
+   * Returns this process's vote on the cluster's time: the system clock, without a step that is
+   * still recent. A brief step of all clocks therefore changes no node's time. Call it
+   * periodically.
+   */
+  public synchronized long sampleSteadyMillis() {
+    long systemMillis = getSystemMillis();
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(monotonicClock.getAsLong());
+    if (stepFilter == null) {
+      stepFilter = new StepFilter(systemMillis - nowMillis, nowMillis);
+    }
+    boolean isConfirmed =
+        reference != null && Math.abs(computeErrorMillis(systemMillis)) <= TOLERANCE_MILLIS;
+    return nowMillis + stepFilter.filterOffset(systemMillis - nowMillis, nowMillis, isConfirmed);
   }
 
   /** Returns how far the system clock is ahead of the reference time, or 0 without one. */

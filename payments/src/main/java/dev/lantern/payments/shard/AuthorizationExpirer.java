@@ -2,6 +2,7 @@ package dev.lantern.payments.shard;
 
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.common.runtime.WallClock;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.TableKeys;
 import dev.lantern.payments.proto.IntentCommand;
@@ -60,7 +61,7 @@ final class AuthorizationExpirer {
 
   private void expireAuthorizations(long firstSequence) {
     boolean canWrite = !leadership.isAtCapacity() && !leadership.getClusterView().getRecoveryHold();
-    long maxCreatedAtMs = proposer.readJournalClock() - LIFETIME_MS;
+    long maxCreatedAtMs = readEarliestClockMs() - LIFETIME_MS;
     List<Long> sequences =
         canWrite ? findSequences(firstSequence, maxCreatedAtMs, BATCH_SIZE) : List.of();
     for (long sequence : sequences) {
@@ -72,6 +73,12 @@ final class AuthorizationExpirer {
     } else {
       timer = scheduleNextPass();
     }
+  }
+
+  /** A cancellation is irreversible, so it waits for whichever clock is furthest behind. */
+  private long readEarliestClockMs() {
+    WallClock clock = scheduler.getWallClock();
+    return Math.min(clock.getMillis(), clock.getSystemMillis());
   }
 
   /** Sequence order is creation order, so the scan ends at the first newer authorization. */

@@ -83,7 +83,7 @@ final class WitnessLink {
             .setIncarnation(incarnation)
             .setFormatVersion(ClusterFormat.CURRENT)
             .setSentNanos(scheduler.getMonotonicNanos())
-            .setSystemTimeMillis(scheduler.getWallClock().getSystemMillis())
+            .setSystemTimeMillis(scheduler.getWallClock().sampleSteadyMillis())
             .setViewRevision(view.getRevision())
             .addAllSilentWitnesses(responses.getSilentNodes())
             .build());

@@ -42,7 +42,7 @@ final class ClockQuorum {
 
   /** Recomputes the agreed time, and makes it the reference of this witness's own clock. */
   void updateAgreement() {
-    recordReading(witness, scheduler.getWallClock().getSystemMillis());
+    recordReading(witness, scheduler.getWallClock().sampleSteadyMillis());
     long oldestMillis = getMonotonicMillis() - READING_LIFETIME_MILLIS;
     readingsByNode.values().removeIf(reading -> reading.receivedMillis() < oldestMillis);
     long[] offsets =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.lantern.testkit.SimulatedProcess;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,12 +58,31 @@ final class ClockQuorumTest {
   }
 
   @Test
-  void followsACorrectionOfAllClocks() {
+  void followsAStepOfAllClocksThatLasts() {
     setClockErrors("", Duration.ofHours(1));
 
+    checkClocksFor("", 30_000);
     cluster.runFor(1_000);
 
     assertThat(getErrorMillis("a-store-1")).isEqualTo(Duration.ofHours(1).toMillis());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"P30D", "-P30D", "PT5S"})
+  void ignoresABriefStepOfAllClocksAlsoOnNodesThatRestart(Duration error) {
+    setClockErrors("", error);
+    checkClocksFor("", 2_000);
+    for (String node : List.of("witness-2", "a-store-1", "b-gateway-1")) {
+      cluster.killNodes(node);
+      cluster.startNodes(node);
+      setClockErrors(node, error);
+    }
+    cluster.runFor(500);
+    checkClocksFor("", 6_000);
+
+    setClockErrors("", Duration.ZERO);
+
+    checkClocksFor("", 40_000);
   }
 
   private void setClockErrors(String prefix, Duration error) {
