@@ -55,6 +55,8 @@ public final class WitnessGroup {
   private @Nullable Address leader;
   // A vote or a vote request, held back until the promised term is durable.
   private @Nullable Runnable deferredSend;
+  // The term for which this process asked for votes and has not won. A late vote still counts.
+  private long candidateTerm;
   private int silentTickCount;
   private int electionTickCount;
   private long committedRevisionInTerm;
@@ -131,8 +133,10 @@ public final class WitnessGroup {
   private void runTick() {
     if (!recovery.isComplete()) {
       recovery.advanceRecovery(peers);
+    } else if (deferredSend != null) {
+      // A new term would need another write, and with a slow disk no election would ever end.
+      silentTickCount = 0;
     } else if (++silentTickCount >= (isLeader() ? STEP_DOWN_TICKS : electionTickCount)) {
-
       enterPhase(Phase.PRE_CANDIDATE);
       requestVotes(acceptor.getTerm() + 1, true);
     } else if (isLeader()) {
@@ -148,8 +152,11 @@ public final class WitnessGroup {
 
   private void handleVoteRequest(Address source, GroupVoteRequest request) {
     if (request.getTerm() <= acceptor.getTerm()) {
-      // Tells a lagging candidate which term to exceed.
-      sendAppendResponse(source);
+      // Tells a lagging candidate which term to exceed. Ahead of a vote request, that would make it
+      // promise the term without voting.
+      if (deferredSend == null) {
+        sendAppendResponse(source);
+      }
       return;
     }
     GroupVote.Builder vote =
@@ -158,7 +165,8 @@ public final class WitnessGroup {
       enterTerm(request.getTerm(), Phase.FOLLOWER);
       vote.setAccepted(acceptor.getRecord().getAccepted());
       deferredSend = () -> network.send(source, vote.build());
-    } else if (leader == null || (!isLeader() && silentTickCount >= MIN_ELECTION_TICKS - 1)) {
+    } else if (deferredSend == null
+        && (leader == null || (!isLeader() && silentTickCount >= MIN_ELECTION_TICKS - 1))) {
       network.send(source, vote.build());
     }
   }
@@ -168,9 +176,11 @@ public final class WitnessGroup {
     if (vote.getIsPreVote()) {
       if (phase == Phase.PRE_CANDIDATE && term == acceptor.getTerm() + 1) {
         enterTerm(term, Phase.CANDIDATE);
+        candidateTerm = term;
         deferredSend = () -> requestVotes(term, false);
       }
-    } else if (phase == Phase.CANDIDATE && term == acceptor.getTerm() && acceptor.isTermDurable()) {
+    } else if (term == candidateTerm && term == acceptor.getTerm() && acceptor.isTermDurable()) {
+      candidateTerm = 0;
       acceptor.mergeProposal(vote.getAccepted());
       enterPhase(Phase.LEADER);
       leader = network.getLocalAddress();

@@ -8,7 +8,11 @@ import java.util.List;
 public interface Disk {
   List<String> listFiles() throws IOException;
 
-  /** Returns up to {@code length} bytes from {@code offset}; fewer only at the end of the file. */
+  /**
+   * Returns up to {@code length} bytes from {@code offset}; fewer only at the end of the file.
+   *
+   * @throws CorruptJournalException if the device cannot read them
+   */
   ByteBuffer readBytes(String name, long offset, int length) throws IOException;
 
   /** Writes the remaining bytes of {@code bytes}, creating the file if it is absent. */

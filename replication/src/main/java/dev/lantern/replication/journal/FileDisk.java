@@ -3,6 +3,7 @@ package dev.lantern.replication.journal;
 import dev.lantern.common.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,9 +44,16 @@ public final class FileDisk implements Disk {
   public ByteBuffer readBytes(String name, long offset, int length) throws IOException {
     try (FileChannel channel = FileChannel.open(directory.resolve(name))) {
       ByteBuffer bytes = ByteBuffer.allocate(Math.clamp(channel.size() - offset, 0, length));
-      int readCount = 0;
-      while (bytes.hasRemaining() && readCount >= 0) {
-        readCount = channel.read(bytes, offset + bytes.position());
+      try {
+        int readCount = 0;
+        while (bytes.hasRemaining() && readCount >= 0) {
+          readCount = channel.read(bytes, offset + bytes.position());
+        }
+      } catch (ClosedChannelException e) {
+        throw e;
+      } catch (IOException e) {
+        // The file is open, so neither permissions nor the process's limits are the cause.
+        throw new CorruptJournalException(name, offset, length, e);
       }
       return bytes.flip();
     }

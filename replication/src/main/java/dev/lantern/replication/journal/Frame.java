@@ -6,6 +6,7 @@ import dev.lantern.replication.proto.Entry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one group commit: salt, length, CRC-32C, records. A frame is written only after
@@ -52,8 +53,29 @@ final class Frame {
     return frame.putLong(salt).putInt(length).putInt(checksum).rewind();
   }
 
+  /** Returns the length in the header at {@code position}, or 0 if it lacks {@code salt}. */
+  static int getRecordsLength(ByteBuffer source, int position, long salt) {
+    boolean hasHeader =
+        source.limit() - position >= HEADER_BYTES && source.getLong(position) == salt;
+    return hasHeader ? source.getInt(position + Long.BYTES) : 0;
+  }
+
+  /**
+   * Returns the records of the frame at {@code position} of {@code source}, or null unless that is
+   * a valid frame for {@code offset} in the segment with {@code salt}.
+   */
+  static @Nullable ByteBuffer decode(ByteBuffer source, int position, long salt, long offset) {
+    int length = getRecordsLength(source, position, salt);
+    if (length <= 0 || length > source.limit() - position - HEADER_BYTES) {
+      return null;
+    }
+    ByteBuffer records = source.slice(position + HEADER_BYTES, length);
+    int checksum = source.getInt(position + Long.BYTES + Integer.BYTES);
+    return computeChecksum(records, offset) == checksum ? records : null;
+  }
+
   /** Covers the frame's {@code offset} too, to detect a write that reached the wrong sector. */
-  static int computeChecksum(ByteBuffer records, long offset) {
+  private static int computeChecksum(ByteBuffer records, long offset) {
     return Checksums.computeCrc32c(records) ^ Long.hashCode(offset);
   }
 

@@ -7,9 +7,10 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -49,20 +50,32 @@ public final class Journal {
     void run() throws IOException;
   }
 
+  /** A disk that writes 10 MB a second is slow, but has not stalled. */
+  private static final long MAX_WRITE_NANOS_PER_BYTE = 100;
+
+  private static final int CACHED_SEGMENT_COUNT = 2;
+  private static final long CACHE_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final Environment environment;
   private final Settings settings;
   private final SegmentFiles files;
+  private final BlockReader reader;
   private final SortedMap<Integer, LogIndex> indexesByShard;
 
   private Frame openFrame = new Frame();
   private Frame writtenFrame = new Frame();
   private SegmentHeader openSegment;
+  private Block openBlock;
   private long openFrameOffset;
   private List<Runnable> openFrameCallbacks = new ArrayList<>();
   private boolean isWriting;
-  private long writeStartNanos;
+  private long writeDueNanos;
+  private OptionalLong lastReadNanos = OptionalLong.empty();
   private long removedBeforeSequence;
   private long spareRequestSequence;
+
+  /** Confined to the background thread. */
+  private boolean isLoadScheduled;
 
   /**
    * The oldest segment that recovery needs if it loses the rewinds in the open segment. Damage can
@@ -75,8 +88,11 @@ public final class Journal {
     this.environment = environment;
     this.settings = settings;
     long randomId = environment.random().nextLong();
-    JournalRecovery recovery = JournalRecovery.recover(environment.disk(), randomId);
+    JournalRecovery recovery =
+        JournalRecovery.recover(environment.disk(), settings.segmentBytes(), randomId);
     this.files = new SegmentFiles(environment.disk(), recovery.segments);
+    this.reader =
+        new BlockReader(environment.disk(), files, CACHED_SEGMENT_COUNT * settings.segmentBytes());
     this.indexesByShard = recovery.indexesByShard;
     this.openSegment =
         recovery.segments.isEmpty()
@@ -108,21 +124,29 @@ public final class Journal {
     return new ShardLog(this, shard, index, loop, settings.cacheBytes());
   }
 
-  /** Starts a write unless one is in progress, so that {@link #getStallNanos} sees a hung disk. */
+  /**
+   * Starts a write unless one is in progress, so that {@link #getStallNanos} sees a hung disk. Also
+   * frees the cached blocks once reads have ended.
+   */
   public synchronized void probeDisk() {
+    if (lastReadNanos.isPresent()
+        && environment.clock().getAsLong() - lastReadNanos.getAsLong() > CACHE_IDLE_TIMEOUT_NANOS) {
+      lastReadNanos = OptionalLong.empty();
+      environment.background().execute(reader::clearCache);
+    }
     if (!isWriting) {
       openFrame.addRecord(JournalRecord.Type.PROBE, 0, 0, 0);
       syncRecords(() -> {});
     }
   }
 
-  /** Returns how long the write in progress has taken, or 0. */
+  /** Returns how much longer the write in progress has taken than its size explains, or 0. */
   public synchronized long getStallNanos() {
-    return isWriting ? environment.clock().getAsLong() - writeStartNanos : 0;
+    return isWriting ? Math.max(0, environment.clock().getAsLong() - writeDueNanos) : 0;
   }
 
   synchronized void appendEntry(int shard, LogIndex index, Entry entry) {
-    index.addEntry(entry.getTerm(), entry.getSerializedSize(), openSegment, openFrameOffset);
+    index.addEntry(entry.getTerm(), entry.getSerializedSize(), openBlock);
     openFrame.addEntry(shard, index.getLastIndex(), entry);
   }
 
@@ -151,25 +175,34 @@ public final class Journal {
     }
   }
 
-  /** Passes the entries, or none if their segment was removed, to {@code onRead} in background. */
-  void readEntries(int shard, List<Extent> extents, long fromIndex, Consumer<List<Entry>> onRead) {
+  /** Completes {@code read} on the background thread. Its entries must be durable. */
+  synchronized void startRead(EntryRead read, List<Block> followingBlocks) {
+    lastReadNanos = OptionalLong.of(environment.clock().getAsLong());
     executeIo(
         environment.background(),
         () -> {
-          List<Entry> entries = new ArrayList<>();
-          if (files.containsSegment(extents.getFirst().segment())) {
-            for (Extent extent : extents) {
-              entries.addAll(
-                  extent.readEntries(environment.disk(), shard, fromIndex + entries.size()));
-            }
-          }
-          onRead.accept(entries);
+          reader.addRead(read, followingBlocks);
+          continueReads();
         });
+  }
+
+  /** Takes one task for each block, so that reads that arrive meanwhile can share the next. */
+  private void continueReads() {
+    if (!isLoadScheduled && reader.hasBlocksToLoad()) {
+      isLoadScheduled = true;
+      executeIo(
+          environment.background(),
+          () -> {
+            isLoadScheduled = false;
+            reader.loadNextBlock();
+            continueReads();
+          });
+    }
   }
 
   private void startWrite() {
     isWriting = true;
-    writeStartNanos = environment.clock().getAsLong();
+    writeDueNanos = environment.clock().getAsLong();
     executeIo(environment.writer(), this::writeFrame);
   }
 
@@ -204,8 +237,9 @@ public final class Journal {
     }
     ClosedFrame closed =
         new ClosedFrame(
-            openSegment,
+            openBlock,
             openFrameOffset,
+            openFrameOffset + openFrame.getLength(),
             openFrameCallbacks,
             Math.min(oldestSequence, rewoundSequence));
     Frame reusedFrame = writtenFrame;
@@ -213,7 +247,9 @@ public final class Journal {
     openFrame = reusedFrame;
     openFrame.clear();
     openFrameCallbacks = new ArrayList<>();
-    openFrameOffset += writtenFrame.getLength();
+    openFrameOffset = closed.endOffset();
+    openBlock = openBlock.selectBlockFor(openFrameOffset, settings.segmentBytes());
+    writeDueNanos += writtenFrame.getLength() * MAX_WRITE_NANOS_PER_BYTE;
     // Ending the segment early frees the disk space of a log replica that has become idle.
     if (openFrameOffset >= settings.segmentBytes() || rewoundSequence < oldestSequence) {
       startSegment();
@@ -222,6 +258,7 @@ public final class Journal {
   }
 
   private void completeFrame(ClosedFrame frame) {
+    frame.block().setEndOffset(frame.endOffset());
     frame.callbacks().forEach(Runnable::run);
     // A segment is removed only after the rewinds that made it obsolete are durable.
     if (frame.oldestSequence() > removedBeforeSequence) {
@@ -262,6 +299,7 @@ public final class Journal {
             environment.random().nextLong(),
             openFrameOffset);
     openFrameOffset = SegmentHeader.BYTES;
+    openBlock = new Block(openSegment, openFrameOffset);
     indexesByShard.forEach((shard, index) -> {
       addLastPositionRecord(shard, index);
       addPromiseRecord(shard, index);
@@ -289,5 +327,9 @@ public final class Journal {
   }
 
   private record ClosedFrame(
-      SegmentHeader segment, long offset, List<Runnable> callbacks, long oldestSequence) {}
+      Block block, long offset, long endOffset, List<Runnable> callbacks, long oldestSequence) {
+    SegmentHeader segment() {
+      return block.getSegment();
+    }
+  }
 }

@@ -20,20 +20,26 @@ final class JournalRecovery {
   final List<SegmentHeader> segments = new ArrayList<>();
   long lastSegmentLength;
 
-  private JournalRecovery() {}
+  private final long segmentBytes;
+
+  private JournalRecovery(long segmentBytes) {
+    this.segmentBytes = segmentBytes;
+  }
 
   /**
-   * Replays the segments, dropping a torn last frame. A journal with any other damage is renamed
-   * for an operator to inspect and the result is empty, so the node rejoins with a new disk id.
+   * Replays the segments, dropping a torn last frame. A journal with any other damage, or an
+   * unreadable sector, is renamed for an operator to inspect and the result is empty, so the node
+   * rejoins with a new disk id.
    */
-  static JournalRecovery recover(Disk disk, long quarantineId) throws IOException {
+  static JournalRecovery recover(Disk disk, long segmentBytes, long quarantineId)
+      throws IOException {
     List<String> fileNames =
         disk.listFiles().stream()
             .filter(name -> name.endsWith(SegmentHeader.FILE_SUFFIX))
             .sorted()
             .toList();
     try {
-      JournalRecovery recovery = new JournalRecovery();
+      JournalRecovery recovery = new JournalRecovery(segmentBytes);
       recovery.replaySegments(disk, fileNames);
       return recovery;
     } catch (CorruptJournalException e) {
@@ -47,7 +53,7 @@ final class JournalRecovery {
         }
       }
       disk.deleteFile(QUARANTINE_MARKER);
-      return new JournalRecovery();
+      return new JournalRecovery(segmentBytes);
     }
   }
 
@@ -63,7 +69,7 @@ final class JournalRecovery {
       long expectedLength = segments.get(i + 1).previousLength();
       long length = replayFrames(disk, segments.get(i), expectedLength);
       if (length != expectedLength) {
-        throw createDamageException(segments.get(i), length);
+        throw CorruptJournalException.forOffset(segments.get(i), length);
       }
     }
     if (!segments.isEmpty()) {
@@ -72,8 +78,8 @@ final class JournalRecovery {
       disk.syncFile(last.getFileName());
       lastSegmentLength = replayFrames(disk, last, Long.MAX_VALUE);
       if (lastSegmentLength == SegmentHeader.BYTES
-          || new SegmentReader(disk, last).hasFrameAfter(lastSegmentLength)) {
-        throw createDamageException(last, lastSegmentLength);
+          || new SegmentReader(disk, last, Long.MAX_VALUE).hasFrameAfter(lastSegmentLength)) {
+        throw CorruptJournalException.forOffset(last, lastSegmentLength);
       }
     }
   }
@@ -86,25 +92,25 @@ final class JournalRecovery {
 
   /** Returns the offset at which the valid frames end. */
   private long replayFrames(Disk disk, SegmentHeader segment, long endOffset) throws IOException {
-    SegmentReader reader = new SegmentReader(disk, segment);
+    SegmentReader reader = new SegmentReader(disk, segment, endOffset);
     long offset = SegmentHeader.BYTES;
+    Block block = new Block(segment, offset);
     while (offset < endOffset) {
-      long frameOffset = offset;
-      long nextOffset =
-          reader.visitFrame(offset, record -> replayRecord(record, segment, frameOffset));
+      Block frameBlock = block;
+      long nextOffset = reader.visitFrame(offset, record -> replayRecord(record, frameBlock));
       if (nextOffset < 0) {
         break;
       }
       offset = nextOffset;
+      block.setEndOffset(offset);
+      block = block.selectBlockFor(offset, segmentBytes);
     }
     return offset;
   }
 
-  private void replayRecord(JournalRecord record, SegmentHeader segment, long frameOffset) {
+  private void replayRecord(JournalRecord record, Block block) {
     switch (record.type()) {
-      case ENTRY ->
-          getIndex(record)
-              .addEntry(record.term(), record.payload().remaining(), segment, frameOffset);
+      case ENTRY -> getIndex(record).addEntry(record.term(), record.payload().remaining(), block);
       case REWIND -> getIndex(record).rewindTo(record.index(), record.term());
       case PROMISE -> getIndex(record).setPromise(record.term(), record.index());
       case PROBE -> {}
@@ -113,10 +119,5 @@ final class JournalRecovery {
 
   private LogIndex getIndex(JournalRecord record) {
     return indexesByShard.computeIfAbsent(record.shard(), unusedShard -> new LogIndex());
-  }
-
-  private static CorruptJournalException createDamageException(SegmentHeader segment, long offset) {
-    return new CorruptJournalException(
-        "Segment " + segment.getFileName() + " is damaged at offset " + offset);
   }
 }

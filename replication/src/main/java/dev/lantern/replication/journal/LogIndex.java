@@ -49,14 +49,17 @@ final class LogIndex {
 
   /** Returns the sequence of the oldest segment in use, or {@link Long#MAX_VALUE}. */
   long getOldestSegment() {
-    return extents.isEmpty() ? Long.MAX_VALUE : extents.getFirst().segment().sequence();
+    return extents.isEmpty() ? Long.MAX_VALUE : extents.getFirst().getSegmentSequence();
   }
 
-  /** Returns the extents from the one that holds {@code index}, until they exceed the limit. */
-  List<Extent> getExtentsFrom(long index, long maxBytes) {
-    int first = findExtent(index);
+  /**
+   * Returns the extents that hold {@code fromIndex} to {@code toIndex}, until a limit is reached.
+   */
+  List<Extent> getExtents(long fromIndex, long toIndex, long maxBytes, int maxCount) {
+    int first = findExtent(fromIndex);
     int end = first + 1;
-    for (long total = 0; end < extents.size() && total < maxBytes; end++) {
+    int maxEnd = Math.min(first + maxCount, findExtent(toIndex) + 1);
+    for (long total = extents.get(first).byteCount(); end < maxEnd && total < maxBytes; end++) {
       total += extents.get(end).byteCount();
     }
     return List.copyOf(extents.subList(first, end));
@@ -67,16 +70,13 @@ final class LogIndex {
     acceptedVersion = version;
   }
 
-  void addEntry(long term, int length, SegmentHeader segment, long frameOffset) {
+  void addEntry(long term, int length, Block block) {
     long index = getLastIndex() + 1;
     Extent last = extents.isEmpty() ? null : extents.getLast();
-    if (last != null
-        && last.term() == term
-        && last.segment().sequence() == segment.sequence()
-        && frameOffset - last.offset() < Extent.MAX_SPAN_BYTES) {
+    if (last != null && last.term() == term && last.block() == block) {
       extents.set(extents.size() - 1, last.withLastIndex(index, length));
     } else {
-      extents.add(new Extent(segment, frameOffset, term, index, index, length));
+      extents.add(new Extent(block, term, index, index, length));
     }
     byteCount += length;
   }
@@ -100,7 +100,7 @@ final class LogIndex {
     int count = 0;
     while (count < extents.size()
         && extents.get(count).lastIndex() <= index
-        && extents.get(count).segment().sequence() < sequence) {
+        && extents.get(count).getSegmentSequence() < sequence) {
       count++;
     }
     if (count > 0) {

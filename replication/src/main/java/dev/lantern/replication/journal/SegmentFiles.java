@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 final class SegmentFiles {
   private static final String SPARE_FILE = "spare";
   private static final String NEW_FILE = "new";
-  private static final String BLANK_FILE = "blank";
+  private static final String PREALLOCATED_FILE = "blank";
 
   /** Small enough that the journal's own fsyncs do not queue behind one write of zeros. */
   private static final int ZERO_CHUNK_BYTES = 256 * 1024;
@@ -26,7 +26,7 @@ final class SegmentFiles {
   private volatile boolean hasSpareFile;
 
   /** Background thread: the zeros written so far. */
-  private long blankFileBytes;
+  private long preallocatedBytes;
 
   SegmentFiles(Disk disk, Collection<SegmentHeader> segments) throws IOException {
     this.disk = disk;
@@ -69,14 +69,14 @@ final class SegmentFiles {
     if (hasSpareFile) {
       return true;
     }
-    if (blankFileBytes < segmentBytes) {
-      int length = (int) Math.min(ZERO_CHUNK_BYTES, segmentBytes - blankFileBytes);
-      disk.writeZeros(BLANK_FILE, blankFileBytes, length);
-      blankFileBytes += length;
+    if (preallocatedBytes < segmentBytes) {
+      int length = (int) Math.min(ZERO_CHUNK_BYTES, segmentBytes - preallocatedBytes);
+      disk.writeZeros(PREALLOCATED_FILE, preallocatedBytes, length);
+      preallocatedBytes += length;
       return false;
     }
-    disk.renameFile(BLANK_FILE, SPARE_FILE);
-    blankFileBytes = 0;
+    disk.renameFile(PREALLOCATED_FILE, SPARE_FILE);
+    preallocatedBytes = 0;
     hasSpareFile = true;
     return true;
   }

@@ -3,7 +3,6 @@ package dev.lantern.replication.journal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Reads and verifies the frames of one segment through a read-ahead buffer. */
 final class SegmentReader {
@@ -12,10 +11,13 @@ final class SegmentReader {
   private final Disk disk;
   private final SegmentHeader header;
   private final String fileName;
+  private final long endOffset;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
   private long bufferOffset;
 
-  SegmentReader(Disk disk, SegmentHeader header) {
+  /** Reads nothing from {@code endOffset} on, where a bad sector would do no harm. */
+  SegmentReader(Disk disk, SegmentHeader header, long endOffset) {
+    this.endOffset = endOffset;
     this.disk = disk;
     this.header = header;
     this.fileName = header.getFileName();
@@ -27,13 +29,17 @@ final class SegmentReader {
    * @return the offset of the next frame, or -1 if there is no valid frame at {@code offset}
    */
   long visitFrame(long offset, Consumer<JournalRecord> visitor) throws IOException {
-    ByteBuffer frameHeader = readExactly(offset, Frame.HEADER_BYTES);
-    if (frameHeader == null || frameHeader.getLong() != header.salt()) {
+    if (!loadBytes(offset, Frame.HEADER_BYTES)) {
       return -1;
     }
-    int length = frameHeader.getInt();
-    ByteBuffer records = length <= 0 ? null : readExactly(offset + Frame.HEADER_BYTES, length);
-    if (records == null || Frame.computeChecksum(records, offset) != frameHeader.getInt()) {
+    int length = Frame.getRecordsLength(buffer, (int) (offset - bufferOffset), header.salt());
+    if (length <= 0
+        || length > Integer.MAX_VALUE - Frame.HEADER_BYTES
+        || !loadBytes(offset, Frame.HEADER_BYTES + length)) {
+      return -1;
+    }
+    ByteBuffer records = Frame.decode(buffer, (int) (offset - bufferOffset), header.salt(), offset);
+    if (records == null) {
       return -1;
     }
     while (records.hasRemaining()) {
@@ -53,13 +59,10 @@ final class SegmentReader {
     return false;
   }
 
-  private @Nullable ByteBuffer readExactly(long offset, int length) throws IOException {
-    return loadBytes(offset, length) ? buffer.slice((int) (offset - bufferOffset), length) : null;
-  }
-
   private boolean loadBytes(long offset, int length) throws IOException {
     if (offset < bufferOffset || offset + length > bufferOffset + buffer.limit()) {
-      buffer = disk.readBytes(fileName, offset, Math.max(length, READ_AHEAD_BYTES));
+      int readLength = Math.clamp(endOffset - offset, 0, Math.max(length, READ_AHEAD_BYTES));
+      buffer = disk.readBytes(fileName, offset, readLength);
       bufferOffset = offset;
     }
     return offset + length <= bufferOffset + buffer.limit();

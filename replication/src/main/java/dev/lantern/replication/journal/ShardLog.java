@@ -5,6 +5,7 @@ import dev.lantern.replication.proto.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -15,6 +16,12 @@ import org.agrona.collections.Long2ObjectHashMap;
 public final class ShardLog {
   private static final int MAX_READ_BYTES = 512 * 1024;
 
+  /**
+   * Bounds what one read of every shard returns in all, whatever their number, and keeps the shards
+   * close enough together to share cached blocks.
+   */
+  private static final int MAX_READ_BLOCK_COUNT = Block.COUNT_PER_SEGMENT / 2;
+
   private final Journal journal;
   private final int shard;
   private final LogIndex index;
@@ -24,6 +31,7 @@ public final class ShardLog {
   /** The entries from {@code firstCachedIndex} through the last index. */
   private final Long2ObjectHashMap<Entry> cache = new Long2ObjectHashMap<>();
 
+  private final AtomicLong readProgress = new AtomicLong();
   private long firstCachedIndex;
   private long cacheBytes;
   private long changeCount;
@@ -81,6 +89,11 @@ public final class ShardLog {
   /** Returns the size of the entries in memory, which include all that are not yet released. */
   public long getCacheBytes() {
     return cacheBytes;
+  }
+
+  /** Returns a number that grows while a read of this log waits for a disk that is delivering. */
+  public long getReadProgress() {
+    return readProgress.get();
   }
 
   public boolean isDurable() {
@@ -160,7 +173,12 @@ public final class ShardLog {
       onRead.accept(entries);
       return;
     }
-    List<Extent> extents = index.getExtentsFrom(fromIndex, MAX_READ_BYTES);
+    List<Extent> extents = findExtents(fromIndex, toIndex);
+    List<Block> followingBlocks =
+        findExtents(extents.getLast().lastIndex() + 1, Math.min(toIndex, firstCachedIndex - 1))
+            .stream()
+            .map(Extent::block)
+            .toList();
     long initialRewindCount = rewindCount;
     Consumer<List<Entry>> deliverOnLoop =
         entries ->
@@ -170,7 +188,15 @@ public final class ShardLog {
               long count = isCurrent ? Math.min(entries.size(), toIndex - fromIndex + 1) : 0;
               onRead.accept(entries.subList(0, (int) count));
             });
-    sync(() -> journal.readEntries(shard, extents, fromIndex, deliverOnLoop));
+    EntryRead read = new EntryRead(shard, extents, fromIndex, readProgress, deliverOnLoop);
+    sync(() -> journal.startRead(read, followingBlocks));
+  }
+
+  /** Returns the extents for one read, or none if {@code fromIndex} is above {@code toIndex}. */
+  private List<Extent> findExtents(long fromIndex, long toIndex) {
+    return fromIndex > toIndex
+        ? List.of()
+        : index.getExtents(fromIndex, toIndex, MAX_READ_BYTES, MAX_READ_BLOCK_COUNT);
   }
 
   private void evictEntry(long entryIndex) {

@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** The first steps of R5: seal the old in-sync set, then adopt the best sealed log. */
 final class Election {
@@ -32,6 +33,10 @@ final class Election {
   private final Fetcher fetcher;
   private final Runnable onAdopted;
   private final Map<Member, LogSummary> sealedLogs = new LinkedHashMap<>();
+
+  /** These have no part in the choice of the log, but can be further sources of it. */
+  private final Map<Member, LogSummary> lateSealedLogs = new LinkedHashMap<>();
+
   private ShardConfiguration configuration;
   private Phase phase = Phase.SEALING;
   private int graceTicks;
@@ -68,10 +73,12 @@ final class Election {
   }
 
   void handleTick() {
-    stallTicks++;
     if (phase != Phase.SEALING) {
+      stallTicks = fetcher.getStallTicks();
       return;
     }
+    // The witnesses judge this node's own disk by its report.
+    stallTicks = context.log().isDurable() ? stallTicks + 1 : 0;
     sendSeals();
     if (evaluateQuorum() == SealQuorum.RESTARTED_MEMBERS) {
       graceTicks++;
@@ -84,6 +91,8 @@ final class Election {
     if (phase == Phase.SEALING) {
       sealedLogs.put(process, summary);
       adoptIfSealed();
+    } else {
+      lateSealedLogs.put(process, summary);
     }
   }
 
@@ -122,10 +131,13 @@ final class Election {
         };
     if (isSealed && sealedLogs.containsKey(context.getSelf())) {
       phase = Phase.COPYING;
+      // Entries that are known to be committed are applied as they arrive, and leave memory.
       Map.Entry<Member, LogSummary> best =
           Collections.max(
               sealedLogs.entrySet(),
-              Comparator.comparing(sealed -> sealed.getValue().getLast(), LOG_ORDER));
+              Map.Entry.comparingByValue(
+                  Comparator.comparing(LogSummary::getLast, LOG_ORDER)
+                      .thenComparingLong(LogSummary::getCommitIndex)));
       adoptLog(
           best.getKey().getNode(), best.getValue().getLast(), sealedLogs.entrySet().iterator());
     }
@@ -134,14 +146,17 @@ final class Election {
   private void adoptLog(
       String sourceNode, LogPosition target, Iterator<Map.Entry<Member, LogSummary>> untriedLogs) {
     copyLog(
-        sourceNode, target, this::finishAdoption, () -> bridgeGap(sourceNode, target, untriedLogs));
+        sourceNode,
+        target,
+        this::finishAdoption,
+        () -> copyTrimmedEntries(sourceNode, target, untriedLogs));
   }
 
   /**
    * The source has trimmed entries that this log lacks. A sealed log that ends in the term of
    * {@code target} is a prefix of the source's, and may still have them.
    */
-  private void bridgeGap(
+  private void copyTrimmedEntries(
       String sourceNode, LogPosition target, Iterator<Map.Entry<Member, LogSummary>> untriedLogs) {
     while (untriedLogs.hasNext()) {
       Map.Entry<Member, LogSummary> sealed = untriedLogs.next();
@@ -152,7 +167,7 @@ final class Election {
             node,
             last,
             () -> adoptLog(sourceNode, target, untriedLogs),
-            () -> bridgeGap(sourceNode, target, untriedLogs));
+            () -> copyTrimmedEntries(sourceNode, target, untriedLogs));
         return;
       }
     }
@@ -166,19 +181,25 @@ final class Election {
       return;
     }
     fetcher.fetchEntries(
-        sourceNode,
+        () -> findSources(sourceNode, target),
         false,
         outcome -> {
           switch (outcome) {
-            case COPIED_ENTRIES -> {
-              stallTicks = 0;
-              copyLog(sourceNode, target, onCopied, onGap);
-            }
-            case TIMEOUT -> copyLog(sourceNode, target, onCopied, onGap);
+            case COPIED_ENTRIES -> copyLog(sourceNode, target, onCopied, onGap);
             case GAP -> onGap.run();
             case UP_TO_DATE -> phase = Phase.FAILED;
           }
         });
+  }
+
+  /** Log replicas all hold the log from the base, so one can replace another with the same end. */
+  private List<String> findSources(String sourceNode, LogPosition target) {
+    Stream<String> logReplicas =
+        Stream.concat(sealedLogs.entrySet().stream(), lateSealedLogs.entrySet().stream())
+            .filter(sealed -> sealed.getValue().getLast().equals(target))
+            .map(sealed -> sealed.getKey().getNode())
+            .filter(node -> context.isLogReplica(node) && context.isLogReplica(sourceNode));
+    return Stream.concat(Stream.of(sourceNode), logReplicas).distinct().toList();
   }
 
   private void finishAdoption() {

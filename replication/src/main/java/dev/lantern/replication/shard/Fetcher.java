@@ -1,31 +1,53 @@
 package dev.lantern.replication.shard;
 
-import dev.lantern.replication.journal.ShardLog;
-import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.Fetch;
 import dev.lantern.replication.proto.FetchResult;
+import dev.lantern.replication.proto.FetchStatus;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.LogSummary;
 import dev.lantern.replication.proto.ShardMessage;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Both ends of pulling entries from another replica, one request at a time. */
+/**
+ * Pulls entries from another replica's {@link FetchServer}, one request at a time.
+ *
+ * <p>A request has no timeout, and its result is accepted however late it is. While it waits, the
+ * fetcher sends probes, which cost the source no read. Links keep messages in order, so a probe's
+ * answer that the source is not reading proves that the request or its result was lost, and only
+ * then is the request repeated.
+ */
 final class Fetcher {
   enum Outcome {
     COPIED_ENTRIES,
     UP_TO_DATE,
     /** The source has trimmed entries that this replica lacks. */
-    GAP,
-    TIMEOUT
+    GAP
   }
 
-  private static final int TIMEOUT_TICKS = 8;
+  private static final int PROBE_INTERVAL_TICKS = 6;
+
+  /** Until another source is asked too. It doubles each time, in case the link is only slow. */
+  private static final int FIRST_SOURCE_TIMEOUT_TICKS = 16;
+
+  private static final int MAX_SOURCE_TIMEOUT_TICKS = 1200;
 
   private final ShardContext context;
   private long requestId;
   private LogPosition fetchedPosition = LogPosition.getDefaultInstance();
-  private int waitingTicks;
+  private Supplier<List<String>> sourceNodes = List::of;
+  private String sourceNode = "";
+  private int sourceTimeoutTicks = FIRST_SOURCE_TIMEOUT_TICKS;
+  private long sourceReadProgress;
+  private int stallTicks;
+  private int attemptTicks;
+  private int sourceStallTicks;
+
+  /** Null once the result has arrived. */
+  private Fetch.@Nullable Builder request;
+
   private @Nullable Consumer<Outcome> onOutcome;
 
   Fetcher(ShardContext context) {
@@ -37,34 +59,81 @@ final class Fetcher {
     return onOutcome != null;
   }
 
-  /** Replaces any outstanding request. Copied entries are fsynced before {@code callback} runs. */
-  void fetchEntries(String sourceNode, boolean committedOnly, Consumer<Outcome> callback) {
+  /** Returns for how long no source has made progress with the request, or 0 without one. */
+  int getStallTicks() {
+    return request == null ? 0 : stallTicks;
+  }
+
+  /**
+   * Replaces any outstanding request. Copied entries are fsynced before {@code callback} runs.
+   *
+   * @param sourceNodes nodes that hold the same entries; not empty now
+   */
+  void fetchEntries(
+      Supplier<List<String>> sourceNodes, boolean committedOnly, Consumer<Outcome> callback) {
+    this.sourceNodes = sourceNodes;
     onOutcome = callback;
-    waitingTicks = 0;
-    Fetch.Builder fetch =
+    stallTicks = 0;
+    sourceStallTicks = 0;
+    List<String> nodes = sourceNodes.get();
+    if (!nodes.contains(sourceNode)) {
+      sourceNode = nodes.getFirst();
+    }
+    request =
         Fetch.newBuilder()
             .setRequestId(++requestId)
             .setRequester(summarizeLog())
             .setCommittedOnly(committedOnly);
-    context.sendMessage(sourceNode, ShardMessage.newBuilder().setFetch(fetch));
+    startAttempt(request);
   }
 
   void cancelRequest() {
+    request = null;
     onOutcome = null;
     requestId++;
   }
 
   void handleTick() {
-    if (isBusy() && ++waitingTicks >= TIMEOUT_TICKS) {
-      completeRequest(requestId, Outcome.TIMEOUT);
+    Fetch.Builder fetch = request;
+    if (fetch == null) {
+      return;
+    }
+    stallTicks++;
+    List<String> nodes = sourceNodes.get();
+    int sourceIndex = nodes.indexOf(sourceNode);
+    boolean isSourceStalled = ++sourceStallTicks >= sourceTimeoutTicks && nodes.size() > 1;
+    if (!nodes.isEmpty() && (isSourceStalled || sourceIndex < 0)) {
+      sourceNode = nodes.get((sourceIndex + 1) % nodes.size());
+      sourceStallTicks = 0;
+      sourceTimeoutTicks = Math.min(2 * sourceTimeoutTicks, MAX_SOURCE_TIMEOUT_TICKS);
+      startAttempt(fetch);
+    } else if (++attemptTicks % PROBE_INTERVAL_TICKS == 0) {
+      sendRequest(fetch.setIsProbe(true));
+    }
+  }
+
+  void handleStatus(FetchStatus status) {
+    Fetch.Builder fetch = request;
+    if (fetch == null
+        || status.getRequestId() != requestId
+        || status.getAttempt() != fetch.getAttempt()) {
+      return;
+    }
+    if (!status.getIsReading()) {
+      startAttempt(fetch);
+    } else if (status.getReadProgress() != sourceReadProgress) {
+      sourceReadProgress = status.getReadProgress();
+      stallTicks = 0;
+      sourceStallTicks = 0;
     }
   }
 
   void handleResult(FetchResult result) {
-    if (result.getRequestId() != requestId || !isBusy()) {
+    if (request == null || result.getRequestId() != requestId) {
       return;
     }
-    long completedId = ++requestId;
+    request = null;
+    long completedId = requestId;
     if (!context.replicatedLog().acceptRange(result.getRange())) {
       completeRequest(completedId, Outcome.GAP);
       return;
@@ -74,42 +143,22 @@ final class Fetcher {
     if (fetchedIndex > context.replicatedLog().getCommitIndex()) {
       fetchedPosition = context.log().getPositionAt(fetchedIndex);
     }
+    if (fetchedIndex >= result.getRange().getCommitIndex()) {
+      // The backlog is copied, so the next results are small.
+      sourceTimeoutTicks = FIRST_SOURCE_TIMEOUT_TICKS;
+    }
     Outcome outcome =
         result.getRange().getEntriesCount() > 0 ? Outcome.COPIED_ENTRIES : Outcome.UP_TO_DATE;
     context.log().sync(() -> completeRequest(completedId, outcome));
   }
 
-  void serveRequest(String requesterNode, Fetch fetch) {
-    ShardLog log = context.log();
-    ReplicatedLog replicatedLog = context.replicatedLog();
-    long toIndex = fetch.getCommittedOnly() ? replicatedLog.getCommitIndex() : log.getLastIndex();
-    // Beyond toIndex this log can hold entries that the requester has seen replaced.
-    long previousIndex =
-        Math.clamp(
-            replicatedLog.findAgreedIndex(fetch.getRequester()),
-            log.getStart().getIndex(),
-            toIndex);
-    EntryRange.Builder range =
-        EntryRange.newBuilder()
-            .setPrevious(log.getPositionAt(previousIndex))
-            .setCommitIndex(replicatedLog.getCommitIndex());
-    Runnable sendResult =
-        () -> {
-          FetchResult.Builder result =
-              FetchResult.newBuilder().setRequestId(fetch.getRequestId()).setRange(range);
-          context.sendMessage(requesterNode, ShardMessage.newBuilder().setFetchResult(result));
-        };
-    if (previousIndex >= toIndex) {
-      sendResult.run();
-      return;
-    }
-    log.readEntries(
-        previousIndex + 1,
-        toIndex,
-        entries -> {
-          range.addAllEntries(entries);
-          sendResult.run();
-        });
+  private void startAttempt(Fetch.Builder fetch) {
+    attemptTicks = 0;
+    sendRequest(fetch.setAttempt(fetch.getAttempt() + 1).setIsProbe(false));
+  }
+
+  private void sendRequest(Fetch.Builder fetch) {
+    context.sendMessage(sourceNode, ShardMessage.newBuilder().setFetch(fetch));
   }
 
   /**

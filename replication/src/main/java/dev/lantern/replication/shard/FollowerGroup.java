@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -156,6 +157,7 @@ final class FollowerGroup {
             || eligibleMembers.size() + 1 < inSyncSet.getConfiguration().getInSyncCount();
     updateStreams();
     updateJoiningMembers();
+    admitLateFollower();
     joiningMembers.stream().filter(this::holdsCommittedEntries).forEach(eligibleMembers::add);
     eligibleMembers.addFirst(context.getSelf());
     boolean isReady =
@@ -246,6 +248,29 @@ final class FollowerGroup {
           || (mayJoin && !stream.isBehind(history, JOIN_LAG_TICKS))) {
         joiningMembers.add(member);
       }
+    }
+  }
+
+  /**
+   * Lets a follower at another location join at any lag if commits have no other second location.
+   * Slow commits are better than none.
+   */
+  private void admitLateFollower() {
+    if (!needsMember) {
+      return;
+    }
+    List<Member> responsiveMembers =
+        streamsByNode.values().stream()
+            .filter(stream -> !stream.isLocal() && !stream.isSilent())
+            .map(FollowerStream::getMember)
+            .filter(Objects::nonNull)
+            .toList();
+    if (responsiveMembers.stream()
+        .noneMatch(member -> inSyncSet.containsMember(member) || joiningMembers.contains(member))) {
+      responsiveMembers.stream()
+          .filter(this::holdsCommittedEntries)
+          .findFirst()
+          .ifPresent(joiningMembers::add);
     }
   }
 

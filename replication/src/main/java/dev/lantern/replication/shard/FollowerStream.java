@@ -200,7 +200,7 @@ final class FollowerStream {
     }
   }
 
-  private boolean isSilent() {
+  boolean isSilent() {
     return silentTicks >= ReplicationSettings.FAILURE_TIMEOUT_TICKS;
   }
 

@@ -36,6 +36,7 @@ final class Leader implements Leadership {
   private final long termStartIndex;
   private final FollowerGroup followers;
   private final RoundTimer roundTimer;
+  private final LeaderProgress progress;
   private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
   private final List<Cancellable> handlerRegistrations = new ArrayList<>();
   private final List<ByteString> openCommands = new ArrayList<>();
@@ -50,9 +51,6 @@ final class Leader implements Leadership {
   private long ownDurableIndex;
   private long confirmedRound;
   private int ticksSinceRound;
-  private int stallTicks;
-  private long lastProgress;
-  private long lastConfirmedRound;
 
   Leader(ShardContext context, Applier applier, ClusterView view) {
     this.context = context;
@@ -62,6 +60,7 @@ final class Leader implements Leadership {
     this.epoch = view.getShards(context.shard()).getEpoch();
     this.termStartIndex = context.log().getLastIndex() + 1;
     this.followers = new FollowerGroup(context, view, applier.getStateMachine(), termStartIndex);
+    this.progress = new LeaderProgress(context);
     this.roundTimer =
         new RoundTimer(
             context.loop().scheduler(),
@@ -96,8 +95,8 @@ final class Leader implements Leadership {
     return isServing;
   }
 
-  int getStallTicks() {
-    return stallTicks;
+  LeaderProgress getProgress() {
+    return progress;
   }
 
   /** Returns the index after which the log is still needed by the base or by a follower. */
@@ -126,12 +125,18 @@ final class Leader implements Leadership {
       followers.startHeartbeatRound();
     }
     advanceCommit();
-    updateStallTicks();
+    if (isServing) {
+      progress.recordServingTick(confirmedRound);
+    } else {
+      progress.recordStartingTick(
+          followers.getStreams().stream().mapToLong(FollowerStream::getProgress).sum());
+    }
   }
 
   void handleAppendResult(Member sender, AppendResult result) {
     FollowerStream stream = followers.findStream(sender.getNode());
     if (stream != null) {
+      progress.recordResponse(sender.getNode());
       stream.handleAppendResult(sender, result);
       handleAcknowledgement();
     }
@@ -261,21 +266,5 @@ final class Leader implements Leadership {
       applier.getStateMachine().startLeading(this);
       requestDeferral.cancel();
     }
-  }
-
-  private void updateStallTicks() {
-    long progress = applier.getAppliedIndex();
-    boolean hasProgressed;
-    if (isServing) {
-      hasProgressed =
-          confirmedRound > lastConfirmedRound
-              && (progress > lastProgress || progress == context.log().getLastIndex());
-    } else {
-      progress += followers.getStreams().stream().mapToLong(FollowerStream::getProgress).sum();
-      hasProgressed = progress != lastProgress;
-    }
-    stallTicks = hasProgressed ? 0 : stallTicks + 1;
-    lastProgress = progress;
-    lastConfirmedRound = confirmedRound;
   }
 }

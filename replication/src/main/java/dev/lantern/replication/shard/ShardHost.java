@@ -20,6 +20,9 @@ final class ShardHost {
   /** The replicas' reports, and when the loop produced them. */
   record Reports(List<ReplicaReport> replicas, long createdNanos) {}
 
+  private static final long MAX_REPORT_AGE_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(2 * ReplicationSettings.TICK_MILLIS);
+
   private final LoopContext loop;
   private final Journal journal;
   private final @Nullable IntFunction<StateMachine> stateMachineOpener;
@@ -86,7 +89,7 @@ final class ShardHost {
   }
 
   private void openReplica(int shard) {
-    ShardLog log = journal.openShardLog(shard, loop.scheduler());
+    ShardLog log = journal.openShardLog(shard, this::executeJournalCallback);
     StateMachine stateMachine = stateMachineOpener == null ? null : stateMachineOpener.apply(shard);
     replicasByShard.put(shard, new ShardReplica(shard, loop, log, stateMachine));
   }
@@ -95,6 +98,22 @@ final class ShardHost {
     ShardReplica replica = replicasByShard.get(message.getShard());
     if (replica != null && source.node().equals(message.getSender().getNode())) {
       replica.handleMessage(message);
+      refreshReports();
+    }
+  }
+
+  private void executeJournalCallback(Runnable callback) {
+    loop.scheduler()
+        .execute(() -> {
+          callback.run();
+          refreshReports();
+        });
+  }
+
+  /** Old reports mean a blocked loop to the witnesses, and a backlog of work delays the tick. */
+  private void refreshReports() {
+    if (loop.scheduler().getMonotonicNanos() - reports.createdNanos() > MAX_REPORT_AGE_NANOS) {
+      publishReports();
     }
   }
 

@@ -7,7 +7,9 @@ import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.ReplicaRole;
 import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.ShardMessage;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +25,9 @@ final class ShardReplica {
   private final ShardContext context;
   private final ShardLog log;
   private final Fetcher fetcher;
+  private final FetchServer fetchServer;
   private final TailCopier tailCopier;
+  private final Set<String> sealingNodes = new HashSet<>();
 
   /** Both are null on a log replica. */
   private final @Nullable Applier applier;
@@ -42,6 +46,7 @@ final class ShardReplica {
     this.context = new ShardContext(shard, loop, log, new ReplicatedLog(shard, log, applier));
     this.snapshotReceiver = applier == null ? null : new SnapshotReceiver(context, applier);
     this.fetcher = new Fetcher(context);
+    this.fetchServer = new FetchServer(context);
     this.tailCopier = new TailCopier(context, fetcher);
     this.follower = new Follower(context, applier);
   }
@@ -66,7 +71,8 @@ final class ShardReplica {
     promiseTerm(message.getTerm());
     String senderNode = message.getSender().getNode();
     switch (message.getBodyCase()) {
-      case FETCH -> fetcher.serveRequest(senderNode, message.getFetch());
+      case FETCH -> fetchServer.handleRequest(senderNode, message.getFetch());
+      case FETCH_STATUS -> fetcher.handleStatus(message.getFetchStatus());
       case FETCH_RESULT -> fetcher.handleResult(message.getFetchResult());
       default -> {
         if (message.getTerm() == log.getPromisedTerm()) {
@@ -87,9 +93,8 @@ final class ShardReplica {
       election.handleTick();
     } else {
       follower.handleTick();
-      if (applier != null && follower.isLeaderSilent()) {
-        tailCopier.copyTail(configuration);
-      }
+      boolean canApply = applier != null && !applier.isSuspended();
+      tailCopier.handleTick(configuration, canApply && follower.isLeaderSilent());
       startElectionIfAppointed();
     }
     log.trimThrough(getTrimIndex());
@@ -99,7 +104,7 @@ final class ShardReplica {
     int stallTicks = 0;
     ReplicaRole role = ReplicaRole.REPLICA_ROLE_FOLLOWER;
     if (leader != null) {
-      stallTicks = leader.getStallTicks();
+      stallTicks = leader.getProgress().getStallTicks();
       role =
           leader.isServing() ? ReplicaRole.REPLICA_ROLE_LEADER : ReplicaRole.REPLICA_ROLE_CANDIDATE;
     } else if (election != null && !election.hasFailed()) {
@@ -119,6 +124,7 @@ final class ShardReplica {
             configuration.hasBase()
                 && context.replicatedLog().includesPosition(configuration.getBase()))
         .setStallMillis(stallTicks * ReplicationSettings.TICK_MILLIS)
+        .setReachesLogReplica(leader != null && leader.getProgress().reachesLogReplica())
         .setJournalBytes(log.getByteCount())
         .setNeedsSnapshot(applier != null && applier.needsSnapshot())
         .build();
@@ -163,7 +169,7 @@ final class ShardReplica {
     } else if (message.hasAppendResult() && leader != null) {
       leader.handleAppendResult(message.getSender(), message.getAppendResult());
     } else if (message.hasSeal()) {
-      log.sync(() -> sendSealResult(senderNode));
+      sealLog(senderNode);
     } else if (message.hasSealResult() && election != null) {
       election.handleSealResult(message.getSender(), message.getSealResult());
     } else if (message.hasSnapshotChunk() && snapshotReceiver != null) {
@@ -173,7 +179,15 @@ final class ShardReplica {
     }
   }
 
+  /** A candidate repeats its request on each tick, and one answer for each fsync is enough. */
+  private void sealLog(String candidateNode) {
+    if (sealingNodes.add(candidateNode)) {
+      log.sync(() -> sendSealResult(candidateNode));
+    }
+  }
+
   private void sendSealResult(String candidateNode) {
+    sealingNodes.remove(candidateNode);
     context.sendMessage(
         candidateNode,
         ShardMessage.newBuilder().setSealResult(context.replicatedLog().getSummary()));

@@ -13,7 +13,7 @@ final class TailCopier {
 
   private final ShardContext context;
   private final Fetcher fetcher;
-  private int sourceIndex;
+  private List<String> sourceNodes = List.of();
   private int idleTicks;
 
   TailCopier(ShardContext context, Fetcher fetcher) {
@@ -21,32 +21,43 @@ final class TailCopier {
     this.fetcher = fetcher;
   }
 
-  /** Called on each tick while the leader is silent. */
-  void copyTail(ShardConfiguration configuration) {
-    if (fetcher.isBusy() || !configuration.hasBase() || --idleTicks > 0) {
+  /** Called on each tick of a follower. {@code needsEntries} tells that no leader sends any. */
+  void handleTick(ShardConfiguration configuration, boolean needsEntries) {
+    if (!needsEntries || !configuration.hasBase() || hasCandidateInSite(configuration)) {
+      fetcher.cancelRequest();
       return;
     }
-    List<String> sourceNodes =
+    sourceNodes =
         configuration.getInSyncList().stream()
             .map(Member::getNode)
             .filter(context::isLogReplica)
             .toList();
-    if (!sourceNodes.isEmpty()) {
-      fetchFrom(sourceNodes.get(Math.floorMod(sourceIndex, sourceNodes.size())));
+    if (!fetcher.isBusy() && --idleTicks <= 0) {
+      fetchEntries();
     }
   }
 
-  private void fetchFrom(String sourceNode) {
+  /** Payments wait for the candidate's copy, which this one would slow down. */
+  private boolean hasCandidateInSite(ShardConfiguration configuration) {
+    return configuration.hasLeader()
+        && configuration.getInstalledTerm() < configuration.getTerm()
+        && context.getLocation(configuration.getLeader().getNode())
+            == context.getLocation(context.getSelf().getNode());
+  }
+
+  private void fetchEntries() {
+    if (sourceNodes.isEmpty()) {
+      return;
+    }
     idleTicks = ReplicationSettings.HEARTBEAT_TICKS;
     fetcher.fetchEntries(
-        sourceNode,
+        () -> sourceNodes,
         true,
         outcome -> {
           switch (outcome) {
-            case COPIED_ENTRIES -> fetchFrom(sourceNode);
+            case COPIED_ENTRIES -> fetchEntries();
             case UP_TO_DATE -> {}
             case GAP -> idleTicks = GAP_BACKOFF_TICKS;
-            case TIMEOUT -> sourceIndex++;
           }
         });
   }

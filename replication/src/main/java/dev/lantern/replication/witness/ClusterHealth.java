@@ -87,9 +87,13 @@ final class ClusterHealth {
     return liveGatewaysBySite.getOrDefault(site, List.of());
   }
 
-  /** Returns the number of acquirers that the best connected gateway of {@code site} reaches. */
-  int countReachableAcquirers(Location site) {
+  /**
+   * Returns the number of acquirers that the best connected gateway of {@code site} reaches. The
+   * {@code isolatedGateways} take no payments, so they do not count.
+   */
+  int countReachableAcquirers(Location site, List<String> isolatedGateways) {
     return getLiveGateways(site).stream()
+        .filter(gateway -> !isolatedGateways.contains(gateway))
         .mapToInt(gateway -> getNode(gateway).getReport().getGateway().getReachableAcquirersCount())
         .max()
         .orElse(0);
@@ -131,6 +135,10 @@ final class ClusterHealth {
   boolean isSteady(String node) {
     return getCondition(node) == NodeCondition.HEALTHY
         && nowMillis - getNode(node).getFailureMillis() >= STEADY_MILLIS;
+  }
+
+  boolean hasSteadyLogReplica() {
+    return topology.getNodes(Role.LOG_REPLICA).stream().anyMatch(node -> isSteady(node.name()));
   }
 
   /**

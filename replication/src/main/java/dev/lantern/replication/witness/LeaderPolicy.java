@@ -108,17 +108,27 @@ final class LeaderPolicy {
 
   private Optional<String> selectReplacement(ClusterView view, ShardConfiguration shard) {
     List<String> candidates = selector.findCandidates(view, shard, getActiveSite(view));
+    boolean isStalled = getProgress(shard.getShard()).getStatus() == ShardProgress.Status.STALLED;
+    // Stores that start together are equally cold, so waiting for a steady one would gain nothing.
+    boolean areAllHealthy = getActiveReplicas(view, shard).allMatch(this::isHealthy);
     if (!shard.hasLeader()
         && shard.getInstalledTerm() == 0
-        && health.getNowMillis() < FIRST_APPOINTMENT_GRACE_MILLIS
-        && !getActiveReplicas(view, shard).allMatch(health::isSteady)) {
-      return Optional.empty();
+        && health.getNowMillis() < FIRST_APPOINTMENT_GRACE_MILLIS) {
+      return candidates.stream().findFirst().filter(_ -> areAllHealthy);
     }
     // Starting after a stalled leader gives every candidate a turn.
-    boolean isStalled = getProgress(shard.getShard()).getStatus() == ShardProgress.Status.STALLED;
     int startIndex = isStalled ? candidates.indexOf(shard.getLeader().getNode()) + 1 : 0;
     return findSteadyStore(candidates.subList(startIndex, candidates.size()))
-        .or(() -> findSteadyStore(candidates));
+        .or(() -> findSteadyStore(candidates))
+        .or(() ->
+            candidates.stream()
+                .filter(this::isHealthy)
+                .findFirst()
+                .filter(_ -> areAllHealthy && !isStalled));
+  }
+
+  private boolean isHealthy(String store) {
+    return health.getCondition(store) == NodeCondition.HEALTHY;
   }
 
   private Optional<String> findSteadyStore(List<String> stores) {

@@ -3,6 +3,7 @@ package dev.lantern.replication.witness;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.ReplicaReport;
+import dev.lantern.replication.proto.ReplicaRole;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,7 @@ final class NodeHealth {
   private long outdatedReportMillis = NEVER_MILLIS;
   private double recentRequestCount;
   private long failureMillis;
+  private long copyMillis = NEVER_MILLIS;
 
   /** Keeps {@code next} unless it is a duplicate or was overtaken by a later report. */
   void recordReport(NodeReport next, long nowMillis) {
@@ -47,6 +49,9 @@ final class NodeHealth {
     if (getProcessCondition(nowMillis) == NodeCondition.FAILED) {
       failureMillis = nowMillis;
     }
+    if (next.getStore().getReplicasList().stream().anyMatch(this::hasCopiedEntries)) {
+      copyMillis = nowMillis;
+    }
     report = next;
     reportMillis = nowMillis;
     replicasByShard.clear();
@@ -68,6 +73,11 @@ final class NodeHealth {
   /** Returns when the process or its disk last recovered from a failure, or first reported. */
   long getFailureMillis() {
     return failureMillis;
+  }
+
+  /** Returns when a candidate on this node last copied entries of the log that it adopts. */
+  long getCopyMillis() {
+    return copyMillis;
   }
 
   boolean hasSeenLaterState(ClusterView view) {
@@ -117,6 +127,13 @@ final class NodeHealth {
     return missesWitnessResponses()
         ? Optional.of("receives no responses from the witnesses")
         : Optional.empty();
+  }
+
+  private boolean hasCopiedEntries(ReplicaReport next) {
+    return next.getRole() == ReplicaRole.REPLICA_ROLE_CANDIDATE
+        && next.getLast().getTerm() < next.getTerm()
+        && getReplica(next.getShard()).getTerm() == next.getTerm()
+        && next.getLast().getIndex() > getReplica(next.getShard()).getLast().getIndex();
   }
 
   private NodeCondition getSilenceCondition(long nowMillis) {

@@ -9,6 +9,9 @@ final class ShardProgress {
   /** A leader ejects a silent member by itself within about 900 ms, which must come first. */
   private static final long MAX_STALL_MILLIS = 1300;
 
+  /** A leader that waits for slow log replicas is replaced late, in case the cause is another. */
+  private static final long MAX_LOG_REPLICA_WAIT_MILLIS = 15_000;
+
   private static final long MAX_APPOINTMENT_DELAY_MILLIS = 1500;
   private static final long STABLE_SERVICE_MILLIS = 3000;
   private static final long FIRST_BACKOFF_MILLIS = 1500;
@@ -18,6 +21,8 @@ final class ShardProgress {
   enum Status {
     SERVING,
     ELECTING,
+    /** The leader waits for slow log replicas, as any other leader would. */
+    WAITING_FOR_LOG_REPLICAS,
     /** There is no leader, or its process has failed or restarted. */
     LEADERLESS,
     /** The leader's process is healthy but makes no progress; the cause may lie elsewhere. */
@@ -54,7 +59,7 @@ final class ShardProgress {
     return status;
   }
 
-  /** Describes a LEADERLESS or STALLED status. */
+  /** Describes a status other than SERVING and ELECTING. */
   String getCause() {
     return cause;
   }
@@ -99,10 +104,26 @@ final class ShardProgress {
     if (replica.getRole() == ReplicaRole.REPLICA_ROLE_FAILED_CANDIDATE) {
       return recordCause(Status.STALLED, leader + " cannot obtain the adopted log");
     }
-    if (Integer.toUnsignedLong(replica.getStallMillis()) >= MAX_STALL_MILLIS) {
-      return recordCause(Status.STALLED, leader + " makes no progress");
+    boolean isLeader = replica.getRole() == ReplicaRole.REPLICA_ROLE_LEADER;
+    long stallMillis = Integer.toUnsignedLong(replica.getStallMillis());
+    if (!isLeader) {
+      // A store's candidates share its links and loops, so this one may be queued behind the
+      // others.
+      stallMillis = Math.min(stallMillis, health.getNowMillis() - leaderHealth.getCopyMillis());
     }
-    return replica.getRole() == ReplicaRole.REPLICA_ROLE_LEADER ? Status.SERVING : Status.ELECTING;
+    if (stallMillis < MAX_STALL_MILLIS) {
+      return isLeader ? Status.SERVING : Status.ELECTING;
+    }
+    return stallMillis < MAX_LOG_REPLICA_WAIT_MILLIS
+            && (replica.getReachesLogReplica() || hasOnlyUnsteadyLogReplicas(shard, health))
+        ? recordCause(Status.WAITING_FOR_LOG_REPLICAS, leader + " waits for slow log replicas")
+        : recordCause(Status.STALLED, leader + " makes no progress");
+  }
+
+  /** Returns whether a site is absent, and the log replicas that replace it keep stalling. */
+  private static boolean hasOnlyUnsteadyLogReplicas(
+      ShardConfiguration shard, ClusterHealth health) {
+    return shard.hasBase() && !health.hasSteadyLogReplica();
   }
 
   private Status recordCause(Status failedStatus, String description) {

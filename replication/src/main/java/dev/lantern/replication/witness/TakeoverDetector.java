@@ -122,7 +122,7 @@ final class TakeoverDetector {
         site,
         !health.getLiveGateways(site).isEmpty(),
         health.isIngressReachable(site),
-        health.countReachableAcquirers(site),
+        health.countReachableAcquirers(site, view.getIsolatedGatewaysList()),
         servableShards);
   }
 

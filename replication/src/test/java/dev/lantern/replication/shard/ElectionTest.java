@@ -3,20 +3,14 @@ package dev.lantern.replication.shard;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Location;
-import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
-import dev.lantern.replication.journal.FileDisk;
 import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.LogPosition;
-import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.ShardConfiguration;
-import dev.lantern.replication.proto.ShardMessage;
-import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,7 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A candidate's log can end before the start of the best sealed log (R5). */
 final class ElectionTest {
-  private static final int SHARD = 1;
   private static final Topology TOPOLOGY =
       new Topology(
           Stream.of("candidate", "best", "first", "second")
@@ -39,7 +32,7 @@ final class ElectionTest {
   private boolean isAdopted;
 
   @Test
-  void bridgesTheGapFromALogOfTheSameTerm() throws IOException {
+  void copiesTrimmedEntriesFromALogOfTheSameTerm() throws IOException {
     Replica candidate = new Replica("candidate", 0, 2, 1);
 
     runElection(candidate, new Replica("best", 6, 9, 1), new Replica("first", 0, 7, 1));
@@ -113,41 +106,15 @@ final class ElectionTest {
      * Holds the entries after {@code startIndex} through {@code lastIndex}, all of {@code term}.
      */
     private Replica(String node, long startIndex, long lastIndex, long term) throws IOException {
-      SimulatedProcess process = world.startProcess(node);
-      Journal.Environment environment =
-          new Journal.Environment(
-              new FileDisk(directory.resolve(node)),
-              process,
-              process,
-              process::getMonotonicNanos,
-              world.getRandom());
-      log = new Journal(environment, Journal.Settings.DEFAULT).openShardLog(SHARD, process);
-      log.rewindTo(createPosition(startIndex, startIndex == 0 ? 0 : term));
+      FetchNode fetchNode =
+          new FetchNode(world.startProcess(node), TOPOLOGY, directory, Journal.Settings.DEFAULT);
+      context = fetchNode.contexts.getFirst();
+      fetcher = fetchNode.fetchers.getFirst();
+      log = context.log();
+      context.replicatedLog().resetTo(createPosition(startIndex, startIndex == 0 ? 0 : term));
       while (log.getLastIndex() < lastIndex) {
         log.appendEntry(Entry.newBuilder().setTerm(term).build());
       }
-      Network network = process.getNetwork(1);
-      LoopContext loop =
-          new LoopContext(
-              Member.newBuilder().setNode(node).build(),
-              TOPOLOGY,
-              ReplicationSettings.DEFAULT,
-              process,
-              network,
-              new Rpc(process, network),
-              new SnapshotActivity(process),
-              _ -> {});
-      context = new ShardContext(SHARD, loop, log, new ReplicatedLog(SHARD, log, null));
-      fetcher = new Fetcher(context);
-      network.register(
-          ShardMessage.getDefaultInstance(),
-          (source, message) -> {
-            if (message.hasFetch()) {
-              fetcher.serveRequest(source.node(), message.getFetch());
-            } else if (message.hasFetchResult()) {
-              fetcher.handleResult(message.getFetchResult());
-            }
-          });
     }
   }
 }

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 /** A witness file that outlives its process. A write that a kill interrupts is lost. */
 final class MemoryWitnessDisk {
   private final List<ByteString> versions = new ArrayList<>();
+  private long minWriteNanos;
   private long maxWriteNanos = TimeUnit.MILLISECONDS.toNanos(5);
 
   void setContent(ByteString content) {
@@ -19,7 +20,12 @@ final class MemoryWitnessDisk {
   }
 
   void setMaxWriteMillis(long millis) {
-    maxWriteNanos = TimeUnit.MILLISECONDS.toNanos(millis);
+    setWriteMillis(0, millis);
+  }
+
+  void setWriteMillis(long minMillis, long maxMillis) {
+    minWriteNanos = TimeUnit.MILLISECONDS.toNanos(minMillis);
+    maxWriteNanos = TimeUnit.MILLISECONDS.toNanos(maxMillis);
   }
 
   void erase() {
@@ -48,7 +54,7 @@ final class MemoryWitnessDisk {
       @Override
       public void writeContent(ByteString content, Runnable onDurable) {
         process.schedule(
-            process.getRandom().nextLong(maxWriteNanos),
+            process.getRandom().nextLong(minWriteNanos, maxWriteNanos),
             () -> {
               versions.add(content);
               onDurable.run();

@@ -259,7 +259,7 @@ class TakeoverTest {
   void takesOverInTimeWith32StoresASite() {
     WitnessCluster largeCluster = new WitnessCluster(3, 32, 128);
     largeCluster.startNodes("");
-    largeCluster.waitUntilServing("a", 4000);
+    largeCluster.waitUntilServing("a", 3000);
     largeCluster.runFor(3500);
     long initialByteCount = largeCluster.sentByteCount;
     largeCluster.killNodes("a-");

@@ -63,7 +63,7 @@ final class WitnessCluster {
   static WitnessCluster startCluster(long seed) {
     WitnessCluster cluster = new WitnessCluster(seed, 3, 12);
     cluster.startNodes("");
-    cluster.waitUntilServing("a", 4000);
+    cluster.waitUntilServing("a", 3000);
     cluster.runFor(4000);
     return cluster;
   }

@@ -47,6 +47,14 @@ class WitnessGroupTest {
   }
 
   @Test
+  void electsALeaderWhenEveryWriteOutlastsTheElectionTimeout() {
+    followers.forEach(witness -> cluster.getWitnessDisk(witness).setWriteMillis(1000, 2000));
+    cluster.killNodes(leader);
+
+    cluster.waitUntil(() -> cluster.findLeader().isPresent(), 10_000);
+  }
+
+  @Test
   void commitsWhileTheLeadersDiskHangs() {
     cluster.getWitnessDisk(leader).setMaxWriteMillis(3_600_000);
     cluster.killNodes("a-store-1");

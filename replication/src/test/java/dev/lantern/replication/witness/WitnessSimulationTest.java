@@ -45,7 +45,7 @@ class WitnessSimulationTest {
 
     private void runSchedule() {
       cluster.startNodes("");
-      cluster.waitUntilServing("a", 4000);
+      cluster.waitUntilServing("a", 3000);
       cluster.lossProbability = random.nextBoolean() ? 0 : random.nextDouble(0.2);
       cluster.delayProbability = random.nextBoolean() ? 0 : random.nextDouble(0.2);
       WITNESSES.forEach(w -> cluster.getWitnessDisk(w).setMaxWriteMillis(1L << random.nextInt(9)));
