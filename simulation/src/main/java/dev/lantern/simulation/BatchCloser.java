@@ -19,14 +19,9 @@ final class BatchCloser {
 
   private final SimulatedCluster cluster;
   private final List<Close> openCloses = new ArrayList<>();
-  private long firstCloseMs = Long.MAX_VALUE;
 
   BatchCloser(SimulatedCluster cluster) {
     this.cluster = cluster;
-  }
-
-  long getFirstCloseMs() {
-    return firstCloseMs;
   }
 
   boolean isFinished() {
@@ -36,7 +31,7 @@ final class BatchCloser {
   /** Closes the open batch of every acquirer. */
   void startClose() {
     cluster.addTrace("Closing batches");
-    firstCloseMs = Math.min(firstCloseMs, cluster.getWorld().getWallClockMillis());
+
     for (AcquirerProfile profile : cluster.getAcquirerLinks().getProfiles()) {
       Close close = new Close(profile.name());
       openCloses.add(close);

@@ -18,15 +18,18 @@ import java.util.function.Supplier;
  * snapshot, fails on its next one. Unlike payments, it needs no lease to make progress.
  */
 final class HashChainState implements CheckpointedStateMachine.State {
-  private static final long PROPOSAL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
+
   private static final int COMMAND_BYTES = 2 * Long.BYTES;
 
   private final Scheduler scheduler;
+  private final long proposalPeriodNanos;
   private Cancellable proposalTimer = () -> {};
   private long appliedDigest;
   private long proposedDigest;
 
-  HashChainState(Scheduler scheduler, ByteString image) {
+  HashChainState(Scheduler scheduler, SimulatedCluster.Purpose purpose, ByteString image) {
+    this.proposalPeriodNanos =
+        TimeUnit.MILLISECONDS.toNanos(purpose == SimulatedCluster.Purpose.REPLICATION ? 35 : 2_000);
     this.scheduler = scheduler;
     this.appliedDigest = image.isEmpty() ? 0 : image.asReadOnlyByteBuffer().getLong();
   }
@@ -46,7 +49,7 @@ final class HashChainState implements CheckpointedStateMachine.State {
   public void startLeading(Leadership leadership) {
     proposedDigest = appliedDigest;
     proposalTimer =
-        scheduler.schedulePeriodically(PROPOSAL_PERIOD_NANOS, () -> proposeCommand(leadership));
+        scheduler.schedulePeriodically(proposalPeriodNanos, () -> proposeCommand(leadership));
   }
 
   @Override

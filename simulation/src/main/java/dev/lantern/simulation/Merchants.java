@@ -6,6 +6,7 @@ import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.simulation.check.FaultHistory;
 import dev.lantern.simulation.check.InvariantViolation;
 import dev.lantern.simulation.check.PaymentChecker;
 import dev.lantern.simulation.machine.GatewayMachine;
@@ -14,8 +15,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Submits payments and, once they are approved, competing captures, cancellations and refunds. Each
@@ -25,6 +28,8 @@ final class Merchants {
   private static final long MEAN_ARRIVAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int MERCHANT_COUNT = 3;
+  private static final int BACKLOG_MERCHANT = MERCHANT_COUNT + 1;
+  private static final long MAX_BACKLOG_DELAY_NANOS = TimeUnit.SECONDS.toNanos(17);
 
   private final SimulatedCluster cluster;
   private final SimulatedWorld world;
@@ -41,7 +46,49 @@ final class Merchants {
     this.checker = cluster.getPaymentChecker();
   }
 
+  /** Submits new payments until {@link #stop}. */
   void start() {
+    isStopped = false;
+    submitPayments();
+  }
+
+  /** Submits {@code count} authorizations now, and later a follow-up of {@code kind} for each. */
+  void startBacklog(int count, OperationKind kind) {
+    int firstIndex = requests.size();
+    for (int index = 0; index < count; index++) {
+      submitRequest(
+          Operation.newBuilder()
+              .setKind(OperationKind.AUTHORIZATION)
+              .setMerchant(BACKLOG_MERCHANT)
+              .setAmount(900)
+              .setCurrency("usd"));
+    }
+    List<Request> authorizations = List.copyOf(requests.subList(firstIndex, requests.size()));
+    world.schedule(
+        random.nextLong(MAX_BACKLOG_DELAY_NANOS / 3, MAX_BACKLOG_DELAY_NANOS),
+        () -> authorizations.forEach(request -> request.submitBacklogFollowUp(kind)));
+  }
+
+  /** Ends all retries, because a restore may lose their keys. */
+  void abandonRequests(FaultHistory history) {
+    for (Request request : requests) {
+      if (!request.isAnswered) {
+        request.isAnswered = true;
+        request.lastAnswer = null;
+        history.abandonRequest(
+            request.operation.getIdempotencyKey().toStringUtf8(),
+            request.operation.getPaymentReference());
+      }
+      request.isAbandoned = true;
+    }
+  }
+
+  /** Returns the outcome of each key that has one, and the operations that are still pending. */
+  List<Operation> getLastAnswers() {
+    return requests.stream().map(request -> request.lastAnswer).filter(Objects::nonNull).toList();
+  }
+
+  private void submitPayments() {
     if (isStopped) {
       return;
     }
@@ -51,7 +98,8 @@ final class Merchants {
             .setMerchant(1 + random.nextInt(MERCHANT_COUNT))
             .setAmount(random.nextLong(100, 10_000))
             .setCurrency(random.nextBoolean() ? "usd" : "jpy"));
-    world.schedule((long) (MEAN_ARRIVAL_GAP_NANOS * random.nextExponential()), this::start);
+    world.schedule(
+        (long) (MEAN_ARRIVAL_GAP_NANOS * random.nextExponential()), this::submitPayments);
   }
 
   /** Submits no new key. */
@@ -110,7 +158,7 @@ final class Merchants {
   }
 
   private void submitFollowUp(OperationKind kind, Operation original, long paymentReference) {
-    if (!isStopped && random.nextInt(4) != 0) {
+    if (!isStopped && original.getMerchant() != BACKLOG_MERCHANT && random.nextInt(4) != 0) {
       submitRequest(
           Operation.newBuilder()
               .setKind(kind)
@@ -123,9 +171,21 @@ final class Merchants {
   private final class Request {
     private final Operation operation;
     private boolean isAnswered;
+    private boolean isAbandoned;
+    private @Nullable Operation lastAnswer;
 
     private Request(Operation operation) {
       this.operation = operation;
+    }
+
+    private void submitBacklogFollowUp(OperationKind kind) {
+      if (lastAnswer != null && lastAnswer.getOutcome() == Outcome.APPROVED && !isAbandoned) {
+        submitRequest(
+            Operation.newBuilder()
+                .setKind(kind)
+                .setMerchant(BACKLOG_MERCHANT)
+                .setPaymentReference(lastAnswer.getReference()));
+      }
     }
 
     private void sendUntilAnswered() {
@@ -147,6 +207,11 @@ final class Merchants {
     }
 
     private void handleAnswer(SubmissionResult answer, boolean isNewOutcome) {
+      if (answer instanceof SubmissionResult.Completed completed) {
+        lastAnswer = completed.view().getOperation();
+      } else if (answer instanceof SubmissionResult.Pending pending && lastAnswer == null) {
+        lastAnswer = pending.view().getOperation();
+      }
       isAnswered |=
           answer instanceof SubmissionResult.Completed
               || answer instanceof SubmissionResult.Rejected;

@@ -2,25 +2,17 @@ package dev.lantern.simulation;
 
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.Outcome;
-import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.simulation.acquirer.ModelAcquirer;
-import dev.lantern.simulation.check.InvariantViolation;
+import dev.lantern.simulation.check.FaultHistory;
 import dev.lantern.simulation.check.SettlementChecker;
-import dev.lantern.simulation.machine.ReplicaMachine;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** One seeded run: random faults under load, then recovery, then the final checks. */
 public final class Schedule {
   private static final long FAULT_PHASE_NANOS = TimeUnit.SECONDS.toNanos(25);
-  private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  private static final long OPERATOR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(15);
-  private static final long REDUNDANCY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(90);
-
-  private static final long RESOLUTION_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   /** What a run that passed has exercised. */
   public record Result(
@@ -28,11 +20,23 @@ public final class Schedule {
       long termCount,
       long operationCount,
       long voidedCount,
-      boolean neededOperator) {}
+      boolean neededOperator) {
+    static Result create(SimulatedCluster cluster, ClusterWaiter waiter) {
+      List<Operation> operations = cluster.getPaymentChecker().getFinalOperations();
+      return new Result(
+          // A restore skips epochs and terms.
+          cluster.getView().getEpoch() % (SimulatedArchive.RESTORED_EPOCH - 1),
+          cluster.getView().getShardsList().stream()
+              .mapToLong(shard -> shard.getTerm() % 1_000_000)
+              .sum(),
+          operations.size(),
+          operations.stream().filter(operation -> operation.getOutcome() == Outcome.VOIDED).count(),
+          waiter.hasAdoptedSurvivors());
+    }
+  }
 
   private final SimulatedWorld world;
   private final SimulatedCluster cluster;
-  private boolean neededOperator;
 
   private Schedule(long seed, Consumer<String> trace) {
     this.world = new SimulatedWorld(seed);
@@ -45,6 +49,8 @@ public final class Schedule {
   }
 
   private Result run() {
+    ClusterWaiter waiter = new ClusterWaiter(cluster);
+    FaultHistory history = new FaultHistory();
     FaultInjector faults = new FaultInjector(cluster);
     world.runFor(world.getRandom().nextLong(TimeUnit.SECONDS.toNanos(4)));
     Merchants merchants = new Merchants(cluster);
@@ -58,57 +64,18 @@ public final class Schedule {
     cluster.addTrace("Ending all faults");
     faults.stop();
     merchants.stop();
-    restoreRedundancy();
-    requireWithin("every key gets an outcome", merchants::isFinished, RESOLUTION_TIMEOUT_NANOS);
+    waiter.restoreRedundancy();
+    waiter.requireCondition("every key gets an outcome", merchants::isFinished);
     merchants.replayAllKeys();
-    requireWithin("every key is replayed", merchants::isFinished, RESOLUTION_TIMEOUT_NANOS);
-    requireWithin("batches close", closer::isFinished, RESOLUTION_TIMEOUT_NANOS);
+    waiter.requireCondition("every key is replayed", merchants::isFinished);
+    waiter.requireCondition("batches close", closer::isFinished);
     closer.startClose();
-    requireWithin("batches close", closer::isFinished, RESOLUTION_TIMEOUT_NANOS);
-    List<Operation> operations = cluster.getPaymentChecker().getFinalOperations();
+    waiter.requireCondition("batches close", closer::isFinished);
+    // No acquirer refuses anything for good and no cutoff passes, so no exception is an excuse.
     for (ModelAcquirer acquirer : cluster.getAcquirerLinks().getAcquirers()) {
-      new SettlementChecker(acquirer, operations, closer.getFirstCloseMs()).checkRecords();
+      new SettlementChecker(acquirer, merchants.getLastAnswers(), List.of(), history)
+          .checkRecords();
     }
-    return new Result(
-        cluster.getView().getEpoch(),
-        cluster.getView().getShardsList().stream().mapToLong(shard -> shard.getTerm()).sum(),
-        operations.size(),
-        operations.stream().filter(operation -> operation.getOutcome() == Outcome.VOIDED).count(),
-        neededOperator);
-  }
-
-  private void restoreRedundancy() {
-    if (waitUntil(cluster::isFullyRedundant, OPERATOR_DELAY_NANOS)) {
-      return;
-    }
-    // The witness refuses this command unless R6 leaves no other way. Damage is confined to one
-    // location, so the adopted logs must still be complete, which the journal checkers verify.
-    cluster.submitCommand(
-        OperatorAction.OPERATOR_ACTION_ADOPT_SURVIVORS, "", () -> neededOperator = true);
-    requireWithin("redundancy returns", cluster::isFullyRedundant, REDUNDANCY_TIMEOUT_NANOS);
-    if (neededOperator) {
-      cluster.submitCommand(OperatorAction.OPERATOR_ACTION_RELEASE_HOLD, "", () -> {});
-    }
-  }
-
-  private void requireWithin(String invariant, BooleanSupplier condition, long timeoutNanos) {
-    if (!waitUntil(condition, timeoutNanos)) {
-      cluster.addTrace(cluster.getView().toString());
-      cluster
-          .getMachines(ReplicaMachine.class)
-          .forEach(m -> cluster.addTrace(m.createReport().toString()));
-      throw new InvariantViolation(invariant, "not within " + timeoutNanos / 1_000_000_000 + " s");
-    }
-    cluster.addTrace("Holds: " + invariant);
-  }
-
-  private boolean waitUntil(BooleanSupplier condition, long timeoutNanos) {
-    for (long waitedNanos = 0; waitedNanos < timeoutNanos; waitedNanos += POLL_PERIOD_NANOS) {
-      world.runFor(POLL_PERIOD_NANOS);
-      if (condition.getAsBoolean()) {
-        return true;
-      }
-    }
-    return false;
+    return Result.create(cluster, waiter);
   }
 }

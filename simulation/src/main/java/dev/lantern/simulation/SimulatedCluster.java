@@ -45,7 +45,16 @@ import java.util.stream.IntStream;
  * Both sites and the third location in one {@link SimulatedWorld}, in a shape that the seed picks.
  */
 final class SimulatedCluster {
+  /** What a cluster's shape is chosen to exercise. */
+  enum Purpose {
+    REPLICATION,
+    /** Each site has several gateways, and the system shard is almost idle. */
+    SETTLEMENT
+  }
+
   private final SimulatedWorld world;
+  private final Purpose purpose;
+  private final int replicasPerSite;
   private final Consumer<String> trace;
   private final Topology topology;
   private final FaultyNetwork network;
@@ -68,12 +77,21 @@ final class SimulatedCluster {
   }
 
   SimulatedCluster(SimulatedWorld world, Consumer<String> trace, List<AcquirerProfile> profiles) {
+    this(world, trace, profiles, Purpose.REPLICATION);
+  }
+
+  SimulatedCluster(
+      SimulatedWorld world,
+      Consumer<String> trace,
+      List<AcquirerProfile> profiles,
+      Purpose purpose) {
     this.world = world;
+    this.purpose = purpose;
     this.trace = trace;
     this.storeProfiles = profiles;
     RandomGenerator random = world.getRandom();
-    int replicasPerSite = random.nextInt(1, 3);
-    this.topology = createTopology(random, replicasPerSite);
+    this.replicasPerSite = random.nextInt(1, 3);
+    this.topology = createTopology(random);
     this.network = new FaultyNetwork(world, topology);
     this.journalCheckers =
         IntStream.rangeClosed(0, topology.getPaymentShardCount())
@@ -114,6 +132,18 @@ final class SimulatedCluster {
 
   AcquirerLinks getAcquirerLinks() {
     return acquirerLinks;
+  }
+
+  int getReplicasPerSite() {
+    return replicasPerSite;
+  }
+
+  JournalChecker getJournalChecker(int shard) {
+    return journalCheckers.get(shard);
+  }
+
+  ProtocolChecker getProtocolChecker() {
+    return protocolChecker;
   }
 
   PaymentChecker getPaymentChecker() {
@@ -222,7 +252,9 @@ final class SimulatedCluster {
     StateMachine stateMachine =
         shard == Topology.SYSTEM_SHARD
             ? new CheckpointedStateMachine(
-                loop.scheduler(), storage, image -> new HashChainState(loop.scheduler(), image))
+                loop.scheduler(),
+                storage,
+                image -> new HashChainState(loop.scheduler(), purpose, image))
             : PaymentShard.createStateMachine(
                 shard,
                 storage,
@@ -241,10 +273,10 @@ final class SimulatedCluster {
         () -> protocolChecker.observeErasure(node, shard));
   }
 
-  private static Topology createTopology(RandomGenerator random, int replicasPerSite) {
+  private Topology createTopology(RandomGenerator random) {
     List<Topology.Node> nodes = new ArrayList<>();
     int storeCount = replicasPerSite + random.nextInt(2);
-    int gatewayCount = random.nextInt(1, 3);
+    int gatewayCount = random.nextInt(1, 3) + (purpose == Purpose.SETTLEMENT ? 1 : 0);
     for (Location site : List.of(Location.A, Location.B)) {
       addNodes(nodes, Role.STORE, site, storeCount);
       addNodes(nodes, Role.GATEWAY, site, gatewayCount);

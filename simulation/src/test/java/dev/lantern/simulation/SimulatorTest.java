@@ -11,7 +11,7 @@ class SimulatorTest {
 
   @Test
   void keepsEveryInvariantUnderRandomFaults() {
-    Simulator simulator = new Simulator();
+    Simulator simulator = new Simulator(Schedule::runSchedule);
 
     simulator.runSchedules(0, SCHEDULE_COUNT);
 

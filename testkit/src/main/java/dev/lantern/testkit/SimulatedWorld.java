@@ -3,11 +3,13 @@ package dev.lantern.testkit;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Address;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /** Virtual time and a network for {@link SimulatedProcess}es. The seed determines the whole run. */
@@ -22,6 +24,8 @@ public final class SimulatedWorld {
   /** 2027-01-15T08:00:00Z. */
   private static final long WALL_CLOCK_ORIGIN_MILLIS = 1_800_000_000_000L;
 
+  private static final long MAX_DELAY_AFTER_SKIP_NANOS = 10_000_000_000L;
+
   private record Event(long timeNanos, long sequence, Runnable task) implements Comparable<Event> {
     @Override
     public int compareTo(Event other) {
@@ -34,6 +38,7 @@ public final class SimulatedWorld {
   private final Map<String, SimulatedProcess> processesByNode = new HashMap<>();
   private final SplittableRandom random;
   private LinkModel linkModel = (source, destination, message) -> new long[] {100_000};
+  private UnaryOperator<Message> messageRewriter = UnaryOperator.identity();
   private long nowNanos;
   private long nextSequence;
 
@@ -56,6 +61,11 @@ public final class SimulatedWorld {
 
   public void setLinkModel(LinkModel linkModel) {
     this.linkModel = linkModel;
+  }
+
+  /** Replaces each message that is sent from now on with the result of {@code rewriter}. */
+  public void setMessageRewriter(UnaryOperator<Message> rewriter) {
+    messageRewriter = rewriter;
   }
 
   /** Starts a new incarnation of {@code node}, killing the previous one. */
@@ -81,6 +91,20 @@ public final class SimulatedWorld {
     runUntil(() -> false, durationNanos);
   }
 
+  /**
+   * Advances both clocks by {@code durationNanos} without running an event, as if every process and
+   * the network were suspended. Each pending event keeps its remaining delay, up to ten seconds.
+   */
+  public void skipTime(long durationNanos) {
+    List<Event> pendingEvents = events.stream().sorted().toList();
+    events.clear();
+    long startNanos = nowNanos;
+    nowNanos += durationNanos;
+    pendingEvents.forEach(event ->
+        schedule(
+            Math.min(event.timeNanos() - startNanos, MAX_DELAY_AFTER_SKIP_NANOS), event.task()));
+  }
+
   /** Runs events until {@code condition} holds or the timeout passes, and returns the condition. */
   public boolean runUntil(BooleanSupplier condition, long timeoutNanos) {
     long deadlineNanos = nowNanos + timeoutNanos;
@@ -97,7 +121,8 @@ public final class SimulatedWorld {
     return true;
   }
 
-  void sendMessage(Address source, Address destination, Message message) {
+  void sendMessage(Address source, Address destination, Message original) {
+    Message message = messageRewriter.apply(original);
     for (long delayNanos : linkModel.getDelaysNanos(source, destination, message)) {
       schedule(
           delayNanos,

@@ -43,7 +43,7 @@ final class ModelBatches {
               call.getListTransactions().getCursor(),
               t -> t.isLive() && t.batchId == 0 && t.visibleAtMs <= nowMs);
       case UPLOAD_BATCH_PART -> uploadPart(call.getUploadBatchPart());
-      case CLOSE_BATCH -> closeBatch(call.getCloseBatch());
+      case CLOSE_BATCH -> closeBatch(call.getCloseBatch(), nowMs);
       case INQUIRE_BATCH -> describeBatch(call.getInquireBatch().getBatchId(), Status.OK);
       case LIST_SETTLED -> {
         long batchId = call.getListSettled().getBatchId();
@@ -56,9 +56,9 @@ final class ModelBatches {
   }
 
   /** Settles what a host holds. The next closed batch reports it. */
-  void runCutoff() {
+  void runCutoff(long nowMs) {
     if (isHostCapture) {
-      findBatchItems(0).forEach(item -> item.isSettledByHost = true);
+      findBatchItems(0).forEach(item -> item.markSettled(nowMs));
     }
   }
 
@@ -84,7 +84,7 @@ final class ModelBatches {
     return createResult(Status.OK);
   }
 
-  private AcquirerResult.Builder closeBatch(CloseBatchCall call) {
+  private AcquirerResult.Builder closeBatch(CloseBatchCall call, long nowMs) {
     long batchId = call.getBatchId();
     if (totalsByClosedBatch.containsKey(batchId)) {
       return describeBatch(batchId, Status.DUPLICATE);
@@ -101,6 +101,7 @@ final class ModelBatches {
         throw new InvariantViolation("only live approvals settle, once", item.toString());
       }
       item.batchId = batchId;
+      item.markSettled(nowMs);
     }
     totalsByClosedBatch.put(batchId, totals);
     return describeBatch(batchId, Status.OK);

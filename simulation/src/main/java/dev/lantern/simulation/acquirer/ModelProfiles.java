@@ -26,6 +26,15 @@ public final class ModelProfiles {
   private ModelProfiles() {}
 
   public static AcquirerProfile drawProfile(String name, RandomGenerator random) {
+    return drawProfile(name, random, RECOVERY_CALLS_PER_SECOND, CUTOFF_TIME, DRAIN_MARGIN_MS);
+  }
+
+  public static AcquirerProfile drawProfile(
+      String name,
+      RandomGenerator random,
+      int recoveryCallsPerSecond,
+      LocalTime cutoffTimeUtc,
+      long drainMarginMs) {
     boolean isHostCapture = random.nextBoolean();
     boolean hasReport = isHostCapture || random.nextBoolean();
     ReversalKey reversalKey =
@@ -42,8 +51,8 @@ public final class ModelProfiles {
             name,
             Path.of("unused")),
         new AcquirerProfile.Recovery(
-            RECOVERY_CALLS_PER_SECOND,
-            RECOVERY_CALLS_PER_SECOND,
+            recoveryCallsPerSecond,
+            recoveryCallsPerSecond,
             1_000L * random.nextInt(4),
             reversalKey,
             reversesByReference && random.nextInt(4) == 0 ? 3_000 : 0,
@@ -51,8 +60,8 @@ public final class ModelProfiles {
         new AcquirerProfile.Settlement(
             isHostCapture ? CaptureKind.HOST : CaptureKind.TERMINAL,
             hasReport ? ReportKind.TRANSACTION_LIST : ReportKind.NONE,
-            CUTOFF_TIME,
+            cutoffTimeUtc,
             ZoneOffset.UTC,
-            DRAIN_MARGIN_MS));
+            drainMarginMs));
   }
 }

@@ -16,8 +16,12 @@ public final class ModelTransaction {
   long originalId;
   long captureReference;
   boolean isReversed;
-  boolean isSettledByHost;
+
   long batchId;
+  long capturedAtMs;
+  long settledAtMs;
+  boolean isDelayed;
+  String cardNumber = "";
 
   ModelTransaction(
       long id,
@@ -52,6 +56,34 @@ public final class ModelTransaction {
     return originalId;
   }
 
+  public long getReference() {
+    return operation.getReference();
+  }
+
+  /** Returns whether {@code reference} is that of the request or of its capture. */
+  public boolean hasReference(long reference) {
+    return reference != 0 && (reference == getReference() || reference == captureReference);
+  }
+
+  /** Returns the empty string for a refund. */
+  public String getCardNumber() {
+    return cardNumber;
+  }
+
+  /** Returns whether a cut held the request in the network. */
+  public boolean isDelayed() {
+    return isDelayed;
+  }
+
+  /** Returns the time of the capture, or else that of the request. */
+  public long getLastCallAtMs() {
+    return Math.max(receivedAtMs, capturedAtMs);
+  }
+
+  public long getSettledAtMs() {
+    return settledAtMs;
+  }
+
   public long getReceivedAtMs() {
     return receivedAtMs;
   }
@@ -67,12 +99,18 @@ public final class ModelTransaction {
   }
 
   public boolean isSettled() {
-    return batchId != 0 || isSettledByHost;
+    return settledAtMs != 0;
   }
 
   /** Returns whether both are deliveries of one request. */
   public boolean isCopyOf(ModelTransaction other) {
     return id != other.id && operation.equals(other.operation);
+  }
+
+  void markSettled(long nowMs) {
+    if (settledAtMs == 0) {
+      settledAtMs = nowMs;
+    }
   }
 
   AcquirerTransaction toReportItem() {
@@ -88,7 +126,15 @@ public final class ModelTransaction {
 
   @Override
   public String toString() {
-    return "%s id=%d reference=%d amount=%d receivedAtMs=%d reversed=%b batch=%d"
-        .formatted(kind, id, operation.getReference(), amount, receivedAtMs, isReversed, batchId);
+    return "%s id=%d reference=%d amount=%d receivedAtMs=%d reversed=%b batch=%d settledAtMs=%d"
+        .formatted(
+            kind,
+            id,
+            operation.getReference(),
+            amount,
+            receivedAtMs,
+            isReversed,
+            batchId,
+            settledAtMs);
   }
 }

@@ -4,7 +4,14 @@ package dev.lantern.simulation.check;
 public final class InvariantViolation extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  private final String invariant;
+
   public InvariantViolation(String invariant, String details) {
     super(invariant + ": " + details);
+    this.invariant = invariant;
+  }
+
+  public String getInvariant() {
+    return invariant;
   }
 }

@@ -1,6 +1,7 @@
 package dev.lantern.simulation.check;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,23 @@ public final class JournalChecker {
   /** Returns the term of the newest entry that any replica has applied. */
   public long getCommittedTerm() {
     return history.isEmpty() ? 0 : history.getLast().term();
+  }
+
+  /** Returns a copy of the history, from index 1. */
+  public List<Entry> getCommittedEntries() {
+    return history.stream()
+        .map(entry ->
+            Entry.newBuilder()
+                .setTerm(entry.term())
+                .setEpoch(entry.epoch())
+                .addAllCommands(entry.commands())
+                .build())
+        .toList();
+  }
+
+  /** Accepts that a restore has lost every entry after the first {@code entryCount}. */
+  public void truncateHistory(int entryCount) {
+    history.subList(entryCount, history.size()).clear();
   }
 
   /** R1, R5: an applied entry is never lost or replaced, and terms and epochs never decrease. */

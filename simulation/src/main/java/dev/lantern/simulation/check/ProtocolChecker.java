@@ -37,6 +37,7 @@ public final class ProtocolChecker {
   private final Map<Integer, Long> versionsByShard = new HashMap<>();
   private final Map<Replica, Long> erasureVersions = new HashMap<>();
   private final Set<Proposal> proposals = new HashSet<>();
+  private boolean hasRebuiltWitnesses;
 
   public ProtocolChecker(Topology topology) {
     this.topology = topology;
@@ -52,6 +53,11 @@ public final class ProtocolChecker {
       case ViewUpdate update -> update.getView().getShardsList().forEach(this::checkConfiguration);
       default -> {}
     }
+  }
+
+  /** Accepts in-sync sets of unknown members, with which rebuilt witnesses start. */
+  public void expectRebuiltWitnesses() {
+    hasRebuiltWitnesses = true;
   }
 
   /** Releases a replica whose disk was damaged from its promise. */
@@ -108,7 +114,7 @@ public final class ProtocolChecker {
 
   private void checkConfiguration(ShardConfiguration configuration) {
     List<Member> members = configuration.getInSyncList();
-    if (members.isEmpty()) {
+    if (members.isEmpty() || (hasRebuiltWitnesses && configuration.getInstalledTerm() == 0)) {
       return;
     }
     int shard = configuration.getShard();

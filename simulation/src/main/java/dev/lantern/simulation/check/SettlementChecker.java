@@ -3,7 +3,10 @@ package dev.lantern.simulation.check;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.settlement.proto.Remedy;
+import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.ModelAcquirer;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import java.util.HashMap;
@@ -11,22 +14,46 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
-/** Compares an acquirer's own records with what merchants were told, after the last close. */
+/**
+ * Compares an acquirer's own records with what merchants were told and with the exceptions that an
+ * operator sees, after the last close. Only an exception that names a transaction excuses it.
+ */
 public final class SettlementChecker {
+  /** A stray is voided in time if nothing was disrupted for this long before it would settle. */
+  private static final long RECOVERY_TIME_MS = 35_000;
+
   private final ModelAcquirer acquirer;
-  private final long firstCloseMs;
+  private final List<Operation> operations;
+  private final List<SettlementException> exceptions;
+  private final FaultHistory history;
   private final Map<Long, Long> settledAmountsById = new HashMap<>();
   private final Set<Long> heldIds = new HashSet<>();
+  private final Set<Long> pendingIds = new HashSet<>();
 
-  /** {@code firstCloseMs} is when a close was first requested. */
-  public SettlementChecker(ModelAcquirer acquirer, List<Operation> operations, long firstCloseMs) {
+  /**
+   * Creates a checker of {@code acquirer}.
+   *
+   * @param operations the last answer to each key, which may be pending
+   * @param exceptions the open and closed exceptions
+   */
+  public SettlementChecker(
+      ModelAcquirer acquirer,
+      List<Operation> operations,
+      List<SettlementException> exceptions,
+      FaultHistory history) {
     this.acquirer = acquirer;
-    this.firstCloseMs = firstCloseMs;
+    this.operations = operations.stream().filter(o -> acquirer.hasName(o.getAcquirer())).toList();
+    this.exceptions =
+        exceptions.stream().filter(e -> acquirer.hasName(e.getKey().getAcquirer())).toList();
+    this.history = history;
     Set<Long> releasedIds = new HashSet<>();
-    for (Operation operation : operations) {
-      if (operation.getOutcome() != Outcome.APPROVED
-          || !operation.getAcquirer().equals(acquirer.getProfile().name())) {
+    for (Operation operation : this.operations) {
+      if (operation.getOutcome() == Outcome.PENDING) {
+        pendingIds.add(operation.getOriginalTransactionId());
+      }
+      if (operation.getOutcome() != Outcome.APPROVED) {
         continue;
       }
       long id = operation.getDecision().getTransactionId();
@@ -46,20 +73,92 @@ public final class SettlementChecker {
     for (ModelTransaction transaction : acquirer.getTransactions()) {
       Long expectedAmount = settledAmountsById.get(transaction.getId());
       if (expectedAmount != null) {
-        requireInvariant(
-            transaction.isSettled() && transaction.getAmount() == expectedAmount,
-            "every approval settles",
-            transaction);
-      } else if (heldIds.contains(transaction.getId())) {
-        requireInvariant(
-            transaction.isLive() && !transaction.isSettled(),
-            "an uncaptured authorization stays open",
-            transaction);
-      } else if (transaction.isSettled()) {
-        requireInvariant(isCompensatedStray(transaction), "only approvals settle", transaction);
-      } else if (transaction.isLive()) {
-        requireInvariant(isUndetectable(transaction), "every stray is voided", transaction);
+        checkApproval(transaction, expectedAmount);
+      } else if (!isUndecided(transaction)) {
+        checkOtherTransaction(transaction);
       }
+    }
+  }
+
+  private void checkOtherTransaction(ModelTransaction transaction) {
+    if (transaction.isSettled()) {
+      checkSettledStray(transaction);
+    } else if (heldIds.contains(transaction.getId())) {
+      requireInvariant(
+          transaction.isLive() || hasOpenException(transaction),
+          "an uncaptured authorization stays open",
+          transaction);
+    } else if (transaction.isLive()) {
+      requireInvariant(
+          isUndetectable(transaction) || hasOpenException(transaction) || isInGap(transaction),
+          "every stray is voided",
+          transaction);
+    }
+  }
+
+  /** Every key has an outcome or an exception, and only an acquirer makes a refund fail. */
+  public void checkOperations() {
+    operations.forEach(this::checkOperation);
+  }
+
+  private void checkApproval(ModelTransaction transaction, long expectedAmount) {
+    requireInvariant(transaction.isLive(), "no approval is voided", transaction);
+    requireInvariant(
+        (transaction.isSettled() && transaction.getAmount() == expectedAmount)
+            || hasOpenException(transaction)
+            || (isInGap(transaction) && !hasReport()),
+        "every approval settles",
+        transaction);
+  }
+
+  private void checkSettledStray(ModelTransaction stray) {
+    boolean isRefund = stray.getKind() == TransactionKind.TRANSACTION_KIND_REFUND;
+    if (isRefund && isCompensation(stray)) {
+      return;
+    }
+    long refundedAmount =
+        findRefunds(stray)
+            .filter(ModelTransaction::isLive)
+            .mapToLong(ModelTransaction::getAmount)
+            .sum();
+    requireInvariant(refundedAmount <= stray.getAmount(), "a stray is refunded once", stray);
+    if (isInGap(stray)) {
+      // A restored ledger cannot know that the merchant was told of a failure.
+      return;
+    }
+    requireInvariant(
+        refundedAmount == stray.getAmount() || hasOpenException(stray),
+        isRefund ? "no refund is paid unasked" : "only approvals settle",
+        stray);
+    long startMs = stray.getSettledAtMs() - RECOVERY_TIME_MS;
+    // A wrong wall clock defeats a host's age limit, which leaves the refund as the defence (S4).
+    requireInvariant(
+        stray.isPostdated()
+            || acquirer.hasFailedCallAbout(stray)
+            || acquirer.hasFailedBatchCall(startMs, stray.getSettledAtMs())
+            || history.isDisrupted(startMs, stray.getSettledAtMs()),
+        "a stray is voided before the cutoff",
+        stray);
+    requireInvariant(
+        acquirer.hasRefusedRefundOf(stray.getId())
+            || history.isBeforeUpgrade(stray.getSettledAtMs())
+            || findExceptions(stray).noneMatch(e -> e.getRemedy() == Remedy.REFUND_FAILED),
+        "a stray's refund fails only if it is refused",
+        stray);
+  }
+
+  private void checkOperation(Operation operation) {
+    long originalId = operation.getOriginalTransactionId();
+    if (operation.getOutcome() == Outcome.PENDING
+        && (originalId == 0
+            || !hasOpenExceptionAboutPayment(acquirer.getTransaction(originalId)))) {
+      throw new InvariantViolation("every key gets an outcome", operation.toString());
+    }
+    if (operation.getKind() == OperationKind.REFUND
+        && !Set.of(Outcome.APPROVED, Outcome.PENDING).contains(operation.getOutcome())
+        && !acquirer.hasRefusedRefundOf(originalId)
+        && !history.isBeforeUpgrade(operation.getCreatedAtMs())) {
+      throw new InvariantViolation("an accepted refund is paid", operation.toString());
     }
   }
 
@@ -69,19 +168,26 @@ public final class SettlementChecker {
     }
   }
 
-  /** A wrong wall clock defeats a host's age limit, which leaves the refund as the defence (S4). */
-  private boolean isCompensatedStray(ModelTransaction transaction) {
-    if (transaction.getKind() == TransactionKind.TRANSACTION_KIND_REFUND) {
-      ModelTransaction charge =
-          acquirer.getTransactions().get(Math.toIntExact(transaction.getOriginalId() - 1));
-      return transaction.isPostdated() || !settledAmountsById.containsKey(charge.getId());
-    }
-    long refundedAmount =
-        acquirer.getTransactions().stream()
-            .filter(refund -> refund.isLive() && refund.getOriginalId() == transaction.getId())
-            .mapToLong(ModelTransaction::getAmount)
-            .sum();
-    return transaction.isPostdated() && refundedAmount == transaction.getAmount();
+  /** Returns whether a request that concerns {@code transaction} never got a final answer. */
+  private boolean isUndecided(ModelTransaction transaction) {
+    ModelTransaction payment = acquirer.getPayment(transaction);
+    return pendingIds.contains(payment.getId())
+        || history.isAbandoned(payment.getCardNumber(), payment.getReference());
+  }
+
+  /** Returns whether {@code refund} returns a charge that no merchant was told of. */
+  private boolean isCompensation(ModelTransaction refund) {
+    boolean isOfApproval = settledAmountsById.containsKey(refund.getOriginalId());
+    // The ledger decides on a refund without a merchant's request only after a final report.
+    requireInvariant(
+        !isOfApproval
+            || operations.stream()
+                .anyMatch(operation ->
+                    operation.getKind() == OperationKind.REFUND
+                        && operation.getOriginalTransactionId() == refund.getOriginalId()),
+        "no approval is refunded automatically",
+        refund);
+    return !isOfApproval;
   }
 
   /**
@@ -89,9 +195,36 @@ public final class SettlementChecker {
    * that the network made and whose response was lost. Neither can settle.
    */
   private boolean isUndetectable(ModelTransaction stray) {
-    return acquirer.getProfile().settlement().reportKind() == AcquirerProfile.ReportKind.NONE
-        && (stray.getReceivedAtMs() >= firstCloseMs
-            || acquirer.getTransactions().stream().anyMatch(stray::isCopyOf));
+    return !hasReport()
+        && (stray.isDelayed() || acquirer.getTransactions().stream().anyMatch(stray::isCopyOf));
+  }
+
+  private boolean isInGap(ModelTransaction transaction) {
+    return history.overlapsGap(transaction.getReceivedAtMs(), transaction.getLastCallAtMs());
+  }
+
+  private boolean hasReport() {
+    return acquirer.getProfile().settlement().reportKind() != AcquirerProfile.ReportKind.NONE;
+  }
+
+  private Stream<ModelTransaction> findRefunds(ModelTransaction charge) {
+    return acquirer.getTransactions().stream().filter(t -> t.getOriginalId() == charge.getId());
+  }
+
+  private boolean hasOpenExceptionAboutPayment(ModelTransaction payment) {
+    return hasOpenException(payment) || findRefunds(payment).anyMatch(this::hasOpenException);
+  }
+
+  private boolean hasOpenException(ModelTransaction transaction) {
+    return findExceptions(transaction).anyMatch(exception -> !exception.getIsClosed());
+  }
+
+  private Stream<SettlementException> findExceptions(ModelTransaction transaction) {
+    return exceptions.stream()
+        .filter(exception ->
+            exception.getTransaction().getTransactionId() == 0
+                ? transaction.hasReference(exception.getTransaction().getReference())
+                : exception.getTransaction().getTransactionId() == transaction.getId());
   }
 
   private void requireInvariant(boolean condition, String invariant, ModelTransaction transaction) {

@@ -140,6 +140,7 @@ public final class GatewayMachine extends Machine {
     public @Nullable String reserveAcquirer(Predicate<String> isDraining) {
       List<String> names =
           acquirerLinks.getProfiles().stream()
+              .filter(p -> p.weight() > 0 && !acquirerLinks.isClosed(getNode(), p.name()))
               .map(p -> p.name())
               .filter(isDraining.negate())
               .toList();

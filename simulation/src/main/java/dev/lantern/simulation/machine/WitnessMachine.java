@@ -43,6 +43,11 @@ public final class WitnessMachine extends Machine {
     return Optional.ofNullable(witness).filter(node -> isRunning() && node.isLeader());
   }
 
+  /** Replaces the file of a witness that is not running. */
+  public void setContent(ByteString newContent) {
+    content = newContent;
+  }
+
   @Override
   public void captureDiskImage() {
     contentImage = content;

@@ -1,0 +1,73 @@
+package dev.lantern.simulation;
+
+import dev.lantern.replication.proto.OperatorAction;
+import dev.lantern.simulation.check.InvariantViolation;
+import dev.lantern.simulation.machine.ReplicaMachine;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/** Runs a {@link SimulatedCluster} until a liveness condition holds. */
+final class ClusterWaiter {
+  private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long OPERATOR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(15);
+  private static final long REDUNDANCY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(90);
+  private static final long RESOLUTION_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  private final SimulatedCluster cluster;
+  private boolean hasAdoptedSurvivors;
+
+  ClusterWaiter(SimulatedCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  boolean hasAdoptedSurvivors() {
+    return hasAdoptedSurvivors;
+  }
+
+  /** Returns when every shard has all of its replicas, and no recovery hold is in force. */
+  void restoreRedundancy() {
+    if (!waitUntil(cluster::isFullyRedundant, OPERATOR_DELAY_NANOS)) {
+      // The witness refuses this command unless R6 leaves no other way. Damage is confined to one
+      // location, so the adopted logs must still be complete, which the journal checkers verify.
+      cluster.submitCommand(
+          OperatorAction.OPERATOR_ACTION_ADOPT_SURVIVORS, "", () -> hasAdoptedSurvivors = true);
+      requireWithin("redundancy returns", cluster::isFullyRedundant, REDUNDANCY_TIMEOUT_NANOS);
+    }
+    requireCondition("the hold is released", this::releaseHold);
+  }
+
+  /** Throws unless {@code condition} holds within five minutes. */
+  void requireCondition(String invariant, BooleanSupplier condition) {
+    requireWithin(invariant, condition, RESOLUTION_TIMEOUT_NANOS);
+  }
+
+  boolean waitUntil(BooleanSupplier condition, long timeoutNanos) {
+    for (long waitedNanos = 0; waitedNanos < timeoutNanos; waitedNanos += POLL_PERIOD_NANOS) {
+      cluster.getWorld().runFor(POLL_PERIOD_NANOS);
+      if (condition.getAsBoolean()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether the hold has ended, and otherwise asks for its release. */
+  private boolean releaseHold() {
+    boolean isHeld = cluster.getView().getRecoveryHold();
+    if (isHeld) {
+      cluster.submitCommand(OperatorAction.OPERATOR_ACTION_RELEASE_HOLD, "", () -> {});
+    }
+    return !isHeld && cluster.getView().getShardsCount() > 0;
+  }
+
+  private void requireWithin(String invariant, BooleanSupplier condition, long timeoutNanos) {
+    if (!waitUntil(condition, timeoutNanos)) {
+      cluster.addTrace(cluster.getView().toString());
+      cluster
+          .getMachines(ReplicaMachine.class)
+          .forEach(m -> cluster.addTrace(m.createReport().toString()));
+      throw new InvariantViolation(invariant, "not within " + timeoutNanos / 1_000_000_000 + " s");
+    }
+    cluster.addTrace("Holds: " + invariant);
+  }
+}

@@ -1,0 +1,62 @@
+package dev.lantern.simulation;
+
+import dev.lantern.replication.cluster.ClusterFormat;
+import dev.lantern.replication.consensus.RecordFormat;
+import dev.lantern.replication.proto.NodeReport;
+import dev.lantern.replication.proto.WitnessRecord;
+import dev.lantern.replication.witness.InitialState;
+import dev.lantern.simulation.check.FaultHistory;
+import dev.lantern.simulation.machine.WitnessMachine;
+import java.util.concurrent.TimeUnit;
+import java.util.function.UnaryOperator;
+
+/**
+ * Keeps a new cluster at the format of release 0.1.0 for a while. Every node runs today's code, but
+ * reports no format version, as a node of that release would.
+ */
+final class RollingUpgrade {
+  private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final SimulatedCluster cluster;
+  private final FaultHistory history;
+
+  /** Requires that {@code cluster} has not run yet. */
+  RollingUpgrade(SimulatedCluster cluster, FaultHistory history) {
+    this.cluster = cluster;
+    this.history = history;
+    WitnessRecord.Builder record =
+        RecordFormat.decodeRecord(
+            InitialState.createContent(cluster.getTopology(), cluster.getReplicasPerSite()))
+            .orElseThrow()
+            .toBuilder();
+    record.getAcceptedBuilder().getStateBuilder().getViewBuilder().clearFormatVersion();
+    for (WitnessMachine witness : cluster.getMachines(WitnessMachine.class)) {
+      witness.kill();
+      witness.setContent(RecordFormat.encodeRecord(record.build()));
+      witness.captureDiskImage();
+      witness.start();
+    }
+    cluster
+        .getWorld()
+        .setMessageRewriter(message ->
+            message instanceof NodeReport report
+                ? report.toBuilder().clearFormatVersion().build()
+                : message);
+    history.setUpgradedAtMs(Long.MAX_VALUE);
+  }
+
+  /** Lets the witnesses see that every node runs this release. */
+  void finishUpgrade() {
+    cluster.getWorld().setMessageRewriter(UnaryOperator.identity());
+    awaitCurrentFormat();
+  }
+
+  private void awaitCurrentFormat() {
+    if (ClusterFormat.isCurrent(cluster.getView())) {
+      cluster.addTrace("The format is current");
+      history.setUpgradedAtMs(cluster.getWorld().getWallClockMillis());
+    } else {
+      cluster.getWorld().schedule(POLL_PERIOD_NANOS, this::awaitCurrentFormat);
+    }
+  }
+}

@@ -1,0 +1,258 @@
+package dev.lantern.simulation;
+
+import static dev.lantern.simulation.SettlementFault.BACKLOG;
+import static dev.lantern.simulation.SettlementFault.CLUSTER_FAULTS;
+import static dev.lantern.simulation.SettlementFault.CONFIGURATION_CHANGE;
+import static dev.lantern.simulation.SettlementFault.MANUAL_CLOSE;
+import static dev.lantern.simulation.SettlementFault.RESTORE;
+
+import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.simulation.acquirer.ModelAcquirer;
+import dev.lantern.simulation.acquirer.ModelProfiles;
+import dev.lantern.simulation.check.FaultHistory;
+import dev.lantern.simulation.check.InvariantViolation;
+import dev.lantern.simulation.check.SettlementChecker;
+import dev.lantern.testkit.SimulatedWorld;
+import java.time.Instant;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seeded run of several days with scheduled cutoffs: one or two days with faults, and then two
+ * in which only the permanent faults remain.
+ *
+ * <p>Only the minute around each cutoff is simulated. The hours in between are skipped, which the
+ * product sees as a suspension of every machine.
+ */
+public final class SettlementSchedule {
+  private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
+  private static final long START_UP_MS = 3_000;
+  private static final long TRAFFIC_BEFORE_DRAIN_MS = 18_000;
+  private static final long CALM_TRAFFIC_BEFORE_DRAIN_MS = 7_000;
+  private static final long TRAFFIC_IN_DRAIN_MS = 3_000;
+  private static final long DRAIN_MARGIN_MS = 40_000;
+  private static final long AFTER_CUTOFF_MS = 12_000;
+  private static final long MAX_CLUSTER_FAULT_MS = 10_000;
+  private static final long MAX_REVIEW_MS = 10_000;
+
+  private final SimulatedWorld world;
+  private final RandomGenerator random;
+  private final Set<SettlementFault> faults;
+  private final SimulatedCluster cluster;
+  private final FaultHistory history = new FaultHistory();
+  private final Merchants merchants;
+  private final ClusterWaiter waiter;
+  private final SimulatedOperator operator;
+  private final SettlementFaultInjector injector;
+  private long cutoffMs;
+  private @Nullable SimulatedArchive archive;
+
+  private SettlementSchedule(
+      long seed, Set<SettlementFault> allowedFaults, Consumer<String> trace) {
+    world = new SimulatedWorld(seed);
+    random = world.getRandom();
+    faults = drawFaults(allowedFaults);
+    cutoffMs = getNowMs() + START_UP_MS + TRAFFIC_BEFORE_DRAIN_MS + DRAIN_MARGIN_MS;
+    cluster =
+        new SimulatedCluster(world, trace, drawProfiles(), SimulatedCluster.Purpose.SETTLEMENT);
+    merchants = new Merchants(cluster);
+    waiter = new ClusterWaiter(cluster);
+    operator = new SimulatedOperator(cluster);
+    injector = new SettlementFaultInjector(cluster, merchants, history);
+  }
+
+  /**
+   * Runs the schedule of {@code seed} with some of {@code allowedFaults}, and throws if the product
+   * fails or breaks an invariant.
+   */
+  public static Schedule.Result runSchedule(
+      long seed, Set<SettlementFault> allowedFaults, Consumer<String> trace) {
+    return new SettlementSchedule(seed, allowedFaults, trace).run();
+  }
+
+  private Schedule.Result run() {
+    cluster.addTrace("Faults: " + faults);
+    if (faults.contains(SettlementFault.UPGRADE)) {
+      scheduleAtMs(drawFaultTimeMs(), new RollingUpgrade(cluster, history)::finishUpgrade);
+    }
+    runUntilMs(getNowMs() + START_UP_MS);
+    for (int dayCount = random.nextInt(4) == 0 ? 2 : 1; dayCount > 0; dayCount--) {
+      runFaultyDay(dayCount == 1);
+    }
+    if (faults.contains(MANUAL_CLOSE)) {
+      closeManually();
+    }
+    runCalmDay(/* hasTraffic= */ true);
+    try {
+      checkRecords();
+    } catch (InvariantViolation notYet) {
+      cluster.addTrace("Waiting for the second cutoff: " + notYet.getMessage());
+      runCalmDay(/* hasTraffic= */ false);
+      checkRecords();
+    }
+    return Schedule.Result.create(cluster, waiter);
+  }
+
+  private void runFaultyDay(boolean isLast) {
+    startDay(TRAFFIC_BEFORE_DRAIN_MS, /* hasTraffic= */ true);
+    for (SettlementFault fault : faults) {
+      for (int count = fault == BACKLOG ? 1 : random.nextInt(1, 4); count > 0; count--) {
+        long timeMs = fault == BACKLOG ? getNowMs() : drawFaultTimeMs();
+        scheduleAtMs(timeMs, () -> injector.injectFault(fault));
+      }
+    }
+    if (faults.contains(RESTORE) && archive == null) {
+      runUntilMs(drawFaultTimeMs());
+      archive = new SimulatedArchive(cluster);
+    }
+    if (faults.contains(CLUSTER_FAULTS)) {
+      runUntilMs(drawFaultTimeMs());
+      injectClusterFaults();
+    }
+    if (faults.contains(CONFIGURATION_CHANGE) && isLast) {
+      runUntilMs(drawFaultTimeMs());
+      runDisruption(new ConfigurationEditor(cluster)::changeRandomSetting);
+    }
+    if (archive != null && isLast) {
+      runUntilMs(random.nextBoolean() ? drawFaultTimeMs() : cutoffMs + AFTER_CUTOFF_MS);
+      restoreCluster(archive);
+    }
+    endDay();
+  }
+
+  private void runCalmDay(boolean hasTraffic) {
+    startDay(CALM_TRAFFIC_BEFORE_DRAIN_MS, hasTraffic);
+    endDay();
+  }
+
+  private void startDay(long timeBeforeDrainMs, boolean hasTraffic) {
+    long drainMs = cutoffMs - DRAIN_MARGIN_MS;
+    skipUntilMs(drainMs - timeBeforeDrainMs);
+    if (hasTraffic) {
+      merchants.start();
+      scheduleAtMs(drainMs + TRAFFIC_IN_DRAIN_MS, merchants::stop);
+    }
+    scheduleAtMs(
+        cutoffMs,
+        () -> {
+          cluster.addTrace("Cutoff");
+          cluster.getAcquirerLinks().getAcquirers().forEach(ModelAcquirer::runCutoff);
+        });
+  }
+
+  private void endDay() {
+    runUntilMs(cutoffMs + AFTER_CUTOFF_MS);
+    injector.endTransientFaults();
+    cutoffMs += DAY_MS;
+  }
+
+  private void closeManually() {
+    skipUntilMs(cutoffMs - DAY_MS / 2);
+    merchants.start();
+    runUntilMs(getNowMs() + CALM_TRAFFIC_BEFORE_DRAIN_MS);
+    merchants.stop();
+    BatchCloser closer = new BatchCloser(cluster);
+    closer.startClose();
+    waiter.requireCondition("a close on command ends", closer::isFinished);
+  }
+
+  private void injectClusterFaults() {
+    runDisruption(() -> {
+      FaultInjector clusterFaults = new FaultInjector(cluster);
+      clusterFaults.start();
+      runUntilMs(getNowMs() + random.nextLong(MAX_CLUSTER_FAULT_MS));
+      clusterFaults.stop();
+    });
+  }
+
+  private void restoreCluster(SimulatedArchive source) {
+    history.setGap(source.getOldestSyncMs(), getNowMs());
+    merchants.abandonRequests(history);
+    runDisruption(() -> {
+      source.restoreCluster();
+      waiter.requireCondition("the restored cluster starts", cluster::isFullyRedundant);
+      runUntilMs(getNowMs() + random.nextLong(MAX_REVIEW_MS));
+    });
+  }
+
+  private void runDisruption(Runnable disruption) {
+    long startMs = getNowMs();
+    disruption.run();
+    waiter.restoreRedundancy();
+    history.addDisruption(startMs, getNowMs());
+  }
+
+  private void checkRecords() {
+    List<SettlementException> exceptions = operator.readExceptions();
+    exceptions.forEach(exception ->
+        cluster.addTrace("Exception: " + exception.toString().replaceAll("\\s+", " ")));
+    List<Operation> operations = merchants.getLastAnswers();
+    for (ModelAcquirer acquirer : cluster.getAcquirerLinks().getAcquirers()) {
+      SettlementChecker checker = new SettlementChecker(acquirer, operations, exceptions, history);
+      checker.checkRecords();
+      checker.checkOperations();
+    }
+  }
+
+  /** Most faults start before the drain, so that the product has the time to mask them. */
+  private long drawFaultTimeMs() {
+    long endMs =
+        random.nextInt(3) == 0 ? cutoffMs + AFTER_CUTOFF_MS / 2 : cutoffMs - DRAIN_MARGIN_MS;
+    return getNowMs() + random.nextLong(Math.max(1, endMs - getNowMs()));
+  }
+
+  private Set<SettlementFault> drawFaults(Set<SettlementFault> allowedFaults) {
+    Set<SettlementFault> drawnFaults = EnumSet.noneOf(SettlementFault.class);
+    for (SettlementFault fault : SettlementFault.values()) {
+      if (random.nextInt(100) < fault.getPercent() && allowedFaults.contains(fault)) {
+        drawnFaults.add(fault);
+      }
+    }
+    // Before the upgrade ends, nothing protects against these.
+    if (drawnFaults.contains(SettlementFault.UPGRADE)) {
+      drawnFaults.removeAll(EnumSet.of(RESTORE, CONFIGURATION_CHANGE));
+    }
+    return drawnFaults;
+  }
+
+  private List<AcquirerProfile> drawProfiles() {
+    LocalTime cutoffTime = LocalTime.ofInstant(Instant.ofEpochMilli(cutoffMs), ZoneOffset.UTC);
+    // At five calls a second, one acquirer's backlog lasts longer than the drain margin.
+    boolean hasBacklog = faults.contains(BACKLOG);
+    return Stream.of("x", "y")
+        .limit(hasBacklog || random.nextInt(4) == 0 ? 1 : 2)
+        .map(name ->
+            ModelProfiles.drawProfile(
+                name, random, hasBacklog ? 5 : 25, cutoffTime, DRAIN_MARGIN_MS))
+        .toList();
+  }
+
+  private void skipUntilMs(long timeMs) {
+    if (timeMs > getNowMs()) {
+      world.skipTime(TimeUnit.MILLISECONDS.toNanos(timeMs - getNowMs()));
+      cluster.addTrace("Skipped to " + Instant.ofEpochMilli(timeMs));
+    }
+  }
+
+  private void scheduleAtMs(long timeMs, Runnable task) {
+    world.schedule(TimeUnit.MILLISECONDS.toNanos(timeMs - getNowMs()), task);
+  }
+
+  private void runUntilMs(long timeMs) {
+    world.runFor(TimeUnit.MILLISECONDS.toNanos(Math.max(0, timeMs - getNowMs())));
+  }
+
+  private long getNowMs() {
+    return world.getWallClockMillis();
+  }
+}

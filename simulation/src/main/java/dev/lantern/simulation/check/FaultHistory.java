@@ -1,0 +1,61 @@
+package dev.lantern.simulation.check;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The events of a schedule that limit what the product can promise. Times are Unix milliseconds.
+ */
+public final class FaultHistory {
+  private record Interval(long startMs, long endMs) {}
+
+  private final List<Interval> disruptions = new ArrayList<>();
+  private final Set<String> abandonedKeys = new HashSet<>();
+  private final Set<Long> abandonedPayments = new HashSet<>();
+  private Interval gap = new Interval(0, 0);
+  private long upgradedAtMs;
+
+  /** Records a period in which no node may have been able to work with an acquirer. */
+  public void addDisruption(long startMs, long endMs) {
+    disruptions.add(new Interval(startMs, endMs));
+  }
+
+  /** Records that a restore lost some or all of what happened in this period. */
+  public void setGap(long startMs, long endMs) {
+    gap = new Interval(startMs, endMs);
+  }
+
+  /** Records that the cluster had the format of release 0.1.0 until {@code timeMs}. */
+  public void setUpgradedAtMs(long timeMs) {
+    upgradedAtMs = timeMs;
+  }
+
+  /**
+   * Records a request that had no answer at a restore and is not retried, so that any outcome is
+   * right for it. {@code paymentReference} is 0 for a new payment.
+   */
+  public void abandonRequest(String key, long paymentReference) {
+    abandonedKeys.add(key);
+    abandonedPayments.add(paymentReference);
+  }
+
+  boolean isAbandoned(String key, long paymentReference) {
+    return abandonedKeys.contains(key) || abandonedPayments.contains(paymentReference);
+  }
+
+  boolean isDisrupted(long startMs, long endMs) {
+    return startMs <= upgradedAtMs
+        || disruptions.stream()
+            .anyMatch(other -> other.startMs() <= endMs && startMs <= other.endMs());
+  }
+
+  boolean isBeforeUpgrade(long timeMs) {
+    return timeMs <= upgradedAtMs;
+  }
+
+  boolean overlapsGap(long startMs, long endMs) {
+    return gap.startMs() <= endMs && startMs <= gap.endMs();
+  }
+}
