@@ -108,6 +108,10 @@ final class AcquirerConnector {
   }
 
   private boolean writeCall(QueuedCall queued) {
+    // Unsent, a capture or refund is queued. On a silent connection it would go in doubt.
+    if (!isReachable && (queued.call().hasCapture() || queued.call().hasRefund())) {
+      return false;
+    }
     if (current == null || !current.canWrite(queued.call()) || !queued.sendGuard().getAsBoolean()) {
       return false;
     }

@@ -71,13 +71,32 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
     CharSequence status = headers.status();
     if (HttpResponseStatus.OK.codeAsText().contentEquals(status)) {
       handleResultBody(streamId, body);
-    } else if (HttpResponseStatus.TOO_MANY_REQUESTS.codeAsText().contentEquals(status)) {
-      reportStatus(streamId, Status.RATE_LIMITED);
-    } else if (HttpResponseStatus.BAD_REQUEST.codeAsText().contentEquals(status)) {
-      reportStatus(streamId, Status.REJECTED);
     } else {
-      reportStatus(streamId, Status.UNKNOWN);
+      reportStatus(streamId, classifyFailure(String.valueOf(status)));
     }
+  }
+
+  /** A client error proves that the call had no effect, except a timeout or a conflicting copy. */
+  private static Status classifyFailure(String statusCode) {
+    return switch (statusCode) {
+      case "429" -> Status.RATE_LIMITED;
+      case "401", "407", "421", "425" -> Status.NOT_PROCESSED;
+      case "400",
+          "402",
+          "403",
+          "404",
+          "405",
+          "406",
+          "410",
+          "411",
+          "413",
+          "414",
+          "415",
+          "422",
+          "431" ->
+          Status.REJECTED;
+      default -> Status.UNKNOWN;
+    };
   }
 
   private Http2Headers createHeaders(KindCase kind) {

@@ -9,6 +9,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.acquirer.proto.DeclineReason;
 import dev.lantern.payments.acquirer.proto.ReverseCall;
@@ -17,6 +18,7 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Currency;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
@@ -62,36 +64,59 @@ public final class IsoCodec {
     }
     if (response.getType() == IsoCodes.getResponseType(IsoCodes.REVERSAL)) {
       return AcquirerResult.newBuilder()
-          .setStatus(IsoCodes.REVERSAL_STATUSES.getOrDefault(code, Status.UNKNOWN));
+          .setStatus(IsoCodes.REVERSAL_STATUSES.getOrDefault(code, classifyFailure(code)));
     }
     String document = response.findField(IsoField.DOCUMENT);
     return document == null
-        ? AcquirerResult.newBuilder().setStatus(Status.UNKNOWN)
+        ? AcquirerResult.newBuilder().setStatus(classifyFailure(code))
         : JsonCodec.decodeResponse(document.getBytes(US_ASCII)).result();
   }
 
   private static AcquirerResult.Builder decodeOperationResult(IsoMessage response, String code) {
     AcquirerResult.Builder result = AcquirerResult.newBuilder();
-    if (code.equals(IsoCodes.SUCCESS)) {
-      // Elsewhere the id 0 means "by reference", so an approval with it could not be reversed.
-      if (response.getNumber(IsoField.TRANSACTION_ID) == 0) {
-        return result.setStatus(Status.UNKNOWN);
-      }
-      return result
-          .setStatus(Status.APPROVED)
-          .setTransactionId(response.getNumber(IsoField.TRANSACTION_ID))
-          .setApprovalCode(
-              AcquirerReferences.parseApprovalCode(response.getField(IsoField.APPROVAL_CODE)));
+    boolean isCapture = response.getType() == IsoCodes.getResponseType(IsoCodes.CAPTURE);
+    boolean isPartial = code.equals(IsoCodes.PARTIAL_APPROVAL) && !isCapture;
+    if (isPartial || IsoCodes.APPROVALS.contains(code)) {
+      return decodeApproval(response, isPartial);
     }
-    DeclineReason reason = IsoCodes.DECLINE_REASONS.get(code);
+    DeclineReason reason = IsoCodes.findDeclineReason(code);
     if (reason != null) {
       return result.setStatus(Status.DECLINED).setDeclineReason(reason);
     }
     // For an authorization, 94 does not tell what became of the other copy.
-    boolean isRepeatedCapture =
-        code.equals(IsoCodes.DUPLICATE)
-            && response.getType() == IsoCodes.getResponseType(IsoCodes.CAPTURE);
-    return result.setStatus(isRepeatedCapture ? Status.DUPLICATE : Status.UNKNOWN);
+    return result.setStatus(
+        isCapture && code.equals(IsoCodes.DUPLICATE) ? Status.DUPLICATE : classifyFailure(code));
+  }
+
+  private static AcquirerResult.Builder decodeApproval(IsoMessage response, boolean isPartial) {
+    AcquirerResult.Builder result = AcquirerResult.newBuilder();
+    long transactionId =
+        response.findField(IsoField.TRANSACTION_ID) == null
+            ? 0
+            : response.getNumber(IsoField.TRANSACTION_ID);
+    // Elsewhere the id 0 means "by reference", so an approval with it could not be reversed.
+    if (transactionId == 0) {
+      return result.setStatus(Status.UNKNOWN);
+    }
+    if (isPartial) {
+      // The merchant asked for the whole amount, so the shard voids the listed transaction.
+      return result
+          .setStatus(Status.DECLINED)
+          .setDeclineReason(DeclineReason.DECLINE_REASON_INSUFFICIENT_FUNDS)
+          .addTransactions(AcquirerTransaction.newBuilder().setTransactionId(transactionId));
+    }
+    String approvalCode =
+        Objects.requireNonNullElse(response.findField(IsoField.APPROVAL_CODE), "");
+    return result
+        .setStatus(Status.APPROVED)
+        .setTransactionId(transactionId)
+        .setApprovalCode(AcquirerReferences.parseApprovalCode(approvalCode));
+  }
+
+  private static Status classifyFailure(String code) {
+    return IsoCodes.REJECTIONS.contains(code) || IsoCodes.findDeclineReason(code) != null
+        ? Status.REJECTED
+        : Status.UNKNOWN;
   }
 
   private static IsoMessage encodeAuthorization(AuthorizeCall call) {

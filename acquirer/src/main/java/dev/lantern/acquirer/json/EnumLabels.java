@@ -31,6 +31,10 @@ public final class EnumLabels<E extends Enum<E>> {
     return labels[constant.ordinal()];
   }
 
+  E parseLabelOrDefault(String label, E defaultConstant) {
+    return constantsByLabel.getOrDefault(label, defaultConstant);
+  }
+
   /** Returns the constant spelled {@code label}, which must exist. */
   public E parseLabel(String label) {
     E constant = constantsByLabel.get(label);

@@ -8,6 +8,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.acquirer.proto.CloseBatchCall;
+import dev.lantern.payments.acquirer.proto.DeclineReason;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 
@@ -52,7 +53,9 @@ public final class JsonCodec {
       case "approval_code" ->
           result.setApprovalCode(AcquirerReferences.parseApprovalCode(json.getString()));
       case "decline_reason" ->
-          result.setDeclineReason(EnumLabels.DECLINE_REASONS.parseLabel(json.getString()));
+          result.setDeclineReason(
+              EnumLabels.DECLINE_REASONS.parseLabelOrDefault(
+                  json.getString(), DeclineReason.DECLINE_REASON_GENERIC));
       case "transactions" -> result.addAllTransactions(JsonRows.readTransactions(json));
       case "time_ms" -> result.setAcquirerTimeMs(json.getLongValue());
       case "next_cursor" -> result.setNextCursor(json.getLongValue());

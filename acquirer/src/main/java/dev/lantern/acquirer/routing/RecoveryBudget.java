@@ -1,6 +1,7 @@
 package dev.lantern.acquirer.routing;
 
 import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.payments.resolution.RecoveryCapacity;
 
 /**
  * One loop's share of the payments that an acquirer's limits can resolve within 10 minutes (P7).
@@ -9,9 +10,6 @@ import dev.lantern.common.config.AcquirerProfile;
  * reversal. Payments that did end in doubt keep their slot for as long as those calls take.
  */
 final class RecoveryBudget {
-  /** Ten minutes, less 30 s for the takeover and 30 s for retries. */
-  private static final double RESOLUTION_SECONDS = 540;
-
   private final double resolutionsPerNano;
   private final int capacity;
   private int inFlightCount;
@@ -20,14 +18,8 @@ final class RecoveryBudget {
 
   /** Creates one of the {@code shareCount} equal shares of the site's budget. */
   RecoveryBudget(AcquirerProfile profile, int shareCount) {
-    AcquirerProfile.Recovery recovery = profile.recovery();
-    double secondsPerResolution =
-        1.0 / recovery.inquiriesPerSecond() + 1.0 / recovery.reversalsPerSecond();
-    double resolutionsPerSecond = 1 / secondsPerResolution / shareCount;
-    long delayMillis =
-        Math.max(profile.maxLatencyMs() + recovery.visibilityLagMs(), recovery.minReversalAgeMs());
-    resolutionsPerNano = resolutionsPerSecond / 1e9;
-    capacity = (int) Math.max(1, resolutionsPerSecond * (RESOLUTION_SECONDS - delayMillis / 1e3));
+    resolutionsPerNano = RecoveryCapacity.computeResolutionsPerSecond(profile) / shareCount / 1e9;
+    capacity = (int) Math.max(1, RecoveryCapacity.computeMaxOpenCount(profile) / shareCount);
   }
 
   int getInFlightCount() {

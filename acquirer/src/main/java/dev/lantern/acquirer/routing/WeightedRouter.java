@@ -3,6 +3,7 @@ package dev.lantern.acquirer.routing;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.AcquirerRouter;
+import dev.lantern.payments.acquirer.CallResults;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import java.util.HashMap;
 import java.util.List;
@@ -80,9 +81,9 @@ public final class WeightedRouter implements AcquirerRouter {
       return;
     }
     Route route = getRoute(acquirer);
-    boolean isInDoubt = status != Status.APPROVED && status != Status.DECLINED;
-    route.breaker().recordResult(isInDoubt);
-    if (isInDoubt) {
+    boolean isFailure = status != Status.APPROVED && status != Status.DECLINED;
+    route.breaker().recordResult(isFailure);
+    if (isFailure && status != Status.REJECTED && !CallResults.isPostponed(status)) {
       route.budget().recordInDoubt(scheduler.getMonotonicNanos());
     }
   }

@@ -62,6 +62,12 @@ final class HttpLinkTest {
           302 | {"status":"declined"} | UNKNOWN
           500 | {"status":"declined"} | UNKNOWN
           503 | {}                    | UNKNOWN
+          400 | {}                    | REJECTED
+          422 | {}                    | REJECTED
+          401 | {}                    | NOT_PROCESSED
+          408 | {}                    | UNKNOWN
+          409 | {}                    | UNKNOWN
+          200 | {"status":"declined","decline_reason":"new_reason"} | DECLINED
           429 | {}                    | RATE_LIMITED
           """)
   void reportsResponseWithoutResending(String status, String body, String expected) {

@@ -6,15 +6,18 @@ import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.resolution.proto.AwaitRecoveryCalls;
+import dev.lantern.payments.resolution.proto.CallRank;
 import dev.lantern.payments.resolution.proto.FetchRecoveryCalls;
 import dev.lantern.payments.resolution.proto.RateLimitId;
-import dev.lantern.payments.resolution.proto.RecoveryCall;
 import dev.lantern.payments.resolution.proto.RecoveryCalls;
 import dev.lantern.payments.resolution.proto.ReportRecoveryResult;
 import dev.lantern.replication.shard.Leadership;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -31,12 +34,17 @@ public final class CallDispatcher {
   /** Covers the gateway's buffer and both messages, on top of the acquirer's own timeout. */
   private static final long REPORT_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  static final Comparator<CallRank> RANK_ORDER =
+      Comparator.comparingInt(CallRank::getPriorityValue).thenComparingLong(CallRank::getTimeMs);
+
+  private record QueuedTask(RecoveryTask task, CallRank rank, long number) {}
+
   private record OpenCall(RecoveryTask task, Cancellable timeout) {}
 
   private final Scheduler scheduler;
   private final long epoch;
   private final AcquirerProfiles profiles;
-  private final Map<RateLimitId, Lane> lanes = new HashMap<>();
+  private final Map<RateLimitId, TaskQueue> queues = new HashMap<>();
   private final Map<Long, OpenCall> openCalls = new HashMap<>();
   private long nextCallId;
   private boolean isStopped;
@@ -55,54 +63,54 @@ public final class CallDispatcher {
   /** Ends the term: no task is called again. */
   public void stop() {
     isStopped = true;
-    lanes.clear();
+    queues.clear();
     openCalls.clear();
   }
 
   /** Queues one call of {@code task} after {@code delayNanos}. */
   void submitTask(String acquirer, RateLimitId.Limit limit, RecoveryTask task, long delayNanos) {
-    RateLimitId laneId = RateLimitId.newBuilder().setAcquirer(acquirer).setLimit(limit).build();
+    RateLimitId limitId = RateLimitId.newBuilder().setAcquirer(acquirer).setLimit(limit).build();
     scheduler.schedule(
         Math.max(0, delayNanos),
         () -> {
           if (!isStopped && !task.isObsolete()) {
-            getLane(laneId).addTask(task);
+            getQueue(limitId).addTask(task);
           }
         });
   }
 
-  private Lane getLane(RateLimitId laneId) {
-    return lanes.computeIfAbsent(laneId, unused -> new Lane());
+  private TaskQueue getQueue(RateLimitId limitId) {
+    return queues.computeIfAbsent(limitId, unused -> new TaskQueue());
   }
 
   private void handleAwait(AwaitRecoveryCalls request, Consumer<Message> responder) {
     if (request.getEpoch() == epoch) {
-      Lane lane = getLane(request.getLane());
-      lane.waitingGateway = responder;
-      lane.notifyGateway();
+      TaskQueue queue = getQueue(request.getLimitId());
+      queue.waitingGateway = responder;
+      queue.notifyGateway();
     }
   }
 
   private void handleFetch(FetchRecoveryCalls request, Consumer<Message> responder) {
-    if (request.getEpoch() != epoch || !profiles.isConfigured(request.getLane().getAcquirer())) {
+    if (request.getEpoch() != epoch || !profiles.isConfigured(request.getLimitId().getAcquirer())) {
       return;
     }
-    Lane lane = getLane(request.getLane());
-    long timeoutMs = profiles.getProfile(request.getLane().getAcquirer()).getCallTimeoutMs();
+    TaskQueue queue = getQueue(request.getLimitId());
+    long timeoutMs = profiles.getProfile(request.getLimitId().getAcquirer()).getCallTimeoutMs();
     long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMs) + REPORT_MARGIN_NANOS;
     RecoveryCalls.Builder response = RecoveryCalls.newBuilder();
-    while (response.getCallsCount() < request.getMaxCount() && lane.hasTasks()) {
-      RecoveryTask task = lane.removeTask();
-      if (!task.isObsolete()) {
-        long id = nextCallId++;
-        Cancellable timeout =
-            scheduler.schedule(
-                timeoutNanos, () -> completeCall(id, AcquirerResult.getDefaultInstance()));
-        openCalls.put(id, new OpenCall(task, timeout));
-        response.addCalls(RecoveryCall.newBuilder().setId(id).setCall(task.createCall()));
-      }
+    for (RecoveryTask task : queue.removeTasks(request.getMaxCount())) {
+      long id = nextCallId++;
+      Cancellable timeout =
+          scheduler.schedule(
+              timeoutNanos, () -> completeCall(id, AcquirerResult.getDefaultInstance()));
+      openCalls.put(id, new OpenCall(task, timeout));
+      response.addCalls(task.createCall().setId(id));
     }
-    responder.accept(response.setHasMore(lane.hasTasks()).build());
+    if (queue.hasTasks()) {
+      response.setHasMore(true).setNextRank(queue.getNextRank());
+    }
+    responder.accept(response.build());
   }
 
   private void handleReport(ReportRecoveryResult report, Consumer<Message> responder) {
@@ -118,22 +126,40 @@ public final class CallDispatcher {
     }
   }
 
-  private static final class Lane {
-    private final Queue<RecoveryTask> urgentTasks = new ArrayDeque<>();
-    private final Queue<RecoveryTask> otherTasks = new ArrayDeque<>();
+  private static final class TaskQueue {
+    private final Queue<QueuedTask> tasks =
+        new PriorityQueue<>(
+            Comparator.comparing(QueuedTask::rank, RANK_ORDER)
+                .thenComparingLong(QueuedTask::number));
+    private long addedCount;
     private @Nullable Consumer<Message> waitingGateway;
 
     private void addTask(RecoveryTask task) {
-      (task.isUrgent() ? urgentTasks : otherTasks).add(task);
+      tasks.add(new QueuedTask(task, task.getRank(), addedCount++));
       notifyGateway();
     }
 
     private boolean hasTasks() {
-      return !urgentTasks.isEmpty() || !otherTasks.isEmpty();
+      while (!tasks.isEmpty() && tasks.element().task().isObsolete()) {
+        tasks.remove();
+      }
+      return !tasks.isEmpty();
     }
 
-    private RecoveryTask removeTask() {
-      return (urgentTasks.isEmpty() ? otherTasks : urgentTasks).remove();
+    private CallRank getNextRank() {
+      return tasks.element().rank();
+    }
+
+    /** Stops at a lower priority, since another shard may have more urgent calls. */
+    private List<RecoveryTask> removeTasks(int maxCount) {
+      List<RecoveryTask> removedTasks = new ArrayList<>();
+      int priority = hasTasks() ? getNextRank().getPriorityValue() : 0;
+      while (removedTasks.size() < maxCount
+          && hasTasks()
+          && getNextRank().getPriorityValue() == priority) {
+        removedTasks.add(tasks.remove().task());
+      }
+      return removedTasks;
     }
 
     private void notifyGateway() {

@@ -3,6 +3,7 @@ package dev.lantern.payments.resolution;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.shard.ShardLeader;
+import dev.lantern.replication.cluster.ClusterFormat;
 import java.util.function.Consumer;
 
 /**
@@ -15,4 +16,8 @@ public record LeaderContext(
     ShardLeader leader,
     AcquirerProfiles profiles,
     CallDispatcher dispatcher,
-    Consumer<ResolutionCommand> proposer) {}
+    Consumer<ResolutionCommand> proposer) {
+  boolean isFormatCurrent() {
+    return ClusterFormat.isCurrent(leader.getLeadership().getClusterView());
+  }
+}

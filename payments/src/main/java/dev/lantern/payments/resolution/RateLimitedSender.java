@@ -2,131 +2,88 @@ package dev.lantern.payments.resolution;
 
 import com.google.protobuf.Empty;
 import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.payments.acquirer.CallResults;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
-import dev.lantern.payments.resolution.proto.AwaitRecoveryCalls;
-import dev.lantern.payments.resolution.proto.FetchRecoveryCalls;
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.client.SubmissionResult;
+import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.resolution.CallFetcher.FetchedCall;
 import dev.lantern.payments.resolution.proto.RateLimitId;
-import dev.lantern.payments.resolution.proto.RecoveryCall;
-import dev.lantern.payments.resolution.proto.RecoveryCalls;
+import dev.lantern.payments.resolution.proto.RateLimitId.Limit;
 import dev.lantern.payments.resolution.proto.ReportRecoveryResult;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends all shard leaders' calls that share one of an acquirer's rate limits (P7).
  *
- * <p>The cluster runs one lane for each limit, so local pacing enforces it for the whole site. The
- * lane fetches from the shards in turn, and only as much as it can send in a fraction of a second.
+ * <p>The cluster runs one sender for each limit, so local pacing enforces it for the whole site.
+ * The sender fetches only as much as it can send in a fraction of a second.
  */
 public final class RateLimitedSender {
   /**
    * Leaves room for clock drift, for jitter that brings calls closer together, and for the calls of
-   * an earlier lane that a healed network delivers late (journal/resolution-policy.md).
+   * an earlier sender that a healed network delivers late (journal/resolution-policy.md).
    */
-  private static final double UTILIZATION = 0.94;
+  static final double UTILIZATION = 0.94;
 
-  /** How far the lane may catch up after a late timer. It bounds the size of a burst. */
+  /** Lets the view that moved the duty reach the previous sender, so that the two never overlap. */
+  private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** No contract limits operations. This is about half of the smallest acquirer's peak share. */
+  private static final int OPERATIONS_PER_SECOND = 500;
+
+  /** How far the sender may catch up after a late timer. It bounds the size of a burst. */
   private static final long MAX_CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long RATE_LIMITED_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-  private static final long AWAIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long PROBE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-  /** Below the shard client's retransmission delay, since a repeated fetch takes further calls. */
-  private static final long FETCH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
-
   private static final int FETCHES_PER_SECOND = 20;
   private static final int BUFFERED_FETCH_COUNT = 4;
 
-  private record FetchedCall(int shard, RecoveryCall call) {}
-
   private final AcquirerSession session;
-  private final RateLimitId laneId;
+  private final CallFetcher fetcher;
+  private final @Nullable SendWindow window;
   private final long intervalNanos;
-  private final int fetchSize;
-  private final Queue<Integer> shardsWithCalls = new ArrayDeque<>();
-  private final Queue<FetchedCall> buffer = new ArrayDeque<>();
-  private int openFetchCount;
+  private final int bufferSize;
   private long nextSendNanos;
   private boolean isTimerSet;
 
-  private RateLimitedSender(AcquirerSession session, RateLimitId.Limit limit, int callsPerSecond) {
-    this.session = session;
-    this.laneId =
+  private RateLimitedSender(AcquirerSession session, Limit limit, int callsPerSecond) {
+    RateLimitId limitId =
         RateLimitId.newBuilder().setAcquirer(session.getProfile().name()).setLimit(limit).build();
+    int fetchSize = Math.ceilDiv(callsPerSecond, FETCHES_PER_SECOND);
+    this.session = session;
+    this.fetcher = new CallFetcher(session, limitId, fetchSize, this::sendDueCalls);
+    this.window = limit == Limit.OPERATIONS ? new SendWindow() : null;
     this.intervalNanos = (long) (TimeUnit.SECONDS.toNanos(1) / (callsPerSecond * UTILIZATION));
-    this.fetchSize = Math.ceilDiv(callsPerSecond, FETCHES_PER_SECOND);
+    this.bufferSize = BUFFERED_FETCH_COUNT * fetchSize;
     this.nextSendNanos = session.getNowNanos();
   }
 
-  /** Runs the lanes of both limits until {@code session} is closed. */
+  /** Runs the senders of all limits until {@code session} is closed. */
   public static void startSenders(AcquirerSession session) {
     AcquirerProfile.Recovery limits = session.getProfile().recovery();
-    var inquiries =
-        new RateLimitedSender(session, RateLimitId.Limit.INQUIRIES, limits.inquiriesPerSecond());
-    var reversals =
-        new RateLimitedSender(session, RateLimitId.Limit.REVERSALS, limits.reversalsPerSecond());
-    for (int shard = 1; shard <= session.getShardCount(); shard++) {
-      inquiries.awaitCalls(shard);
-      reversals.awaitCalls(shard);
-    }
+    startSender(session, Limit.INQUIRIES, limits.inquiriesPerSecond());
+    startSender(session, Limit.REVERSALS, limits.reversalsPerSecond());
+    startSender(session, Limit.OPERATIONS, OPERATIONS_PER_SECOND);
   }
 
-  private void awaitCalls(int shard) {
-    session.callShardOnce(
-        shard,
-        AwaitRecoveryCalls.newBuilder().setLane(laneId).setEpoch(session.getEpoch()).build(),
-        Empty.getDefaultInstance(),
-        AWAIT_TIMEOUT_NANOS,
-        unused -> {
-          shardsWithCalls.add(shard);
-          fillBuffer();
-        },
-        () -> awaitCalls(shard));
-  }
-
-  private void fillBuffer() {
-    while (!shardsWithCalls.isEmpty()
-        && buffer.size() + openFetchCount * fetchSize < BUFFERED_FETCH_COUNT * fetchSize) {
-      int shard = shardsWithCalls.remove();
-      openFetchCount++;
-      session.callShardOnce(
-          shard,
-          FetchRecoveryCalls.newBuilder()
-              .setLane(laneId)
-              .setEpoch(session.getEpoch())
-              .setMaxCount(fetchSize)
-              .build(),
-          RecoveryCalls.getDefaultInstance(),
-          FETCH_TIMEOUT_NANOS,
-          calls -> handleFetch(shard, calls),
-          () -> handleFetch(shard, RecoveryCalls.getDefaultInstance()));
-    }
-  }
-
-  private void handleFetch(int shard, RecoveryCalls calls) {
-    openFetchCount--;
-    calls.getCallsList().forEach(call -> buffer.add(new FetchedCall(shard, call)));
-    if (calls.getHasMore()) {
-      shardsWithCalls.add(shard);
-    } else {
-      awaitCalls(shard);
-    }
-    sendDueCalls();
+  private static void startSender(AcquirerSession session, Limit limit, int callsPerSecond) {
+    session.schedule(
+        START_DELAY_NANOS, new RateLimitedSender(session, limit, callsPerSecond).fetcher::start);
   }
 
   private void sendDueCalls() {
     long nowNanos = session.getNowNanos();
     postponeSending(nowNanos - MAX_CATCH_UP_NANOS);
-    while (!buffer.isEmpty() && nowNanos - nextSendNanos >= 0) {
+    while (fetcher.hasCalls() && nowNanos - nextSendNanos >= 0) {
       nextSendNanos += intervalNanos;
-      FetchedCall fetched = buffer.remove();
-      AcquirerCall call = fetched.call().getCall().toBuilder().setPaced(true).build();
-      session.callAcquirerOnce(call, result -> reportResult(fetched, result));
+      sendCall(fetcher.removeCall());
     }
-    if (!buffer.isEmpty() && !isTimerSet) {
+    if (fetcher.hasCalls() && !isTimerSet) {
       isTimerSet = true;
       session.schedule(
           nextSendNanos - nowNanos,
@@ -135,7 +92,7 @@ public final class RateLimitedSender {
             sendDueCalls();
           });
     }
-    fillBuffer();
+    fetcher.fillBuffer(window == null ? bufferSize : Math.min(bufferSize, window.getFreeCount()));
   }
 
   private void postponeSending(long earliestNanos) {
@@ -144,8 +101,48 @@ public final class RateLimitedSender {
     }
   }
 
+  private void sendCall(FetchedCall fetched) {
+    if (window != null) {
+      window.recordSend();
+    }
+    if (fetched.call().hasAttempt()) {
+      session.submitOperation(
+          fetched.call().getAttempt(),
+          result ->
+              reportResult(
+                  fetched, AcquirerResult.newBuilder().setStatus(toStatus(result)).build()));
+    } else {
+      AcquirerCall call = fetched.call().getCall().toBuilder().setPaced(true).build();
+      session.callAcquirerOnce(call, result -> reportResult(fetched, result));
+    }
+  }
+
+  private static Status toStatus(SubmissionResult result) {
+    return switch (result) {
+      case SubmissionResult.Completed completed ->
+          completed.view().getOperation().getOutcome() == Outcome.NOT_SENT
+              ? Status.NOT_SENT
+              : Status.OK;
+      case SubmissionResult.Rejected _ -> Status.REJECTED;
+      case SubmissionResult.Pending _ -> Status.UNKNOWN;
+      case SubmissionResult.Unavailable(SubmissionResult.Reason reason) ->
+          reason == SubmissionResult.Reason.SHARD_TIMEOUT ? Status.UNKNOWN : Status.NOT_SENT;
+    };
+  }
+
   private void reportResult(FetchedCall fetched, AcquirerResult result) {
-    if (result.getStatus() == AcquirerResult.Status.RATE_LIMITED) {
+    Status status = result.getStatus();
+    if (window != null) {
+      long pauseNanos = CallResults.isPostponed(status) ? PROBE_PERIOD_NANOS : 0;
+      // The slot stays occupied during the pause, and so no fetched call waits in the buffer.
+      window.recordResult(status);
+      session.schedule(
+          pauseNanos,
+          () -> {
+            window.releaseSlot();
+            sendDueCalls();
+          });
+    } else if (status == Status.RATE_LIMITED) {
       postponeSending(session.getNowNanos() + RATE_LIMITED_PAUSE_NANOS);
     }
     // The leader repeats a call whose report is lost.

@@ -1,11 +1,13 @@
 package dev.lantern.payments.resolution;
 
+import dev.lantern.payments.resolution.proto.RateLimitId.Limit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Cancellable;
+import dev.lantern.payments.acquirer.CallResults;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
@@ -15,7 +17,10 @@ import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.resolution.proto.CallRank;
+import dev.lantern.payments.resolution.proto.CallRank.Priority;
 import dev.lantern.payments.resolution.proto.RateLimitId;
+import dev.lantern.payments.resolution.proto.RecoveryCall;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.shard.OpenOperation;
 import java.time.Duration;
@@ -36,7 +41,7 @@ public final class Resolver {
   private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
 
   /** Leaves two of the promised ten minutes for detection and for further takeovers. */
-  private static final long DECISION_TIMEOUT_NANOS = MINUTES.toNanos(8);
+  static final long DECISION_TIMEOUT_NANOS = MINUTES.toNanos(8);
 
   /** The time for inquiries that a wrong wall clock cannot take away. */
   private static final long MIN_INQUIRY_TIME_NANOS = SECONDS.toNanos(30);
@@ -50,6 +55,7 @@ public final class Resolver {
   private static final long SWEEP_PERIOD_NANOS = SECONDS.toNanos(1);
   private static final long MIN_REPEAT_DELAY_NANOS = SECONDS.toNanos(1);
   private static final int EARLY_INQUIRY_COUNT = 8;
+  private static final int FAILURE_COUNT_TO_DEMOTE = 4;
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(500), Duration.ofSeconds(8));
 
   private final LeaderContext context;
@@ -113,6 +119,7 @@ public final class Resolver {
     private final Operation intent;
     private final AcquirerProfile profile;
     private final long deadlineNanos;
+    private long rankTimeMs;
     private long callNanos;
     private int failureCount;
     private boolean isResubmitting;
@@ -123,6 +130,7 @@ public final class Resolver {
       this.intent = operation.getIntent();
       this.profile = context.profiles().getProfile(intent.getAcquirer());
       this.deadlineNanos = getNowNanos() + computeTimeToDeadline();
+      this.rankTimeMs = intent.getCreatedAtMs();
     }
 
     @Override
@@ -131,20 +139,28 @@ public final class Resolver {
     }
 
     @Override
-    public boolean isUrgent() {
-      return true;
+    public CallRank getRank() {
+      Priority priority =
+          Operations.isPayment(intent.getKind())
+              ? Priority.PAYMENT_IN_DOUBT
+              : Priority.FOLLOW_UP_IN_DOUBT;
+      if (isCapture() && failureCount >= FAILURE_COUNT_TO_DEMOTE) {
+        priority = Priority.ORDINARY;
+      }
+      return CallRank.newBuilder().setPriority(priority).setTimeMs(rankTimeMs).build();
     }
 
     @Override
-    public AcquirerCall createCall() {
+    public RecoveryCall.Builder createCall() {
       callNanos = getNowNanos();
+      RecoveryCall.Builder call = RecoveryCall.newBuilder();
       if (isResubmitting) {
-        return Operations.createCall(intent, AuthorizeCall.getDefaultInstance());
+        return call.setCall(Operations.createCall(intent, AuthorizeCall.getDefaultInstance()));
       }
-      return AcquirerCall.newBuilder()
-          .setAcquirer(intent.getAcquirer())
-          .setInquire(InquireCall.newBuilder().setReference(intent.getReference()))
-          .build();
+      return call.setCall(
+          AcquirerCall.newBuilder()
+              .setAcquirer(intent.getAcquirer())
+              .setInquire(InquireCall.newBuilder().setReference(intent.getReference())));
     }
 
     @Override
@@ -152,7 +168,13 @@ public final class Resolver {
       boolean wasResubmitted = isResubmitting;
       isResubmitting = false;
       Status status = result.getStatus();
-      if (status == Status.APPROVED || status == Status.DECLINED) {
+      if (!CallResults.isPostponed(status)) {
+        // A repeated call follows the first calls of all operations that exist by now.
+        rankTimeMs = Math.max(rankTimeMs, context.scheduler().getWallClockMillis());
+      }
+      if (status == Status.APPROVED && isPartialApproval(result)) {
+        proposeVoid();
+      } else if (status == Status.APPROVED || status == Status.DECLINED) {
         proposeResult(result);
       } else if (status == Status.DUPLICATE && wasResubmitted) {
         proposeResult(
@@ -169,6 +191,14 @@ public final class Resolver {
         isResubmitting = isCapture() && !wasResubmitted && callNanos - getVisibleNanos() >= 0;
         submitCall(BACKOFF.getDelayNanos(failureCount++));
       }
+    }
+
+    private boolean isPartialApproval(AcquirerResult result) {
+      return !isCapture()
+          && result.getTransactionsList().stream()
+              .anyMatch(listed ->
+                  listed.getTransactionId() == result.getTransactionId()
+                      && listed.getAmount() < intent.getAmount());
     }
 
     private boolean isCapture() {
@@ -230,9 +260,8 @@ public final class Resolver {
     }
 
     private void submitCall(long delayNanos) {
-      context
-          .dispatcher()
-          .submitTask(profile.name(), RateLimitId.Limit.INQUIRIES, this, delayNanos);
+      Limit limit = isResubmitting && context.isFormatCurrent() ? Limit.OPERATIONS : Limit.INQUIRIES;
+context.dispatcher().submitTask(profile.name(), limit, this, delayNanos);
     }
 
     private void proposeResult(AcquirerResult result) {

@@ -1,5 +1,6 @@
 package dev.lantern.payments.resolution;
 
+import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.resolution.proto.VoidResult;
 import java.util.Collection;
@@ -10,12 +11,13 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * One shard's replicated store-and-forward queue of voids (P6). An entry leaves it only on the
- * acquirer's acknowledgement, however long that takes.
+ * One shard's replicated store-and-forward queue of voids (P6). An entry leaves it on the
+ * acquirer's acknowledgement. One that the acquirer refuses has an exception, and ends with the
+ * batch after its own.
  */
 public final class VoidQueue {
-  private record Key(String acquirer, long reference, long transactionId) {
-    private Key(VoidEntry entry) {
+  record Key(String acquirer, long reference, long transactionId) {
+    Key(VoidEntry entry) {
       this(entry.getAcquirer(), entry.getReference(), entry.getTransactionId());
     }
   }
@@ -38,12 +40,17 @@ public final class VoidQueue {
     }
   }
 
-  /** Applies the acquirer's acknowledgement of an entry. */
+  /** Applies the acquirer's acknowledgement or refusal of an entry. */
   public void applyResult(VoidResult result) {
     Key key = new Key(result.getEntry());
     VoidEntry entry = entries.get(key);
-    if (entry != null && result.getStatus() == VoidResult.Status.UNMATCHED) {
-      putEntry(entry.toBuilder().setIsWatched(true).build());
+    if (entry == null) {
+      return;
+    }
+    if (result.getStatus() == VoidResult.Status.UNMATCHED) {
+      putEntry(entry.toBuilder().setIsWatched(true).clearIsRefused().build());
+    } else if (result.getStatus() == VoidResult.Status.REFUSED) {
+      putEntry(entry.toBuilder().setIsRefused(true).build());
     } else {
       entries.remove(key);
     }
@@ -59,14 +66,17 @@ public final class VoidQueue {
   }
 
   /**
-   * Ends the watch of the entries that are older than {@code settledBatchId}. Each has then been
-   * repeated through its own cutoff and the next one.
+   * Removes the watched and refused entries that are older than {@code settledBatchId}. Each has
+   * then been repeated through its own cutoff and the next one. The refused void of a refund stays,
+   * because its removal would let the refund be sent again.
    */
   public void endWatches(String acquirer, long settledBatchId) {
     entries
         .values()
         .removeIf(entry ->
-            entry.getIsWatched()
+            (entry.getIsWatched()
+                    || (entry.getIsRefused()
+                        && entry.getKind() != TransactionKind.TRANSACTION_KIND_REFUND))
                 && entry.getAcquirer().equals(acquirer)
                 && entry.getBatchId() < settledBatchId);
   }

@@ -1,6 +1,7 @@
 package dev.lantern.payments.resolution;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.lantern.common.config.AcquirerProfile;
@@ -16,14 +17,17 @@ import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.resolution.proto.CallRank;
+import dev.lantern.payments.resolution.proto.CallRank.Priority;
 import dev.lantern.payments.resolution.proto.RateLimitId;
+import dev.lantern.payments.resolution.proto.RecoveryCall;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.resolution.proto.VoidResult;
 import dev.lantern.payments.shard.ShardState;
 import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,12 +43,21 @@ public final class VoidSender {
   private static final Backoff WATCH_BACKOFF =
       new Backoff(Duration.ofSeconds(10), Duration.ofMinutes(15));
 
+  private static final int FAILURE_COUNT_TO_DEMOTE = 3;
+  private static final int MAX_REFUSAL_COUNT = 5;
+
+  /** A void that fails for this long without an explicit refusal also counts as refused. */
+  private static final long MAX_FAILURE_TIME_NANOS = MINUTES.toNanos(10);
+
+  /** After this time a refused void is repeated only at the longest delay of a watch. */
+  private static final long FREQUENT_RETRY_TIME_NANOS = MINUTES.toNanos(30);
+
   private final LeaderContext context;
   private final ShardState shard;
   private final VoidQueue queue;
 
   /** The tasks that await their first acknowledgement, oldest first. */
-  private final Set<VoidTask> unconfirmedTasks = new LinkedHashSet<>();
+  private final Map<VoidQueue.Key, VoidTask> unconfirmedTasks = new LinkedHashMap<>();
 
   public VoidSender(LeaderContext context, ShardState shard, VoidQueue queue) {
     this.context = context;
@@ -57,8 +70,9 @@ public final class VoidSender {
   /** Returns how long this leader has held its oldest unconfirmed void at {@code acquirer}. */
   public long getOldestVoidAgeMs(String acquirer) {
     long nowNanos = context.scheduler().getMonotonicNanos();
-    return unconfirmedTasks.stream()
-        .filter(task -> task.entry.getAcquirer().equals(acquirer) && !task.isObsolete())
+    unconfirmedTasks.values().removeIf(VoidTask::isObsolete);
+    return unconfirmedTasks.values().stream()
+        .filter(task -> task.entry.getAcquirer().equals(acquirer))
         .mapToLong(task -> NANOSECONDS.toMillis(nowNanos - task.startNanos))
         .findFirst()
         .orElse(0);
@@ -76,12 +90,16 @@ public final class VoidSender {
           entry.getReference());
       return;
     }
-    VoidTask task = new VoidTask(entry);
+    VoidQueue.Key key = new VoidQueue.Key(entry);
+    VoidTask task = new VoidTask(entry, entry.getIsRefused() ? unconfirmedTasks.get(key) : null);
     if (entry.getIsWatched()) {
       task.submitWatchCall();
     } else {
-      unconfirmedTasks.add(task);
-      task.submitCall(task.getTimeToMinimumAgeNanos());
+      unconfirmedTasks.put(key, task);
+      task.submitCall(
+          entry.getIsRefused()
+              ? FAILURE_BACKOFF.maxDelay().toNanos()
+              : task.getTimeToMinimumAgeNanos());
     }
   }
 
@@ -92,10 +110,18 @@ public final class VoidSender {
     /** Null for a transaction under a reference that this cluster cannot have issued. */
     private final @Nullable Operation operation;
 
-    private final long startNanos = context.scheduler().getMonotonicNanos();
+    private final long startNanos;
     private int callCount;
+    private int failureCount;
+    private int refusalCount;
+    private long firstFailureNanos;
+    private long rankTimeMs = context.scheduler().getWallClockMillis();
 
-    private VoidTask(VoidEntry entry) {
+    /** {@code predecessor} is this term's task for the same void before it counted as refused. */
+    private VoidTask(VoidEntry entry, @Nullable VoidTask predecessor) {
+      this.startNanos =
+          predecessor == null ? context.scheduler().getMonotonicNanos() : predecessor.startNanos;
+      this.callCount = predecessor == null ? 0 : predecessor.callCount;
       this.entry = entry;
       this.profile = context.profiles().getProfile(entry.getAcquirer());
       this.operation = shard.findOperation(entry.getReference());
@@ -110,16 +136,13 @@ public final class VoidSender {
       return !queue.isCurrent(entry);
     }
 
-    /** Merchants wait for the resolver's inquiries, and a hold or a watch cannot settle. */
     @Override
-    public boolean isUrgent() {
-      return !needsInquiry()
-          && !entry.getIsWatched()
-          && entry.getKind() != TransactionKind.TRANSACTION_KIND_AUTHORIZATION;
+    public CallRank getRank() {
+      return CallRank.newBuilder().setPriority(getPriority()).setTimeMs(rankTimeMs).build();
     }
 
     @Override
-    public AcquirerCall createCall() {
+    public RecoveryCall.Builder createCall() {
       AcquirerCall.Builder call = AcquirerCall.newBuilder().setAcquirer(entry.getAcquirer());
       if (needsInquiry()) {
         call.setInquire(InquireCall.newBuilder().setReference(entry.getReference()));
@@ -127,7 +150,7 @@ public final class VoidSender {
         call.setReverse(createReversal());
       }
       callCount++;
-      return call.build();
+      return RecoveryCall.newBuilder().setCall(call);
     }
 
     @Override
@@ -146,10 +169,50 @@ public final class VoidSender {
           if (isByReference()) {
             handleUnprovenVoid(false);
           } else {
-            submitRetry();
+            handleFailure(true);
           }
         }
-        default -> submitRetry();
+        case REJECTED -> handleFailure(true);
+        case NOT_SENT, RATE_LIMITED, NOT_PROCESSED, TOO_EARLY -> submitRetry();
+        default -> handleFailure(false);
+      }
+    }
+
+    private Priority getPriority() {
+      boolean isFailing = entry.getIsRefused() || failureCount >= FAILURE_COUNT_TO_DEMOTE;
+      if (entry.getIsWatched()) {
+        return Priority.BACKGROUND;
+      }
+      if (entry.getKind() != TransactionKind.TRANSACTION_KIND_AUTHORIZATION) {
+        return isFailing ? Priority.FAILING_VOID : Priority.VOID;
+      }
+      if (isFailing) {
+        return Priority.BACKGROUND;
+      }
+      boolean isCancellation = !isByReference() && entry.getStrayAmount() == 0;
+      return isCancellation ? Priority.ORDINARY : Priority.STRAY_HOLD;
+    }
+
+    private void handleFailure(boolean isRefusal) {
+      long nowNanos = context.scheduler().getMonotonicNanos();
+      rankTimeMs = context.scheduler().getWallClockMillis();
+      refusalCount += isRefusal ? 1 : 0;
+      if (failureCount++ == 0) {
+        firstFailureNanos = nowNanos;
+      }
+      boolean isRefused =
+          refusalCount >= MAX_REFUSAL_COUNT
+              || (failureCount >= MAX_REFUSAL_COUNT
+                  && nowNanos - firstFailureNanos >= MAX_FAILURE_TIME_NANOS);
+      if (isRefused
+          && !entry.getIsRefused()
+          && !entry.getIsWatched()
+          && context.isFormatCurrent()) {
+        proposeResult(VoidResult.Status.REFUSED);
+      } else if (isRefused && nowNanos - startNanos >= FREQUENT_RETRY_TIME_NANOS) {
+        submitCall(WATCH_BACKOFF.maxDelay().toNanos());
+      } else {
+        submitRetry();
       }
     }
 
@@ -219,7 +282,9 @@ public final class VoidSender {
     }
 
     private void proposeResult(VoidResult.Status status) {
-      unconfirmedTasks.remove(this);
+      if (status != VoidResult.Status.REFUSED) {
+        unconfirmedTasks.remove(new VoidQueue.Key(entry), this);
+      }
       VoidResult.Builder result = VoidResult.newBuilder().setEntry(entry).setStatus(status);
       context.proposer().accept(ResolutionCommand.newBuilder().setVoidResult(result).build());
     }

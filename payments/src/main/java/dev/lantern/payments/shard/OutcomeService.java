@@ -99,8 +99,7 @@ final class OutcomeService {
     Operation operation = operations.findOperation(reference);
     Outcome offeredOutcome = toOutcome(result);
     if (operation != null && operation.getOutcome() != Outcome.PENDING) {
-      if (offeredOutcome == Outcome.APPROVED
-          && AppliedState.isStrayApproval(operation, result.getTransactionId())) {
+      if (hasStrayApproval(operation, result)) {
         proposeReport(reference, result, responder);
       } else {
         responder.accept(createResponse(operation));
@@ -130,6 +129,13 @@ final class OutcomeService {
           proposedReports.remove(reference);
           responder.accept(createResponse(operation));
         });
+  }
+
+  private static boolean hasStrayApproval(Operation operation, AcquirerResult result) {
+    return (result.getStatus() == AcquirerResult.Status.APPROVED
+            && AppliedState.isStrayApproval(operation, result.getTransactionId()))
+        || result.getTransactionsList().stream()
+            .anyMatch(listed -> AppliedState.isStrayApproval(operation, listed.getTransactionId()));
   }
 
   /** A gateway cannot prove that a capture was never sent, because resolution also sends it. */
