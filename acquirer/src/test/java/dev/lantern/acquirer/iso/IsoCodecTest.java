@@ -1,6 +1,5 @@
 package dev.lantern.acquirer.iso;
 
-import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -88,12 +88,12 @@ final class IsoCodecTest {
     "230,94,DUPLICATE",
     "430,25,UNMATCHED",
     "430,96,UNKNOWN",
-"210,09,UNKNOWN",
-"210,00,UNKNOWN",
-"210,10,UNKNOWN",
-"210,30,REJECTED",
-"230,25,DECLINED",
-"430,57,REJECTED",
+    "210,09,UNKNOWN",
+    "210,00,UNKNOWN",
+    "210,10,UNKNOWN",
+    "210,30,REJECTED",
+    "230,25,DECLINED",
+    "430,57,REJECTED",
     "510,00,UNKNOWN"
   })
   void treatsAmbiguousResponseAsUnknown(int type, String code, Status expected) {
@@ -103,28 +103,29 @@ final class IsoCodecTest {
   }
 
   @ParameterizedTest
-@ValueSource(strings = {"01", "03", "04", "13", "14", "15", "57", "58", "61", "62", "63", "65"})
-void treatsAStandardDeclineAsFinal(String code) {
-  assertThat(decodeSaleResponse(code).getStatus()).isEqualTo(Status.DECLINED);
-}
+  @ValueSource(strings = {"01", "03", "04", "13", "14", "15", "57", "58", "61", "62", "63", "65"})
+  void treatsAStandardDeclineAsFinal(String code) {
+    assertThat(decodeSaleResponse(code).getStatus()).isEqualTo(Status.DECLINED);
+  }
 
-@ParameterizedTest
-@ValueSource(strings = {"00", "08", "11"})
-void acceptsEachApprovalCode(String code) {
-  assertThat(decodeSaleResponse(code).getStatus()).isEqualTo(Status.APPROVED);
-  assertThat(decodeSaleResponse(code).getTransactionId()).isEqualTo(7);
-}
+  @ParameterizedTest
+  @ValueSource(strings = {"00", "08", "11"})
+  void acceptsEachApprovalCode(String code) {
+    assertThat(decodeSaleResponse(code).getStatus()).isEqualTo(Status.APPROVED);
+    assertThat(decodeSaleResponse(code).getTransactionId()).isEqualTo(7);
+  }
 
-@Test
-void declinesAPartialApprovalAndListsItsTransaction() {
-  AcquirerResult result = decodeSaleResponse("10");
+  @Test
+  void declinesAPartialApprovalAndListsItsTransaction() {
+    AcquirerResult result = decodeSaleResponse("10");
 
-  assertThat(result.getStatus()).isEqualTo(Status.DECLINED);
-  assertThat(result.getTransactionId()).isZero();
-  assertThat(result.getTransactions(0).getTransactionId()).isEqualTo(7);
-}
+    assertThat(result.getStatus()).isEqualTo(Status.DECLINED);
+    assertThat(result.getTransactionId()).isZero();
+    assertThat(result.getTransactions(0).getTransactionId()).isEqualTo(7);
+  }
 
-@ParameterizedTest @CsvSource({"0,UNKNOWN", "1,APPROVED"})
+  @ParameterizedTest
+  @CsvSource({"0,UNKNOWN", "1,APPROVED"})
   void requiresANonZeroTransactionIdInAnApproval(long transactionId, Status expected) {
     IsoMessage response =
         new IsoMessage(110)
@@ -182,5 +183,11 @@ void declinesAPartialApprovalAndListsItsTransaction() {
         new String(frame, fieldOffset, frame.length - fieldOffset, US_ASCII));
   }
 
-private static AcquirerResult decodeSaleResponse(String code) {
- return IsoCodec.decodeResult(new IsoMessage(210).setField(IsoField.RESPONSE_CODE, code).setNumber(IsoField.TRANSACTION_ID, 7)).build(); } }
+  private static AcquirerResult decodeSaleResponse(String code) {
+    return IsoCodec.decodeResult(
+            new IsoMessage(210)
+                .setField(IsoField.RESPONSE_CODE, code)
+                .setNumber(IsoField.TRANSACTION_ID, 7))
+        .build();
+  }
+}

@@ -54,12 +54,19 @@ public final class Operations {
 
   /** Returns whether {@code operation} has ledger postings. */
   public static boolean isPosted(Operation operation) {
-    return operation.getOutcome() == Outcome.APPROVED && isSettleable(operation.getKind());
+    return operation.getOutcome() == Outcome.APPROVED
+        && isSettleable(operation.getKind())
+        && operation.getDecision().getAttemptReference() == 0;
   }
 
   /** Returns the final record of {@code intent}. A gateway rebuilds it exactly as it is stored. */
   public static Operation applyDecision(Operation intent, Outcome outcome, Decision decision) {
-    return intent.toBuilder().clearAttemptId().setOutcome(outcome).setDecision(decision).build();
+    return intent.toBuilder()
+        .clearAttemptId()
+        .clearDeferral()
+        .setOutcome(outcome)
+        .setDecision(decision)
+        .build();
   }
 
   public static long getDecidedAtMs(Operation operation) {
@@ -106,6 +113,9 @@ public final class Operations {
 
   /** Returns the event that the final {@code operation} is, or null if it is none. */
   public static @Nullable Listing findEventListing(Operation operation) {
+    if (Attempts.hasParent(operation)) {
+      return null;
+    }
     boolean isApproved = operation.getOutcome() == Outcome.APPROVED;
     return switch (operation.getKind()) {
       case SALE -> isApproved ? Listing.PAYMENT_SUCCEEDED : Listing.PAYMENT_FAILED;
@@ -134,7 +144,7 @@ public final class Operations {
 
   public static AcquirerOperation toAcquirerOperation(Operation operation) {
     return AcquirerOperation.newBuilder()
-        .setReference(operation.getReference())
+        .setReference(Attempts.getAcquirerReference(operation))
         .setCreatedAtMs(operation.getCreatedAtMs())
         .setAmount(operation.getAmount())
         .setCurrency(operation.getCurrency())

@@ -1,6 +1,5 @@
 package dev.lantern.payments.resolution;
 
-import dev.lantern.payments.resolution.proto.RateLimitId.Limit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,18 +12,20 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.acquirer.proto.InquireCall;
+import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.resolution.proto.CallRank;
 import dev.lantern.payments.resolution.proto.CallRank.Priority;
-import dev.lantern.payments.resolution.proto.RateLimitId;
+import dev.lantern.payments.resolution.proto.RateLimitId.Limit;
 import dev.lantern.payments.resolution.proto.RecoveryCall;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.shard.OpenOperation;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Locale;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -160,7 +161,8 @@ public final class Resolver {
       return call.setCall(
           AcquirerCall.newBuilder()
               .setAcquirer(intent.getAcquirer())
-              .setInquire(InquireCall.newBuilder().setReference(intent.getReference())));
+              .setInquire(
+                  InquireCall.newBuilder().setReference(Attempts.getAcquirerReference(intent))));
     }
 
     @Override
@@ -175,6 +177,8 @@ public final class Resolver {
       if (status == Status.APPROVED && isPartialApproval(result)) {
         proposeVoid();
       } else if (status == Status.APPROVED || status == Status.DECLINED) {
+        proposeResult(result);
+      } else if (status == Status.REJECTED && wasResubmitted && context.isFormatCurrent()) {
         proposeResult(result);
       } else if (status == Status.DUPLICATE && wasResubmitted) {
         proposeResult(
@@ -260,13 +264,14 @@ public final class Resolver {
     }
 
     private void submitCall(long delayNanos) {
-      Limit limit = isResubmitting && context.isFormatCurrent() ? Limit.OPERATIONS : Limit.INQUIRIES;
-context.dispatcher().submitTask(profile.name(), limit, this, delayNanos);
+      Limit limit =
+          isResubmitting && context.isFormatCurrent() ? Limit.OPERATIONS : Limit.INQUIRIES;
+      context.dispatcher().submitTask(profile.name(), limit, this, delayNanos);
     }
 
     private void proposeResult(AcquirerResult result) {
       isProposed = true;
-      logProposal(result.getStatus() == Status.APPROVED ? "approved" : "declined");
+      logProposal(result.getStatus().name().toLowerCase(Locale.ROOT));
       context.leader().proposeResult(intent.getReference(), result, () -> {});
     }
 

@@ -3,11 +3,15 @@ package dev.lantern.payments.resolution;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.resolution.proto.VoidResult;
+import dev.lantern.payments.shard.ShardState;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -22,10 +26,13 @@ public final class VoidQueue {
     }
   }
 
+  private final ShardState shard;
   private final Map<Key, VoidEntry> entries = new LinkedHashMap<>();
+  private final Map<Long, Set<Key>> unconfirmedRefundKeys = new HashMap<>();
   private Consumer<VoidEntry> listener = entry -> {};
 
-  public VoidQueue(List<VoidEntry> restoredEntries) {
+  public VoidQueue(ShardState shard, List<VoidEntry> restoredEntries) {
+    this.shard = shard;
     restoredEntries.forEach(this::putEntry);
   }
 
@@ -53,6 +60,10 @@ public final class VoidQueue {
       putEntry(entry.toBuilder().setIsRefused(true).build());
     } else {
       entries.remove(key);
+      confirmVoid(key);
+      if (result.getStatus() == VoidResult.Status.ALREADY_SETTLED) {
+        shard.adoptRefund(entry.getReference(), entry.getTransactionId());
+      }
     }
   }
 
@@ -92,8 +103,23 @@ public final class VoidQueue {
     return entries.get(new Key(entry)) == entry;
   }
 
+  boolean hasUnconfirmedRefundVoid(long reference) {
+    return unconfirmedRefundKeys.containsKey(reference);
+  }
+
+  private void confirmVoid(Key key) {
+    unconfirmedRefundKeys.computeIfPresent(
+        key.reference(), (_, keys) -> keys.remove(key) && keys.isEmpty() ? null : keys);
+  }
+
   private void putEntry(VoidEntry entry) {
-    entries.put(new Key(entry), entry);
+    Key key = new Key(entry);
+    entries.put(key, entry);
+    if (entry.getIsWatched()) {
+      confirmVoid(key);
+    } else if (entry.getKind() == TransactionKind.TRANSACTION_KIND_REFUND) {
+      unconfirmedRefundKeys.computeIfAbsent(key.reference(), _ -> new HashSet<>()).add(key);
+    }
     listener.accept(entry);
   }
 }

@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.common.config.AcquirerProfile.CaptureKind;
 import dev.lantern.common.config.AcquirerProfile.ReportKind;
 import dev.lantern.common.config.AcquirerProfile.ReversalKey;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.InquireCall;
 import dev.lantern.payments.acquirer.proto.ReverseCall;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
@@ -24,6 +26,7 @@ import dev.lantern.payments.resolution.proto.RecoveryCall;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.resolution.proto.VoidResult;
+import dev.lantern.payments.settlement.CutoffSchedule;
 import dev.lantern.payments.shard.ShardState;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -103,6 +106,12 @@ public final class VoidSender {
     }
   }
 
+  private static boolean hasVoidedAttempt(Operation operation) {
+    return operation.getOutcome() == Outcome.VOIDED
+        || operation.getDeferral().getFailedReferencesList().contains(operation.getReference())
+        || operation.getDecision().getFailedReferencesList().contains(operation.getReference());
+  }
+
   private final class VoidTask implements RecoveryTask {
     private final VoidEntry entry;
     private final AcquirerProfile profile;
@@ -112,6 +121,7 @@ public final class VoidSender {
 
     private final long startNanos;
     private int callCount;
+    private boolean isVerifying;
     private int failureCount;
     private int refusalCount;
     private long firstFailureNanos;
@@ -125,7 +135,7 @@ public final class VoidSender {
       this.entry = entry;
       this.profile = context.profiles().getProfile(entry.getAcquirer());
       this.operation = shard.findOperation(entry.getReference());
-      if (isByReference() && (operation == null || operation.getOutcome() != Outcome.VOIDED)) {
+      if (isByReference() && (operation == null || !hasVoidedAttempt(operation))) {
         throw new IllegalStateException(
             "reference=" + entry.getReference() + " is queued for a void but is not VOIDED");
       }
@@ -155,6 +165,11 @@ public final class VoidSender {
 
     @Override
     public void handleResult(AcquirerResult result) {
+      if (needsVerification(result.getStatus())) {
+        isVerifying = true;
+        submitCall(0);
+        return;
+      }
       switch (result.getStatus()) {
         case APPROVED -> {
           // The shard queues a void by id for each approval, before this entry leaves the queue.
@@ -221,7 +236,22 @@ public final class VoidSender {
     }
 
     private boolean needsInquiry() {
-      return isByReference() && profile.recovery().reversalKey() == ReversalKey.TRANSACTION_ID;
+      return isVerifying
+          || (isByReference() && profile.recovery().reversalKey() == ReversalKey.TRANSACTION_ID);
+    }
+
+    /** A host settles every refund that is not voided, and the refund is sent again afterwards. */
+    private boolean isRefundAtHost() {
+      return entry.getKind() == TransactionKind.TRANSACTION_KIND_REFUND
+          && profile.settlement().captureKind() == CaptureKind.HOST;
+    }
+
+    /** Only an inquiry tells whether the refund was paid, and under which transaction id. */
+    private boolean needsVerification(Status status) {
+      return isByReference()
+          && isRefundAtHost()
+          && !isVerifying
+          && (status == Status.ACCEPTED || status == Status.ALREADY_SETTLED);
     }
 
     private ReverseCall.Builder createReversal() {
@@ -263,6 +293,10 @@ public final class VoidSender {
         return 0;
       }
       long minAgeMs = profile.recovery().minReversalAgeMs();
+      if (isRefundAtHost()) {
+        // By then the host shows the refund, or declines it whenever it arrives.
+        minAgeMs = Math.max(minAgeMs, new CutoffSchedule(profile).getRequiredIdleMs());
+      }
       long ageMs = context.scheduler().getWallClockMillis() - operation.getCreatedAtMs();
       return MILLISECONDS.toNanos(Math.clamp(minAgeMs - ageMs, 0, minAgeMs));
     }

@@ -7,7 +7,9 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.resolution.AcquirerProfiles;
 import dev.lantern.payments.resolution.CallDispatcher;
+import dev.lantern.payments.resolution.DeferredOperationSender;
 import dev.lantern.payments.resolution.LeaderContext;
+import dev.lantern.payments.resolution.RecoveryCapacity;
 import dev.lantern.payments.resolution.Resolver;
 import dev.lantern.payments.resolution.VoidSender;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
@@ -42,6 +44,7 @@ final class SettlementService implements SettlementLeader {
   private final CallDispatcher dispatcher;
   private final Resolver resolver;
   private final VoidSender voidSender;
+  private final DeferredOperationSender deferredSender;
 
   /** The acquirer of each drain that is proposed and not yet applied. */
   private final List<String> proposedDrains = new ArrayList<>();
@@ -57,6 +60,9 @@ final class SettlementService implements SettlementLeader {
         new LeaderContext(scheduler, leader, profiles, dispatcher, this::proposeResolution);
     this.resolver = new Resolver(context);
     this.voidSender = new VoidSender(context, state.getShardState(), state.getVoids());
+    this.deferredSender =
+        new DeferredOperationSender(
+            context, state.getShardState().getDeferredOperations(), state.getVoids());
 
     leadership.registerHandler(SettlementCommand.getDefaultInstance(), this::handleCommand);
     registerBulkHandler(CheckTransactions.getDefaultInstance(), this::handleCheck);
@@ -84,6 +90,16 @@ final class SettlementService implements SettlementLeader {
   }
 
   @Override
+  public boolean isConfigured(String acquirer) {
+    return profiles.isConfigured(acquirer);
+  }
+
+  @Override
+  public double computeMaxOpenCount(String acquirer) {
+    return RecoveryCapacity.computeMaxOpenCount(profiles.getProfile(acquirer));
+  }
+
+  @Override
   public void resolveOperation(OpenOperation operation) {
     resolver.resolveOperation(operation);
   }
@@ -93,6 +109,7 @@ final class SettlementService implements SettlementLeader {
     dispatcher.stop();
     resolver.stop();
     voidSender.stop();
+    deferredSender.stop();
   }
 
   private <M extends Message> void registerBulkHandler(

@@ -2,10 +2,11 @@ package dev.lantern.payments.settlement;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.MessageTypes;
+import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
-import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.resolution.VoidQueue;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchPage;
@@ -17,6 +18,7 @@ import dev.lantern.payments.shard.OpenOperation;
 import dev.lantern.payments.shard.ShardState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -201,18 +203,20 @@ final class ShardBatches {
     return page.build();
   }
 
-  private static void addApproval(
-      BatchPage.Builder page, Operation operation, ReadBatchPage request) {
-    if (operation.getOutcome() != Outcome.APPROVED
-        || operation.getBatchId() != request.getBatchId()) {
+  private void addApproval(BatchPage.Builder page, Operation operation, ReadBatchPage request) {
+    if (!Operations.isPosted(operation) || operation.getBatchId() != request.getBatchId()) {
       return;
     }
     page.addItems(Transactions.toTransaction(operation));
     if (request.getWithOwners()) {
+      Operation owner =
+          Attempts.hasParent(operation)
+              ? Objects.requireNonNull(shard.findOperation(operation.getParentReference()))
+              : operation;
       page.addOwners(
           BatchPage.Owner.newBuilder()
               .setMerchant(operation.getMerchant())
-              .setIdempotencyKey(operation.getIdempotencyKey())
+              .setIdempotencyKey(owner.getIdempotencyKey())
               .setCreatedAtMs(operation.getCreatedAtMs()));
     }
   }

@@ -49,7 +49,7 @@ public final class ShardSettlement implements SettlementState {
     this.scheduler = scheduler;
     this.profiles = profiles;
     this.shard = shard;
-    this.voids = new VoidQueue(image.getVoidsList());
+    this.voids = new VoidQueue(shard, image.getVoidsList());
     this.exceptions = new ExceptionTable(shard, image.getOpenExceptionCountsMap());
     this.intentTimes = new IntentTimes(scheduler);
     for (BatchState state : image.getBatchesList()) {
@@ -172,7 +172,7 @@ public final class ShardSettlement implements SettlementState {
     if (operation == null || operation.getKind() == OperationKind.TOMBSTONE) {
       return Verdict.UNKNOWN_REFERENCE;
     }
-    if (operation.getOutcome() == Outcome.PENDING) {
+    if (operation.getOutcome() == Outcome.PENDING && !operation.hasDeferral()) {
       return Verdict.UNDECIDED;
     }
     if (operation.getOutcome() == Outcome.APPROVED
@@ -227,7 +227,8 @@ public final class ShardSettlement implements SettlementState {
     }
     VoidResult result = command.getVoidResult();
     voids.applyResult(result);
-    if (result.getEntry().getTransactionId() != 0) {
+    if (result.getEntry().getTransactionId() != 0
+        && result.getStatus() != VoidResult.Status.REFUSED) {
       boolean isTooLate = result.getStatus() == VoidResult.Status.ALREADY_SETTLED;
       exceptions.closeException(
           createStrayKey(result.getEntry()), isTooLate ? Remedy.VOID_TOO_LATE : Remedy.VOIDED);

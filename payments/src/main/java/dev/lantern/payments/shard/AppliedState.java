@@ -6,11 +6,13 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.account.MerchantAccounts;
 import dev.lantern.payments.account.MerchantListings;
 import dev.lantern.payments.ledger.Ledger;
+import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Decision;
 import dev.lantern.payments.proto.DecisionSource;
+import dev.lantern.payments.proto.Deferral;
 import dev.lantern.payments.proto.IntentCommand;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
@@ -35,6 +37,7 @@ final class AppliedState implements ShardState {
   private final ShardStorage storage;
   private final OperationTable operations;
   private final PaymentLifecycle lifecycle;
+  private final AttemptOutcomes attemptOutcomes = new AttemptOutcomes(this);
   private final MerchantAccounts accounts;
   private final MerchantListings listings;
   private final EventLog eventLog;
@@ -57,7 +60,7 @@ final class AppliedState implements ShardState {
     this.storage = storage;
     this.journalTimeMs = image.getJournalTimeMs();
     this.operations = new OperationTable(shard, scheduler, storage, image);
-    this.lifecycle = new PaymentLifecycle(storage, operations);
+    this.lifecycle = new PaymentLifecycle(storage, operations, this::isFormatCurrent);
     this.accounts = new MerchantAccounts(storage);
     this.listings = new MerchantListings(shard, storage, accounts);
     this.eventLog = new EventLog(storage, image.getEventLog());
@@ -100,6 +103,7 @@ final class AppliedState implements ShardState {
     operations.captureCounters(image);
     // Only references are copied here: reading thousands of intents would stall the loop.
     List<OpenOperation> openOperations = new ArrayList<>(operations.getOpenOperations());
+    image.addAllOpenOperations(operations.getDeferredOperations().getOperations());
     Message settlementImage = settlement.captureImage();
     return () -> {
       openOperations.forEach(open -> image.addOpenOperations(open.getIntent()));
@@ -114,7 +118,8 @@ final class AppliedState implements ShardState {
 
   @Override
   public long getCaptureReference(Operation payment) {
-    return lifecycle.getState(payment).getCaptureReference();
+    long reference = lifecycle.getState(payment).getCaptureReference();
+    return reference == 0 ? 0 : Attempts.getAttemptReference(operations.getOperation(reference));
   }
 
   @Override
@@ -155,12 +160,27 @@ final class AppliedState implements ShardState {
   @Override
   public boolean voidOperation(long reference) {
     OpenOperation open = operations.findOpenOperation(reference);
-    if (open == null || open.getIntent().getKind() == OperationKind.CAPTURE) {
+    if (open == null || (open.getIntent().getKind() == OperationKind.CAPTURE && !isFormatCurrent)) {
       return false;
     }
     Decision decision = Decision.newBuilder().setSource(DecisionSource.RESOLUTION).build();
-    decideOperation(open.getIntent(), Outcome.VOIDED, decision);
+    attemptOutcomes.applyOutcome(open.getIntent(), Outcome.VOIDED, decision, false);
     return true;
+  }
+
+  @Override
+  public DeferredOperations getDeferredOperations() {
+    return operations.getDeferredOperations();
+  }
+
+  @Override
+  public void adoptRefund(long reference, long transactionId) {
+    attemptOutcomes.adoptRefund(reference, transactionId);
+  }
+
+  @Override
+  public boolean decideCapture(long reference, boolean isApproved) {
+    return attemptOutcomes.decideCapture(reference, isApproved);
   }
 
   @Override
@@ -214,18 +234,26 @@ final class AppliedState implements ShardState {
     if (!(lifecycle.checkAdmission(command.getRequest()) instanceof Admission.Admitted admitted)) {
       return null;
     }
+    Operation.Builder request = admitted.request().toBuilder();
+    if (command.getIsDeferred()) {
+      request.clearAttemptId().setDeferral(Deferral.getDefaultInstance());
+    }
+    return createIntent(request, command.getKeySlot());
+  }
+
+  Operation createIntent(Operation.Builder request, long keySlot) {
     Operation.Builder builder =
-        admitted.request().toBuilder()
+        request
             .setReference(operations.assignReference())
             .setCreatedAtMs(journalTimeMs)
             .setIntentEpoch(epoch);
     OperationKind kind = builder.getKind();
-    if (Operations.isSettleable(kind)) {
+    if (Operations.isSettleable(kind) && !builder.hasDeferral()) {
       builder.setBatchId(settlement.assignBatch(builder.build()));
     }
     Operation intent = builder.build();
     if (!intent.getIdempotencyKey().isEmpty()) {
-      operations.indexKey(command.getKeySlot(), intent.getReference());
+      operations.indexKey(keySlot, intent.getReference());
     }
     if (!Operations.isExternal(kind)) {
       return decideOperation(intent, Outcome.APPROVED, Decision.getDefaultInstance());
@@ -234,7 +262,7 @@ final class AppliedState implements ShardState {
     lifecycle.recordIntent(intent);
     if (Operations.isPayment(kind)) {
       addToListing(intent, Listing.PAYMENTS);
-    } else if (kind == OperationKind.REFUND) {
+    } else if (kind == OperationKind.REFUND && !Attempts.hasParent(intent)) {
       addToListing(intent, Listing.REFUNDS);
     }
     return intent;
@@ -245,8 +273,10 @@ final class AppliedState implements ShardState {
     if (operation == null) {
       return null;
     }
-    if (operation.getOutcome() == Outcome.PENDING) {
-      operation = decideOperation(operation, command.getOutcome(), command.getDecision());
+    if (operation.getOutcome() == Outcome.PENDING && !operation.hasDeferral()) {
+      operation =
+          attemptOutcomes.applyOutcome(
+              operation, command.getOutcome(), command.getDecision(), command.getIsRejected());
     }
     if (command.getOutcome() == Outcome.APPROVED) {
       recordIfStray(operation, command.getDecision().getTransactionId());
@@ -258,7 +288,7 @@ final class AppliedState implements ShardState {
   }
 
   /** The only transition out of PENDING: the record, postings and events are one step (P2). */
-  private Operation decideOperation(Operation intent, Outcome outcome, Decision decision) {
+  Operation decideOperation(Operation intent, Outcome outcome, Decision decision) {
     Operation operation =
         Operations.applyDecision(
             intent,
@@ -278,7 +308,11 @@ final class AppliedState implements ShardState {
       addToListing(operation, event);
       eventLog.appendEvent(References.getSequence(operation.getReference()));
     }
-    settlement.recordDecision(operation);
+    // Settlement has seen the deciding attempt, and a capture that left its batch needs no void.
+    if (decision.getAttemptReference() == 0
+        && !(intent.getKind() == OperationKind.CAPTURE && outcome == Outcome.VOIDED)) {
+      settlement.recordDecision(operation);
+    }
     return operation;
   }
 

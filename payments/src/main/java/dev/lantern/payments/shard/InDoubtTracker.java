@@ -3,6 +3,7 @@ package dev.lantern.payments.shard;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.ShardStatistics;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +20,7 @@ final class InDoubtTracker {
   private final long overdueNanos;
   private final Consumer<OpenOperation> resolver;
   private final Set<OpenOperation> inDoubt = new LinkedHashSet<>();
+  private final Set<String> acquirersInDoubt = new HashSet<>();
 
   InDoubtTracker(
       OperationTable operations, long epoch, long overdueNanos, Consumer<OpenOperation> resolver) {
@@ -33,15 +35,24 @@ final class InDoubtTracker {
     return open != null && (isFromEarlierEpoch(open) || inDoubt.contains(open));
   }
 
+  /** Can stay true until the sweep that follows the last decision. */
+  boolean hasOperationsInDoubt(String acquirer) {
+    return acquirersInDoubt.contains(acquirer);
+  }
+
   void markInDoubt(OpenOperation open) {
     if (inDoubt.add(open)) {
+      acquirersInDoubt.add(open.getIntent().getAcquirer());
       resolver.accept(open);
     }
   }
 
   /** Hands over the operations that are overdue or from an earlier epoch. */
   void sweepOperations(long nowNanos) {
-    inDoubt.removeIf(OpenOperation::isDecided);
+    if (inDoubt.removeIf(OpenOperation::isDecided)) {
+      acquirersInDoubt.clear();
+      inDoubt.forEach(open -> acquirersInDoubt.add(open.getIntent().getAcquirer()));
+    }
     List<OpenOperation> dueOperations = new ArrayList<>();
     for (OpenOperation open : operations.getOpenOperations()) {
       if (!isFromEarlierEpoch(open) && nowNanos - open.getAppliedNanos() < overdueNanos) {
@@ -56,7 +67,9 @@ final class InDoubtTracker {
     ShardStatistics.Builder statistics =
         ShardStatistics.newBuilder()
             .setOperationCount(operations.getOperationCount())
-            .setOpenCount(operations.getOpenOperations().size());
+            .setOpenCount(
+                operations.getOpenOperations().size()
+                    + (long) operations.getDeferredOperations().getOperations().size());
     for (OpenOperation open : inDoubt) {
       if (!open.isDecided()) {
         Operation intent = open.getIntent();

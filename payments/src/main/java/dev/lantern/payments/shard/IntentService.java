@@ -1,6 +1,7 @@
 package dev.lantern.payments.shard;
 
 import com.google.protobuf.Message;
+import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.BeginIntent;
@@ -13,6 +14,7 @@ import dev.lantern.payments.proto.Rejection;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.shard.OperationTable.KeySlot;
 import dev.lantern.payments.shard.PaymentLifecycle.Admission;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +94,7 @@ final class IntentService {
     if (!existing.getFingerprint().equals(request.getFingerprint())) {
       responder.accept(createRejection(Rejection.KEY_REUSED));
     } else if (isPending
+        && !existing.hasDeferral()
         && existing.getAttemptId() == request.getAttemptId()
         && !inDoubtTracker.isInDoubt(existing.getReference())) {
       responder.accept(createGrant(existing));
@@ -108,7 +111,8 @@ final class IntentService {
       case Admission.Admitted(Operation admitted) -> {
         Status refusal = findRefusal(begin, admitted);
         if (refusal == null) {
-          proposeIntent(begin, slot, responder);
+          proposeIntent(
+              begin, slot, isDeferrable(admitted) && !settlement.isAccepting(admitted), responder);
         } else {
           responder.accept(createRefusal(refusal));
         }
@@ -134,27 +138,59 @@ final class IntentService {
     if (leadership.isAtCapacity()) {
       return Status.AT_CAPACITY;
     }
-    if (Operations.isExternal(admitted.getKind())
-        && (admitted.getAcquirer().isEmpty() || !settlement.isAccepting(admitted))) {
+    if (Operations.isExternal(admitted.getKind()) && !isAcquirerAvailable(admitted)) {
       return Status.ACQUIRER_DRAINING;
     }
     boolean isKeyLocal =
         KeyHash.getShard(begin.getKeyHash(), paymentShardCount) == state.getShard();
-    return isKeyLocal || begin.getIsKeyClaimed() ? null : Status.CLAIM_KEY_FIRST;
+    return isKeyLocal || begin.getIsKeyClaimed() || Attempts.hasParent(admitted)
+        ? null
+        : Status.CLAIM_KEY_FIRST;
   }
 
-  private void proposeIntent(BeginIntent begin, long slot, Consumer<Message> responder) {
+  private boolean isAcquirerAvailable(Operation request) {
+    String acquirer = request.getAcquirer();
+    if (!settlement.isConfigured(acquirer)) {
+      return false;
+    }
+    if (isDeferrable(request)) {
+      return !state.getDeferredOperations().isFull(acquirer);
+    }
+    return settlement.isAccepting(request)
+        && !(Operations.isPayment(request.getKind()) && exceedsRecoveryCapacity(acquirer));
+  }
+
+  private boolean isDeferrable(Operation request) {
+    return Attempts.isDeferrable(request.getKind())
+        && !Attempts.hasParent(request)
+        && ClusterFormat.isCurrent(leadership.getClusterView());
+  }
+
+  /** The gateways' caps count only their own payments, and none inherited in a takeover (P7). */
+  private boolean exceedsRecoveryCapacity(String acquirer) {
+    return inDoubtTracker.hasOperationsInDoubt(acquirer)
+        && state.getOperations().countOpenOperations(acquirer)
+            >= settlement.computeMaxOpenCount(acquirer) / paymentShardCount;
+  }
+
+  private void proposeIntent(
+      BeginIntent begin, long slot, boolean isDeferred, Consumer<Message> responder) {
     List<Runnable> waiters = new ArrayList<>(0);
     waitersByProposedSlot.put(slot, waiters);
     proposer.proposeCommand(
         ShardCommand.newBuilder()
             .setIntent(
-                IntentCommand.newBuilder().setRequest(begin.getOperation()).setKeySlot(slot)),
+                IntentCommand.newBuilder()
+                    .setRequest(begin.getOperation())
+                    .setKeySlot(slot)
+                    .setIsDeferred(isDeferred)),
         operation -> {
           waitersByProposedSlot.remove(slot);
           if (operation == null) {
             // It lost to an earlier proposal. The commit itself confirmed leadership.
             serveRequest(begin, responder, true);
+          } else if (operation.hasDeferral()) {
+            responder.accept(createResult(Status.EXISTING, operation));
           } else if (operation.getOutcome() == Outcome.PENDING) {
             responder.accept(createGrant(operation));
           } else {

@@ -75,6 +75,10 @@ final class LedgerAuditor {
         openSequences.add(References.getSequence(open.getIntent().getReference()));
         audit.addPendingOperation(open.getIntent());
       }
+      for (Operation deferred : operations.getDeferredOperations().getOperations()) {
+        openSequences.add(References.getSequence(deferred.getReference()));
+        audit.addPendingOperation(deferred);
+      }
       this.expectedRecordCount = operations.getOperationCount() - openSequences.size();
     }
 

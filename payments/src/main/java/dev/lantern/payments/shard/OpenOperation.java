@@ -25,7 +25,7 @@ public final class OpenOperation {
     return appliedNanos;
   }
 
-  /** Returns whether a decision has been applied since. */
+  /** Returns whether it has been decided or deferred since. */
   public boolean isDecided() {
     return isDecided;
   }

@@ -12,6 +12,8 @@ import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ShardImage;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,8 @@ final class OperationTable {
   private final Scheduler scheduler;
   private final ShardStorage storage;
   private final SequenceMap<OpenOperation> openOperations = new SequenceMap<>();
+  private final Map<String, int[]> openCountsByAcquirer = new HashMap<>();
+  private final DeferredOperations deferredOperations = new DeferredOperations();
   private final NavigableSet<Long> reservedSequences;
   private long lastSequence;
   private long operationCount;
@@ -52,6 +56,14 @@ final class OperationTable {
     return openOperations.values();
   }
 
+  int countOpenOperations(String acquirer) {
+    return getOpenCounter(acquirer)[0];
+  }
+
+  DeferredOperations getDeferredOperations() {
+    return deferredOperations;
+  }
+
   @Nullable OpenOperation findOpenOperation(long reference) {
     return References.getShard(reference) == shard
         ? openOperations.get(References.getSequence(reference))
@@ -62,6 +74,10 @@ final class OperationTable {
     OpenOperation open = findOpenOperation(reference);
     if (open != null) {
       return open.getIntent();
+    }
+    Operation deferred = deferredOperations.findOperation(reference);
+    if (deferred != null) {
+      return deferred;
     }
     long sequence = References.getSequence(reference);
     if (References.getShard(reference) != shard) {
@@ -116,19 +132,35 @@ final class OperationTable {
     storage.putIndexEntry(slot, References.getSequence(reference));
   }
 
+  /** Adds a pending operation. A deferred one replaces its earlier state. */
   void addIntent(Operation intent) {
+    if (intent.hasDeferral()) {
+      closeOperation(intent);
+      deferredOperations.putOperation(intent);
+      return;
+    }
+    getOpenCounter(intent.getAcquirer())[0]++;
     openOperations.add(
         References.getSequence(intent.getReference()),
         new OpenOperation(intent, scheduler.getMonotonicNanos()));
   }
 
   void storeFinalOperation(Operation operation) {
-    long sequence = References.getSequence(operation.getReference());
-    OpenOperation open = openOperations.remove(sequence);
+    closeOperation(operation);
+    deferredOperations.removeOperation(operation.getReference());
+    storage.putRecord(References.getSequence(operation.getReference()), operation.toByteArray());
+  }
+
+  private void closeOperation(Operation operation) {
+    OpenOperation open = openOperations.remove(References.getSequence(operation.getReference()));
     if (open != null) {
       open.markDecided();
+      getOpenCounter(operation.getAcquirer())[0]--;
     }
-    storage.putRecord(sequence, operation.toByteArray());
+  }
+
+  private int[] getOpenCounter(String acquirer) {
+    return openCountsByAcquirer.computeIfAbsent(acquirer, _ -> new int[1]);
   }
 
   Operation createTombstone(long reference, String acquirer, long timeMs) {

@@ -3,6 +3,8 @@ package dev.lantern.payments.shard;
 import com.google.protobuf.Message;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.acquirer.proto.DeclineReason;
+import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.proto.AbandonAttempt;
 import dev.lantern.payments.proto.Decision;
 import dev.lantern.payments.proto.DecisionSource;
@@ -14,6 +16,7 @@ import dev.lantern.payments.proto.RecordOutcome;
 import dev.lantern.payments.proto.ResultCommand;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.shard.OperationTable.KeySlot;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -69,7 +72,7 @@ final class OutcomeService {
     }
   }
 
-  /** Proposes an APPROVED, DECLINED or NOT_SENT result. */
+  /** Proposes a result that is not ambiguous. */
   void proposeResult(
       long reference, AcquirerResult result, DecisionSource source, Proposer.Callback callback) {
     Outcome outcome = toOutcome(result);
@@ -87,6 +90,16 @@ final class OutcomeService {
                     .setApprovalCode(result.getApprovalCode())
                     .setDeclineReason(result.getDeclineReason())
                     .setSource(source));
+    OpenOperation open = operations.findOpenOperation(reference);
+    if (result.getStatus() == AcquirerResult.Status.REJECTED
+        && open != null
+        && Attempts.isDeferrable(open.getIntent().getKind())) {
+      command
+          .setOutcome(Outcome.DECLINED)
+          .setIsRejected(true)
+          .getDecisionBuilder()
+          .setDeclineReason(DeclineReason.DECLINE_REASON_INVALID_OPERATION);
+    }
     for (AcquirerTransaction transaction : result.getTransactionsList()) {
       if (transaction.getTransactionId() != result.getTransactionId()) {
         command.addOtherTransactionIds(transaction.getTransactionId());
@@ -97,14 +110,15 @@ final class OutcomeService {
 
   private void recordReport(long reference, AcquirerResult result, Consumer<Message> responder) {
     Operation operation = operations.findOperation(reference);
-    Outcome offeredOutcome = toOutcome(result);
-    if (operation != null && operation.getOutcome() != Outcome.PENDING) {
+    if (operation != null && operation.hasDeferral() && hasStrayApproval(operation, result)) {
+      proposeReport(reference, result, responder);
+    } else if (operation != null && operation.getOutcome() != Outcome.PENDING) {
       if (hasStrayApproval(operation, result)) {
         proposeReport(reference, result, responder);
       } else {
         responder.accept(createResponse(operation));
       }
-    } else if (operation != null && isDecisive(operation, offeredOutcome)) {
+    } else if (operation != null && isDecisive(operation, result.getStatus(), toOutcome(result))) {
       proposeReport(reference, result, responder);
     } else {
       OpenOperation open = operations.findOpenOperation(reference);
@@ -138,17 +152,26 @@ final class OutcomeService {
             .anyMatch(listed -> AppliedState.isStrayApproval(operation, listed.getTransactionId()));
   }
 
-  /** A gateway cannot prove that a capture was never sent, because resolution also sends it. */
-  private static boolean isDecisive(Operation intent, Outcome offeredOutcome) {
-    return offeredOutcome != Outcome.PENDING
-        && !(offeredOutcome == Outcome.NOT_SENT && intent.getKind() == OperationKind.CAPTURE);
+  private boolean isDecisive(Operation intent, AcquirerResult.Status status, Outcome outcome) {
+    if (outcome == Outcome.PENDING || intent.hasDeferral()) {
+      return false;
+    }
+    if (outcome != Outcome.NOT_SENT || !Attempts.isDeferrable(intent.getKind())) {
+      return true;
+    }
+    boolean isCapture = intent.getKind() == OperationKind.CAPTURE;
+    if (!ClusterFormat.isCurrent(leadership.getClusterView())) {
+      return !isCapture && status == AcquirerResult.Status.NOT_SENT;
+    }
+    // A gateway cannot know what became of a capture in doubt, because resolution also sends it.
+    return !(isCapture && inDoubtTracker.isInDoubt(intent.getReference()));
   }
 
   private static Outcome toOutcome(AcquirerResult result) {
     return switch (result.getStatus()) {
       case APPROVED -> Outcome.APPROVED;
       case DECLINED -> Outcome.DECLINED;
-      case NOT_SENT -> Outcome.NOT_SENT;
+      case NOT_SENT, RATE_LIMITED, NOT_PROCESSED, REJECTED -> Outcome.NOT_SENT;
       default -> Outcome.PENDING;
     };
   }

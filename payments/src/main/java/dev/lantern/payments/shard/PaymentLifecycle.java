@@ -1,9 +1,11 @@
 package dev.lantern.payments.shard;
 
+import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.TableKeys;
+import dev.lantern.payments.proto.Deferral;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationView;
@@ -14,6 +16,7 @@ import dev.lantern.replication.storage.ShardStorage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * The rules of captures, cancellations and refunds, and the payment state that they change. An
@@ -23,6 +26,9 @@ import java.util.List;
 final class PaymentLifecycle {
   private static final int MAX_REFUND_COUNT = 100;
 
+  /** Failed refunds included. It bounds the size of a payment's state. */
+  private static final int MAX_REFUND_REQUEST_COUNT = 500;
+
   /** Whether a request may become an intent now. */
   sealed interface Admission {
     /** {@code request} now has its amount and the fields that it inherits from its payment. */
@@ -30,14 +36,17 @@ final class PaymentLifecycle {
 
     record Rejected(Rejection rejection) implements Admission {}
 
-    /** The answer depends on a pending capture. */
+    /** The answer depends on a pending capture or refund. */
     record Busy() implements Admission {}
   }
 
   private final ShardStorage storage;
   private final OperationTable operations;
+  private final BooleanSupplier isFormatCurrent;
 
-  PaymentLifecycle(ShardStorage storage, OperationTable operations) {
+  PaymentLifecycle(
+      ShardStorage storage, OperationTable operations, BooleanSupplier isFormatCurrent) {
+    this.isFormatCurrent = isFormatCurrent;
     this.storage = storage;
     this.operations = operations;
   }
@@ -45,6 +54,9 @@ final class PaymentLifecycle {
   Admission checkAdmission(Operation request) {
     if (!Operations.isFollowUp(request.getKind())) {
       return new Admission.Admitted(request);
+    }
+    if (Attempts.hasParent(request)) {
+      return checkAttempt(request);
     }
     Operation payment = operations.findOperation(request.getPaymentReference());
     if (payment == null
@@ -64,17 +76,19 @@ final class PaymentLifecycle {
     if (isRefund != isCaptured) {
       return new Admission.Rejected(Rejection.UNEXPECTED_STATE);
     }
-    long remainingAmount =
-        isRefund
-            ? state.getCapturedAmount() - state.getRefundedAmount() - state.getRefundingAmount()
-            : payment.getAmount();
-    if (remainingAmount == 0) {
+    long unrefundedAmount =
+        isRefund ? state.getCapturedAmount() - state.getRefundedAmount() : payment.getAmount();
+    if (unrefundedAmount == 0) {
       return new Admission.Rejected(Rejection.ALREADY_REFUNDED);
     }
-    if (request.getAmount() > remainingAmount) {
+    if (request.getAmount() > unrefundedAmount) {
       return new Admission.Rejected(Rejection.AMOUNT_TOO_LARGE);
     }
-    if (state.getRefundReferencesCount() >= MAX_REFUND_COUNT) {
+    long remainingAmount = unrefundedAmount - state.getRefundingAmount();
+    if (remainingAmount == 0 || request.getAmount() > remainingAmount) {
+      return new Admission.Busy();
+    }
+    if (hasMaxRefundCount(state)) {
       return new Admission.Rejected(Rejection.TOO_MANY_REFUNDS);
     }
     return new Admission.Admitted(
@@ -86,9 +100,45 @@ final class PaymentLifecycle {
             .build());
   }
 
+  /** A request that is delayed until another attempt has started names an outdated key. */
+  private Admission checkAttempt(Operation request) {
+    Operation parent =
+        operations.getDeferredOperations().findOperation(request.getParentReference());
+    boolean isNext =
+        parent != null
+            && parent.getDeferral().getOpenReference() == 0
+            && Attempts.createRequest(parent)
+                .getIdempotencyKey()
+                .equals(request.getIdempotencyKey());
+    return isNext
+        ? new Admission.Admitted(request)
+        : new Admission.Rejected(Rejection.UNEXPECTED_STATE);
+  }
+
+  private boolean hasMaxRefundCount(PaymentState state) {
+    int requestCount = state.getRefundReferencesCount();
+    if (requestCount < MAX_REFUND_COUNT) {
+      return false;
+    }
+    return !isFormatCurrent.getAsBoolean()
+        || requestCount >= MAX_REFUND_REQUEST_COUNT
+        || state.getRefundReferencesList().stream()
+                .map(reference -> operations.getOperation(reference).getOutcome())
+                .filter(outcome -> outcome == Outcome.APPROVED || outcome == Outcome.PENDING)
+                .count()
+            >= MAX_REFUND_COUNT;
+  }
+
   /** Reserves the effect of an admitted intent. */
   void recordIntent(Operation intent) {
-    if (intent.getKind() == OperationKind.CAPTURE) {
+    if (Attempts.hasParent(intent)) {
+      Operation.Builder parent = operations.getOperation(intent.getParentReference()).toBuilder();
+      Deferral.Builder deferral = parent.getDeferralBuilder();
+      deferral
+          .setAttemptCount(deferral.getAttemptCount() + 1)
+          .setOpenReference(intent.getReference());
+      operations.addIntent(parent.build());
+    } else if (intent.getKind() == OperationKind.CAPTURE) {
       storeState(intent, editState(intent).setCaptureReference(intent.getReference()));
     } else if (intent.getKind() == OperationKind.REFUND) {
       PaymentState.Builder state = editState(intent).addRefundReferences(intent.getReference());
@@ -97,6 +147,9 @@ final class PaymentLifecycle {
   }
 
   void recordDecision(Operation operation) {
+    if (Attempts.hasParent(operation)) {
+      return;
+    }
     boolean isApproved = operation.getOutcome() == Outcome.APPROVED;
     switch (operation.getKind()) {
       case AUTHORIZATION -> {

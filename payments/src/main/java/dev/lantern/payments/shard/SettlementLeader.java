@@ -7,6 +7,11 @@ public interface SettlementLeader {
   /** Returns whether a new external operation may start at {@code request}'s acquirer (S3). */
   boolean isAccepting(Operation request);
 
+  boolean isConfigured(String acquirer);
+
+  /** Returns how many operations of all shards the configured {@code acquirer} can resolve (P7). */
+  double computeMaxOpenCount(String acquirer);
+
   /**
    * Takes over an operation that is in doubt (P3). Called at most once for an operation in a term,
    * and never from within {@link SettlementState#startLeading}. A gateway's late report can still

@@ -35,18 +35,33 @@ public interface ShardState {
   /** Returns the pending or final operation, or null if the shard does not know it. */
   @Nullable Operation findOperation(long reference);
 
-  /** Returns the reference of the pending or approved capture of {@code payment}, or 0. */
+  /**
+   * Returns the reference of the latest attempt of the pending or approved capture of {@code
+   * payment}, or 0.
+   */
   long getCaptureReference(Operation payment);
 
-  /** Returns a live view of the pending operations, in ascending order of reference. */
+  /**
+   * Returns a live view of the pending operations that are not deferred, in ascending order of
+   * reference.
+   */
   Collection<OpenOperation> getOpenOperations();
 
+  DeferredOperations getDeferredOperations();
+
   /**
-   * Decides VOIDED, unless the operation is final (P2) or a capture (P8).
+   * Decides an open payment VOIDED (P2). An open capture or refund leaves its batch instead, and is
+   * attempted again; the refund's earlier attempt is voided (P8).
    *
-   * @return whether it did, in which case {@link SettlementState#recordDecision} has run
+   * @return whether the operation was open and no longer is
    */
   boolean voidOperation(long reference);
+
+  /** Approves a deferred refund, if {@code reference} is one of its attempts and none is open. */
+  void adoptRefund(long reference, long transactionId);
+
+  /** Returns false, unless it decided the pending capture that {@code reference} belongs to. */
+  boolean decideCapture(long reference, boolean isApproved);
 
   /**
    * Stores a VOIDED tombstone for an unknown reference of this shard, which is then never assigned.

@@ -1,5 +1,8 @@
 package dev.lantern.payments.shard;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.operation.Attempts;
 import static dev.lantern.payments.proto.OperationKind.CANCEL;
 import static dev.lantern.payments.proto.OperationKind.CAPTURE;
 import static dev.lantern.payments.proto.OperationKind.REFUND;
@@ -31,7 +34,9 @@ final class PaymentLifecycleTest {
   private static final SubmissionResult UNEXPECTED_STATE =
       new SubmissionResult.Rejected(Rejection.UNEXPECTED_STATE);
 
-  private final SimulatedShards cluster = new SimulatedShards(4);
+  private static final SubmissionResult PAYMENT_BUSY = new SubmissionResult.Unavailable(Reason.PAYMENT_BUSY);
+
+private final SimulatedShards cluster = new SimulatedShards(4);
 
   @Test
   void partialCapturePostsOnlyCapturedAmountAndLeavesReplaysUnchanged() {
@@ -111,7 +116,7 @@ final class PaymentLifecycleTest {
   }
 
   @Test
-  void refundInDoubtKeepsItsReservationAcrossTakeoverUntilVoided() {
+  void pendingRefundKeepsItsReservationAcrossTakeoverAndVoidUntilDeclined() {
     Operation sale = cluster.completeOperation(createSale("pay", 1_000)).getOperation();
     Operation refund = createFollowUp(REFUND, "refund", sale, 0);
     cluster.acquirers.nextStatus = () -> Status.UNKNOWN;
@@ -124,12 +129,15 @@ final class PaymentLifecycleTest {
             .view()
             .getOperation()
             .getReference();
-    assertThat(cluster.submitOperation(createFollowUp(REFUND, "second", sale, 0)))
-        .isEqualTo(new SubmissionResult.Rejected(Rejection.ALREADY_REFUNDED));
+    assertThat(cluster.submitOperation(createFollowUp(REFUND, "second", sale, 0))).isEqualTo(PAYMENT_BUSY);
     assertThat(cluster.acquirers.calls).hasSize(2);
 
     cluster.getShardOf(reference).getSettlement().proposeVoid(reference);
-    cluster.acquirers.nextStatus = () -> Status.APPROVED;
+assertThat(cluster.submitOperation(createFollowUp(REFUND, "second", sale, 0))).isEqualTo(PAYMENT_BUSY);
+cluster.acquirers.nextStatus = () -> Status.DECLINED;
+cluster.completeOperation(Attempts.createRequest(cluster.findByKey("refund").getOperation()));
+assertThat(cluster.completeOperation(refund).getOperation().getOutcome()).isEqualTo(Outcome.DECLINED);
+cluster.acquirers.nextStatus = () -> Status.APPROVED;
     cluster.completeOperation(createFollowUp(REFUND, "second", sale, 0));
     assertThat(getPendingAmount()).isZero();
   }
@@ -159,7 +167,7 @@ final class PaymentLifecycleTest {
   }
 
   @Test
-  void unsentCaptureIsLeftToResolutionAndNeverVoided() {
+  void unsentCaptureIsDeferredAndNeverVoided() {
     Operation payment = authorizePayment();
     cluster.acquirers.nextStatus = () -> Status.NOT_SENT;
     SubmissionResult answer =
@@ -168,11 +176,34 @@ final class PaymentLifecycleTest {
     TestSettlement settlement = cluster.getShardOf(reference).getSettlement();
     settlement.proposeVoid(reference);
 
-    assertThat(settlement.inDoubtReferences).containsExactly(reference);
+    assertThat(settlement.inDoubtReferences).isEmpty();
     assertThat(cluster.submitOperation(createFollowUp(CANCEL, "cancel", payment, 0)))
-        .isEqualTo(new SubmissionResult.Unavailable(Reason.PAYMENT_BUSY));
-    assertThat(getStatus()).isEqualTo(PaymentStatus.PROCESSING);
-  }
+        .isEqualTo(PAYMENT_BUSY); assertThat(getStatus()).isEqualTo(PaymentStatus.PROCESSING);
+
+cluster.acquirers.nextStatus = () -> Status.APPROVED;
+Operation attempt = Attempts.createRequest(cluster.findByKey("capture").getOperation());
+cluster.completeOperation(attempt);
+cluster.completeOperation(attempt);
+
+assertThat(cluster.acquirers.calls.getLast().getCapture().getOperation().getReference()).isEqualTo(reference);
+assertThat(getStatus()).isEqualTo(PaymentStatus.SUCCEEDED);
+assertThat(getPendingAmount()).isEqualTo(1_000); }
+
+@Test void failedRefundsDoNotCountTowardTheLimit() {
+Operation sale = cluster.completeOperation(createSale("pay", 1_000)).getOperation();
+for (int index = 0; index < 200; index++) {
+Status status = index < 100 ? Status.DECLINED : Status.APPROVED;
+cluster.acquirers.nextStatus = () -> status;
+cluster.completeOperation(createFollowUp(REFUND, "refund" + index, sale, 1)); }
+
+assertThat(cluster.submitOperation(createFollowUp(REFUND, "last", sale, 1))).isEqualTo(new SubmissionResult.Rejected(Rejection.TOO_MANY_REFUNDS));
+assertThat(getPendingAmount()).isEqualTo(900); }
+
+@ParameterizedTest @EnumSource(names = {"REJECTED", "RATE_LIMITED", "NOT_PROCESSED"})
+void paymentThatTheAcquirerDidNotProcessFailsWithoutAnInquiry(Status status) {
+cluster.acquirers.nextStatus = () -> status;
+
+assertThat(cluster.completeOperation(createSale("pay", 1_000)).getOperation().getOutcome()).isEqualTo(Outcome.NOT_SENT); }
 
   @Test
   void uncapturedAuthorizationsExpireAfterSevenDays() {

@@ -85,6 +85,16 @@ final class TestSettlement implements SettlementState, SettlementLeader {
   }
 
   @Override
+  public boolean isConfigured(String acquirer) {
+    return !acquirer.isEmpty();
+  }
+
+  @Override
+  public double computeMaxOpenCount(String acquirer) {
+    return Double.POSITIVE_INFINITY;
+  }
+
+  @Override
   public void resolveOperation(OpenOperation operation) {
     inDoubtReferences.add(operation.getIntent().getReference());
   }

@@ -1,0 +1,135 @@
+package dev.lantern.payments.shard;
+
+import dev.lantern.payments.acquirer.proto.DeclineReason;
+import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.proto.Decision;
+import dev.lantern.payments.proto.DecisionSource;
+import dev.lantern.payments.proto.Deferral;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.Outcome;
+
+/**
+ * Applies the outcome of an attempt. It decides a payment. It decides a capture or refund only if
+ * it is the acquirer's decision, and otherwise defers that operation for another attempt (P8).
+ */
+final class AttemptOutcomes {
+  /** The rejected and voided attempts after which an operation fails. */
+  private static final int MAX_FAILURE_COUNT = 8;
+
+  private final AppliedState state;
+
+  AttemptOutcomes(AppliedState state) {
+    this.state = state;
+  }
+
+  /**
+   * Ends the open {@code intent}, and returns its new record.
+   *
+   * @param isRejected a DECLINED outcome stands for a call that the acquirer did not process
+   */
+  Operation applyOutcome(Operation intent, Outcome outcome, Decision decision, boolean isRejected) {
+    boolean hasParent = Attempts.hasParent(intent);
+    if (!hasParent && !(Attempts.isDeferrable(intent.getKind()) && state.isFormatCurrent())) {
+      return state.decideOperation(intent, outcome, decision);
+    }
+    boolean isVoidedRefund = outcome == Outcome.VOIDED && intent.getKind() == OperationKind.REFUND;
+    // A stale request was delayed in the network, or overtaken by its own void.
+    boolean isFailure =
+        isRejected
+            || isVoidedRefund
+            || decision.getDeclineReason() == DeclineReason.DECLINE_REASON_STALE_REQUEST;
+    Operation parent = getParent(intent);
+    Deferral.Builder deferral = parent.getDeferral().toBuilder().clearOpenReference();
+    if (isFailure) {
+      deferral.addFailedReferences(intent.getReference());
+    }
+    boolean isFinal =
+        isFailure
+            ? deferral.getFailedReferencesCount() >= MAX_FAILURE_COUNT
+            : outcome == Outcome.APPROVED || outcome == Outcome.DECLINED;
+    if (hasParent) {
+      Operation attempt = state.decideOperation(intent, outcome, decision);
+      if (isFinal) {
+        decideParent(
+            parent,
+            outcome,
+            decision.toBuilder().setAttemptReference(intent.getReference()),
+            deferral);
+      } else {
+        deferOperation(parent, deferral);
+      }
+      return attempt;
+    }
+    if (isFinal) {
+      return state.decideOperation(intent, outcome, decision);
+    }
+    Operation deferred = deferOperation(intent, deferral);
+    if (isVoidedRefund) {
+      state.getSettlement().recordDecision(intent.toBuilder().setOutcome(outcome).build());
+    }
+    return deferred;
+  }
+
+  /** Approves a deferred refund, of which the attempt with {@code reference} has been paid. */
+  void adoptRefund(long reference, long transactionId) {
+    Operation attempt = state.findOperation(reference);
+    if (attempt == null || attempt.getKind() != OperationKind.REFUND) {
+      return;
+    }
+    Operation parent = getParent(attempt);
+    // With an open attempt it is too late, and the final report shows the payment as a stray.
+    if (parent.hasDeferral() && parent.getDeferral().getOpenReference() == 0) {
+      decideUnsent(parent, Outcome.APPROVED, transactionId);
+    }
+  }
+
+  /** Returns false, unless it decided the pending capture that {@code reference} belongs to. */
+  boolean decideCapture(long reference, boolean isApproved) {
+    Operation attempt = state.findOperation(reference);
+    if (attempt == null || attempt.getKind() != OperationKind.CAPTURE) {
+      return false;
+    }
+    Operation parent = getParent(attempt);
+    if (parent.getOutcome() != Outcome.PENDING) {
+      return false;
+    }
+    decideUnsent(
+        parent,
+        isApproved ? Outcome.APPROVED : Outcome.DECLINED,
+        isApproved ? parent.getOriginalTransactionId() : 0);
+    return true;
+  }
+
+  /** Only an attempt has a batch, so one is created unless one is open. */
+  private void decideUnsent(Operation parent, Outcome outcome, long transactionId) {
+    Operation attempt = state.getOperations().getOperation(Attempts.getAttemptReference(parent));
+    if (attempt.hasDeferral()) {
+      attempt =
+          state.createIntent(Attempts.createRequest(parent).toBuilder().clearIdempotencyKey(), 0);
+    }
+    Decision.Builder decision =
+        Decision.newBuilder().setTransactionId(transactionId).setSource(DecisionSource.RESOLUTION);
+    applyOutcome(attempt, outcome, decision.build(), false);
+  }
+
+  private void decideParent(
+      Operation parent, Outcome outcome, Decision.Builder decision, Deferral.Builder deferral) {
+    state.decideOperation(
+        parent,
+        outcome,
+        decision.addAllFailedReferences(deferral.getFailedReferencesList()).build());
+  }
+
+  private Operation deferOperation(Operation parent, Deferral.Builder deferral) {
+    Operation deferred = parent.toBuilder().clearAttemptId().setDeferral(deferral).build();
+    state.getOperations().addIntent(deferred);
+    return deferred;
+  }
+
+  private Operation getParent(Operation attempt) {
+    return Attempts.hasParent(attempt)
+        ? state.getOperations().getOperation(attempt.getParentReference())
+        : attempt;
+  }
+}

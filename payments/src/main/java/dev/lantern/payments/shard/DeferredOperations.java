@@ -1,0 +1,61 @@
+package dev.lantern.payments.shard;
+
+import dev.lantern.payments.proto.Operation;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One shard's replicated queue of accepted captures and refunds that are in no batch yet (P8). */
+public final class DeferredOperations {
+  /** For each acquirer: about 40,000 operations without metadata. */
+  private static final long MAX_BYTES = 16 << 20;
+
+  private static final int ENTRY_OVERHEAD_BYTES = 256;
+
+  private final Map<Long, Operation> operationsByReference = new TreeMap<>();
+  private final Map<String, Long> byteCountsByAcquirer = new HashMap<>();
+  private Consumer<Operation> listener = _ -> {};
+
+  /** Returns a live view, in ascending order of reference. */
+  public Collection<Operation> getOperations() {
+    return Collections.unmodifiableCollection(operationsByReference.values());
+  }
+
+  public @Nullable Operation findOperation(long reference) {
+    return operationsByReference.get(reference);
+  }
+
+  /** Passes each later new or changed operation to {@code listener}. */
+  public void setListener(Consumer<Operation> listener) {
+    this.listener = listener;
+  }
+
+  boolean isFull(String acquirer) {
+    return byteCountsByAcquirer.getOrDefault(acquirer, 0L) >= MAX_BYTES;
+  }
+
+  void putOperation(Operation operation) {
+    removeOperation(operation.getReference());
+    operationsByReference.put(operation.getReference(), operation);
+    addBytes(operation, 1);
+    listener.accept(operation);
+  }
+
+  void removeOperation(long reference) {
+    Operation operation = operationsByReference.remove(reference);
+    if (operation != null) {
+      addBytes(operation, -1);
+    }
+  }
+
+  private void addBytes(Operation operation, long sign) {
+    byteCountsByAcquirer.merge(
+        operation.getAcquirer(),
+        sign * (operation.getSerializedSize() + ENTRY_OVERHEAD_BYTES),
+        Long::sum);
+  }
+}
