@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Buffers the calls of one rate limit. It always fetches from the shard whose next call ranks
@@ -101,10 +100,8 @@ final class CallFetcher {
         count,
         calls -> {
           requestedCount -= count;
-          if (calls != null) {
-            calls.getCallsList().forEach(call -> buffer.add(new FetchedCall(shard, call)));
-          }
-          if (calls != null && calls.getHasMore()) {
+          calls.getCallsList().forEach(call -> buffer.add(new FetchedCall(shard, call)));
+          if (calls.getHasMore()) {
             ranksByShard.put(shard, calls.getNextRank());
           } else {
             awaitCalls(shard);
@@ -116,20 +113,13 @@ final class CallFetcher {
   private void refreshRanks() {
     isRefreshScheduled = false;
     for (int shard : ranksByShard.keySet()) {
-      sendFetch(
-          shard,
-          0,
-          calls -> {
-            if (calls != null) {
-              ranksByShard.replace(shard, calls.getNextRank());
-            }
-          });
+      sendFetch(shard, 0, calls -> ranksByShard.replace(shard, calls.getNextRank()));
     }
     onFetched.run();
   }
 
-  /** {@code onResponse} receives null after a timeout. */
-  private void sendFetch(int shard, int count, Consumer<@Nullable RecoveryCalls> onResponse) {
+  /** {@code onResponse} receives an empty response after a timeout. */
+  private void sendFetch(int shard, int count, Consumer<RecoveryCalls> onResponse) {
     session.callShardOnce(
         shard,
         FetchRecoveryCalls.newBuilder()
@@ -139,7 +129,7 @@ final class CallFetcher {
             .build(),
         RecoveryCalls.getDefaultInstance(),
         FETCH_TIMEOUT_NANOS,
-        onResponse::accept,
-        () -> onResponse.accept(null));
+        onResponse,
+        () -> onResponse.accept(RecoveryCalls.getDefaultInstance()));
   }
 }

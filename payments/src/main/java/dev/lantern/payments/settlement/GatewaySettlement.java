@@ -2,6 +2,7 @@ package dev.lantern.payments.settlement;
 
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Address;
+import dev.lantern.payments.resolution.AcquirerDuty;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.resolution.GatewayPorts;
 import dev.lantern.payments.resolution.RateLimitedSender;
@@ -36,7 +37,8 @@ public final class GatewaySettlement {
     epoch = view.getEpoch();
     for (int index = 0; index < profiles.size(); index++) {
       AcquirerProfile profile = profiles.get(index);
-      boolean isDesignated = isDesignated(view, index);
+      boolean isDesignated =
+          AcquirerDuty.isAssigned(view, ports.topology(), localAddress, profile.name(), index);
       updateSession(recoverySessions, profile, isDesignated, RateLimitedSender::startSenders);
       updateSession(
           settlementSessions,
@@ -44,18 +46,6 @@ public final class GatewaySettlement {
           isDesignated && !view.getRecoveryHold(),
           session -> new BatchCoordinator(session).start());
     }
-  }
-
-  private boolean isDesignated(ClusterView view, int acquirerIndex) {
-    int gatewayCount = view.getLiveGatewaysCount();
-    if (gatewayCount == 0) {
-      return false;
-    }
-    int workerCount = ports.topology().getNode(localAddress.node()).workerCount();
-    return localAddress.equals(
-        new Address(
-            view.getLiveGateways(acquirerIndex % gatewayCount),
-            1 + acquirerIndex / gatewayCount % workerCount));
   }
 
   private void updateSession(

@@ -1,8 +1,5 @@
 package dev.lantern.payments.shard;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import dev.lantern.payments.proto.Outcome;
-import dev.lantern.payments.operation.Attempts;
 import static dev.lantern.payments.proto.OperationKind.CANCEL;
 import static dev.lantern.payments.proto.OperationKind.CAPTURE;
 import static dev.lantern.payments.proto.OperationKind.REFUND;
@@ -15,11 +12,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.client.SubmissionResult.Reason;
+import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.PaymentStatus;
 import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationView;
+import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.Rejection;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Captures, cancellations, expiry and refunds, with keys in other shards than their payments. */
@@ -34,9 +34,10 @@ final class PaymentLifecycleTest {
   private static final SubmissionResult UNEXPECTED_STATE =
       new SubmissionResult.Rejected(Rejection.UNEXPECTED_STATE);
 
-  private static final SubmissionResult PAYMENT_BUSY = new SubmissionResult.Unavailable(Reason.PAYMENT_BUSY);
+  private static final SubmissionResult PAYMENT_BUSY =
+      new SubmissionResult.Unavailable(Reason.PAYMENT_BUSY);
 
-private final SimulatedShards cluster = new SimulatedShards(4);
+  private final SimulatedShards cluster = new SimulatedShards(4);
 
   @Test
   void partialCapturePostsOnlyCapturedAmountAndLeavesReplaysUnchanged() {
@@ -129,15 +130,18 @@ private final SimulatedShards cluster = new SimulatedShards(4);
             .view()
             .getOperation()
             .getReference();
-    assertThat(cluster.submitOperation(createFollowUp(REFUND, "second", sale, 0))).isEqualTo(PAYMENT_BUSY);
+    assertThat(cluster.submitOperation(createFollowUp(REFUND, "second", sale, 0)))
+        .isEqualTo(PAYMENT_BUSY);
     assertThat(cluster.acquirers.calls).hasSize(2);
 
     cluster.getShardOf(reference).getSettlement().proposeVoid(reference);
-assertThat(cluster.submitOperation(createFollowUp(REFUND, "second", sale, 0))).isEqualTo(PAYMENT_BUSY);
-cluster.acquirers.nextStatus = () -> Status.DECLINED;
-cluster.completeOperation(Attempts.createRequest(cluster.findByKey("refund").getOperation()));
-assertThat(cluster.completeOperation(refund).getOperation().getOutcome()).isEqualTo(Outcome.DECLINED);
-cluster.acquirers.nextStatus = () -> Status.APPROVED;
+    assertThat(cluster.submitOperation(createFollowUp(REFUND, "second", sale, 0)))
+        .isEqualTo(PAYMENT_BUSY);
+    cluster.acquirers.nextStatus = () -> Status.DECLINED;
+    cluster.completeOperation(Attempts.createRequest(cluster.findByKey("refund").getOperation()));
+    assertThat(cluster.completeOperation(refund).getOperation().getOutcome())
+        .isEqualTo(Outcome.DECLINED);
+    cluster.acquirers.nextStatus = () -> Status.APPROVED;
     cluster.completeOperation(createFollowUp(REFUND, "second", sale, 0));
     assertThat(getPendingAmount()).isZero();
   }
@@ -178,32 +182,42 @@ cluster.acquirers.nextStatus = () -> Status.APPROVED;
 
     assertThat(settlement.inDoubtReferences).isEmpty();
     assertThat(cluster.submitOperation(createFollowUp(CANCEL, "cancel", payment, 0)))
-        .isEqualTo(PAYMENT_BUSY); assertThat(getStatus()).isEqualTo(PaymentStatus.PROCESSING);
+        .isEqualTo(PAYMENT_BUSY);
+    assertThat(getStatus()).isEqualTo(PaymentStatus.PROCESSING);
 
-cluster.acquirers.nextStatus = () -> Status.APPROVED;
-Operation attempt = Attempts.createRequest(cluster.findByKey("capture").getOperation());
-cluster.completeOperation(attempt);
-cluster.completeOperation(attempt);
+    cluster.acquirers.nextStatus = () -> Status.APPROVED;
+    Operation attempt = Attempts.createRequest(cluster.findByKey("capture").getOperation());
+    cluster.completeOperation(attempt);
+    cluster.completeOperation(attempt);
 
-assertThat(cluster.acquirers.calls.getLast().getCapture().getOperation().getReference()).isEqualTo(reference);
-assertThat(getStatus()).isEqualTo(PaymentStatus.SUCCEEDED);
-assertThat(getPendingAmount()).isEqualTo(1_000); }
+    assertThat(cluster.acquirers.calls.getLast().getCapture().getOperation().getReference())
+        .isEqualTo(reference);
+    assertThat(getStatus()).isEqualTo(PaymentStatus.SUCCEEDED);
+    assertThat(getPendingAmount()).isEqualTo(1_000);
+  }
 
-@Test void failedRefundsDoNotCountTowardTheLimit() {
-Operation sale = cluster.completeOperation(createSale("pay", 1_000)).getOperation();
-for (int index = 0; index < 200; index++) {
-Status status = index < 100 ? Status.DECLINED : Status.APPROVED;
-cluster.acquirers.nextStatus = () -> status;
-cluster.completeOperation(createFollowUp(REFUND, "refund" + index, sale, 1)); }
+  @Test
+  void failedRefundsDoNotCountTowardTheLimit() {
+    Operation sale = cluster.completeOperation(createSale("pay", 1_000)).getOperation();
+    for (int index = 0; index < 200; index++) {
+      Status status = index < 100 ? Status.DECLINED : Status.APPROVED;
+      cluster.acquirers.nextStatus = () -> status;
+      cluster.completeOperation(createFollowUp(REFUND, "refund" + index, sale, 1));
+    }
 
-assertThat(cluster.submitOperation(createFollowUp(REFUND, "last", sale, 1))).isEqualTo(new SubmissionResult.Rejected(Rejection.TOO_MANY_REFUNDS));
-assertThat(getPendingAmount()).isEqualTo(900); }
+    assertThat(cluster.submitOperation(createFollowUp(REFUND, "last", sale, 1)))
+        .isEqualTo(new SubmissionResult.Rejected(Rejection.TOO_MANY_REFUNDS));
+    assertThat(getPendingAmount()).isEqualTo(900);
+  }
 
-@ParameterizedTest @EnumSource(names = {"REJECTED", "RATE_LIMITED", "NOT_PROCESSED"})
-void paymentThatTheAcquirerDidNotProcessFailsWithoutAnInquiry(Status status) {
-cluster.acquirers.nextStatus = () -> status;
+  @ParameterizedTest
+  @EnumSource(names = {"REJECTED", "RATE_LIMITED", "NOT_PROCESSED"})
+  void paymentThatTheAcquirerDidNotProcessFailsWithoutAnInquiry(Status status) {
+    cluster.acquirers.nextStatus = () -> status;
 
-assertThat(cluster.completeOperation(createSale("pay", 1_000)).getOperation().getOutcome()).isEqualTo(Outcome.NOT_SENT); }
+    assertThat(cluster.completeOperation(createSale("pay", 1_000)).getOperation().getOutcome())
+        .isEqualTo(Outcome.NOT_SENT);
+  }
 
   @Test
   void uncapturedAuthorizationsExpireAfterSevenDays() {

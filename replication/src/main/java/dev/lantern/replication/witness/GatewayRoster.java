@@ -1,6 +1,7 @@
 package dev.lantern.replication.witness;
 
 import dev.lantern.common.runtime.Location;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
 import java.util.HashMap;
 import java.util.List;
@@ -17,10 +18,14 @@ final class GatewayRoster {
   private static final long ISOLATION_CONFIRMATION_MILLIS = 400;
 
   private final ClusterHealth health;
+  private final AcquirerExclusions acquirerExclusions;
   private final Map<String, Long> isolationStartMillisByGateway = new HashMap<>();
 
   GatewayRoster(ClusterHealth health) {
     this.health = health;
+    this.acquirerExclusions =
+        new AcquirerExclusions(gateway ->
+            health.getNode(gateway).getReport().getGateway().getReachableAcquirersList());
   }
 
   void updateGateways(ClusterView.Builder next) {
@@ -40,6 +45,9 @@ final class GatewayRoster {
       if (nowMillis - startMillis >= ISOLATION_CONFIRMATION_MILLIS) {
         next.addIsolatedGateways(gateway);
       }
+    }
+    if (ClusterFormat.isCurrent(next.build())) {
+      acquirerExclusions.updateExclusions(next, g -> countUnreachable(g, leaders), nowMillis);
     }
   }
 
