@@ -1,5 +1,11 @@
 package dev.lantern.cli;
 
+import dev.lantern.common.warmup.LibraryPreloader;
+import dev.lantern.common.warmup.ClassPreloader;
+import dev.lantern.store.JournalPrefetcher;
+import dev.lantern.common.config.NodeConfiguration;
+import dev.lantern.replication.shard.ReplicaNode;
+import dev.lantern.payments.shard.PaymentShard;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.cli.ClusterOptions;
@@ -36,11 +42,18 @@ abstract class RoleCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
-    Role configuredRole = cluster.readConfiguration().getNode(nodeName).role();
+    LibraryPreloader libraries = new LibraryPreloader();
+    ClassPreloader.startLinkingJars(NodeRuntime.class, ReplicaNode.class, PaymentShard.class);
+    NodeConfiguration node = cluster.readConfiguration().getNode(nodeName);
+    Role configuredRole = node.role();
     if (configuredRole != role) {
       throw new OperationException(
           "Node " + nodeName + " has role " + configuredRole.getLabel() + " in the configuration");
     }
+    if (role == Role.STORE || role == Role.LOG_REPLICA) {
+      JournalPrefetcher.startThread(node.dataDirectory());
+    }
+    libraries.awaitLibraries();
     Logging.configureForNode(nodeName);
     Thread.setDefaultUncaughtExceptionHandler((_, error) -> FatalErrors.haltProcess(error));
     NodeRuntime runtime = new NodeRuntime(cluster.getConfigurationFile(), nodeName);

@@ -21,13 +21,26 @@ public final class ClassPreloader {
    * compiler. Call it before the node starts: concurrent static initializers can deadlock.
    */
   public static void initializeJars(Class<?>... members) {
+    loadJars(true, members);
+  }
+
+  /**
+   * Loads and verifies on a new thread what {@link #initializeJars} will initialize. That runs no
+   * static initializer, so it is safe at any time.
+   */
+  public static void startLinkingJars(Class<?>... members) {
+    Thread.ofPlatform().daemon().name("class-linker").start(() -> loadJars(false, members));
+  }
+
+  private static void loadJars(boolean shouldInitialize, Class<?>... members) {
     if (!WarmUpRunner.hasOptimizingCompiler()) {
       return;
     }
     for (Class<?> member : members) {
       try {
         for (String name : listClassNames(member)) {
-          Class.forName(name, true, member.getClassLoader());
+          // Reflection links a class.
+          var _ = Class.forName(name, shouldInitialize, member.getClassLoader()).getDeclaredFields();
         }
       } catch (IOException | URISyntaxException | ClassNotFoundException e) {
         throw new IllegalStateException("Cannot read the jar of " + member, e);
