@@ -1,16 +1,16 @@
 package dev.lantern.cli;
 
-import dev.lantern.common.warmup.LibraryPreloader;
-import dev.lantern.common.warmup.ClassPreloader;
-import dev.lantern.store.JournalPrefetcher;
-import dev.lantern.common.config.NodeConfiguration;
-import dev.lantern.replication.shard.ReplicaNode;
-import dev.lantern.payments.shard.PaymentShard;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.cli.ClusterOptions;
+import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.runtime.Role;
+import dev.lantern.common.warmup.ClassPreloader;
+import dev.lantern.common.warmup.LibraryPreloader;
+import dev.lantern.payments.shard.PaymentShard;
+import dev.lantern.replication.shard.ReplicaNode;
+import dev.lantern.store.JournalPrefetcher;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;

@@ -10,8 +10,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the journal into the page cache while the process loads its classes. After a power loss
- * the recovery would otherwise start with an empty cache, and wait for the disk.
+ * Reads the journal into the page cache while the process loads its classes. After a power loss the
+ * recovery would otherwise start with an empty cache, and wait for the disk.
  */
 public final class JournalPrefetcher {
   private static final Logger LOG = LoggerFactory.getLogger(JournalPrefetcher.class);

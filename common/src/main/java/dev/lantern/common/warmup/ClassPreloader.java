@@ -40,7 +40,8 @@ public final class ClassPreloader {
       try {
         for (String name : listClassNames(member)) {
           // Reflection links a class.
-          var _ = Class.forName(name, shouldInitialize, member.getClassLoader()).getDeclaredFields();
+          var _ =
+              Class.forName(name, shouldInitialize, member.getClassLoader()).getDeclaredFields();
         }
       } catch (IOException | URISyntaxException | ClassNotFoundException e) {
         throw new IllegalStateException("Cannot read the jar of " + member, e);

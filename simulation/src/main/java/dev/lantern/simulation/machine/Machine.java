@@ -2,6 +2,7 @@ package dev.lantern.simulation.machine;
 
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Network;
+import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.shard.ReplicaNode;
 import dev.lantern.testkit.SimulatedProcess;
@@ -24,6 +25,7 @@ public abstract class Machine {
   private final Topology.Node node;
   private @Nullable SimulatedProcess process;
   private boolean isDiskHung;
+  private MachineSpeed speed = MachineSpeed.UNLIMITED;
 
   protected Machine(SimulatedWorld world, Topology.Node node) {
     this.world = world;
@@ -79,6 +81,10 @@ public abstract class Machine {
     isDiskHung = isHung;
   }
 
+  public final void setSpeed(MachineSpeed speed) {
+    this.speed = speed;
+  }
+
   /** Kills the process and loses the page cache. */
   public void losePower() {
     kill();
@@ -94,10 +100,22 @@ public abstract class Machine {
     return isDiskHung;
   }
 
+  protected final SimulatedWorld getWorld() {
+    return world;
+  }
+
+  protected final MachineSpeed getSpeed() {
+    return speed;
+  }
+
   /** Constructs the product's node on {@code loops}: the control loop, then the workers. */
   protected abstract void startNode(List<ReplicaNode.Loop> loops);
 
-  private static ReplicaNode.Loop createLoop(SimulatedProcess process, Network network) {
-    return new ReplicaNode.Loop(process, network, new Rpc(process, network));
+  private ReplicaNode.Loop createLoop(SimulatedProcess process, Network network) {
+    if (network.getLocalAddress().loopIndex() == 0 || node.role() == Role.GATEWAY) {
+      return new ReplicaNode.Loop(process, network, new Rpc(process, network));
+    }
+    SimulatedWorkerLoop worker = new SimulatedWorkerLoop(process, network, this::getSpeed);
+    return new ReplicaNode.Loop(worker, worker, new Rpc(worker, worker));
   }
 }

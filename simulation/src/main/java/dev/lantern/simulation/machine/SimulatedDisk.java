@@ -1,5 +1,6 @@
 package dev.lantern.simulation.machine;
 
+import dev.lantern.replication.journal.CorruptJournalException;
 import dev.lantern.replication.journal.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -7,6 +8,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -23,9 +25,18 @@ final class SimulatedDisk implements Disk {
     private final List<OverwrittenRange> unsyncedRanges = new ArrayList<>();
     private byte[] bytes = new byte[0];
     private int length;
+    private int unreadableOffset = -1;
   }
 
   private final SortedMap<String, File> filesByName = new TreeMap<>();
+  private long transferredByteCount;
+
+  /** Returns the bytes that were read and written since the last call. */
+  long takeTransferredByteCount() {
+    long byteCount = transferredByteCount;
+    transferredByteCount = 0;
+    return byteCount;
+  }
 
   /** Returns an independent copy with everything that a reader would see now. */
   SimulatedDisk createCopy() {
@@ -56,12 +67,30 @@ final class SimulatedDisk implements Disk {
     }
   }
 
+  /** Changes one byte, or makes it unreadable. */
+  void damageRandomByte(RandomGenerator random) {
+    if (random.nextBoolean()) {
+      corruptRandomBit(random);
+    } else {
+      makeRandomByteUnreadable(random);
+    }
+  }
+
   /** Flips one bit of one file. */
   void corruptRandomBit(RandomGenerator random) {
     List<File> files = filesByName.values().stream().filter(file -> file.length > 0).toList();
     if (!files.isEmpty()) {
       File file = files.get(random.nextInt(files.size()));
       file.bytes[random.nextInt(file.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+    }
+  }
+
+  /** Makes reads of one byte of one segment fail, until the file is renamed. */
+  void makeRandomByteUnreadable(RandomGenerator random) {
+    List<String> names = listFiles().stream().filter(name -> name.endsWith(".segment")).toList();
+    if (!names.isEmpty()) {
+      File file = Objects.requireNonNull(filesByName.get(names.get(random.nextInt(names.size()))));
+      file.unreadableOffset = random.nextInt(file.length);
     }
   }
 
@@ -75,6 +104,11 @@ final class SimulatedDisk implements Disk {
     File file = getFile(name);
     int start = (int) Math.min(offset, file.length);
     int end = (int) Math.min(offset + length, file.length);
+    if (start <= file.unreadableOffset && file.unreadableOffset < end) {
+      throw new CorruptJournalException(
+          name, offset, length, new IOException("Input/output error"));
+    }
+    transferredByteCount += end - start;
     return ByteBuffer.wrap(Arrays.copyOfRange(file.bytes, start, end));
   }
 
@@ -90,6 +124,7 @@ final class SimulatedDisk implements Disk {
         new OverwrittenRange(start, Arrays.copyOfRange(file.bytes, start, end)));
     bytes.get(file.bytes, start, end - start);
     file.length = Math.max(file.length, end);
+    transferredByteCount += end - start;
   }
 
   @Override
@@ -105,6 +140,7 @@ final class SimulatedDisk implements Disk {
 
   @Override
   public void renameFile(String name, String newName) throws IOException {
+    getFile(name).unreadableOffset = -1;
     filesByName.put(newName, getFile(name));
     filesByName.remove(name);
   }

@@ -46,12 +46,21 @@ class JournalRecoveryTest {
     fixture.disk.corruptRandomBit(fixture.random);
     fixture.openJournal();
 
-    if (fixture.journal.getDiskId() == diskId) {
-      fixture.shards.forEach(ShardModel::adoptRecoveredState);
-    } else {
-      assertThat(fixture.journal.getStoredShards()).isEmpty();
-      assertThat(fixture.disk.listFiles()).anyMatch(name -> name.contains(".corrupt-"));
-    }
+    fixture.checkIntactOrQuarantined(diskId);
+  }
+
+  @Property(tries = 200, seed = "6")
+  void quarantinesAJournalWhoseFramesAreUnreadable(@ForAll long seed) throws IOException {
+    Fixture fixture = new Fixture(seed);
+    fixture.applyRandomChanges();
+    fixture.syncAllChanges();
+    long diskId = fixture.journal.getDiskId();
+
+    fixture.disk.makeRandomByteUnreadable(fixture.random);
+    fixture.openJournal();
+
+    // A byte after the frames of a full segment is never read, neither now nor with the entries.
+    fixture.checkIntactOrQuarantined(diskId);
   }
 
   @Property(tries = 200, seed = "4")
@@ -172,6 +181,15 @@ class JournalRecoveryTest {
       for (int i = random.nextInt(100, 300); i > 0; i--) {
         shards.get(random.nextInt(SHARD_COUNT)).applyRandomChange();
         world.runFor(random.nextLong(TimeUnit.MILLISECONDS.toNanos(3)));
+      }
+    }
+
+    private void checkIntactOrQuarantined(long diskId) {
+      if (journal.getDiskId() == diskId) {
+        shards.forEach(ShardModel::adoptRecoveredState);
+      } else {
+        assertThat(journal.getStoredShards()).isEmpty();
+        assertThat(disk.listFiles()).anyMatch(name -> name.contains(".corrupt-"));
       }
     }
 
