@@ -60,6 +60,12 @@
       <version>3.0.9</version>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>org.seleniumhq.selenium</groupId>
+      <artifactId>selenium-chrome-driver</artifactId>
+      <version>4.35.0</version>
+      <scope>test</scope>
+    </dependency>
     <!-- Only orders a parallel build: the simulator uses every core, and real clusters need them. -->
     <dependency>
       <groupId>dev.lantern</groupId>

@@ -95,6 +95,13 @@ groups:
         annotations:
           summary: "A replica has been out of sync for 30 minutes"
           runbook: docs/runbook.md#lanternnotfullyreplicated
+      - alert: LanternRebuildLacksSpace
+        expr: max by (node) (lantern_node_rebuild_lacks_space) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.node }} has no room to rebuild a replica"
+          runbook: docs/runbook.md#lanternrebuildlacksspace
       - alert: LanternSiteRetired
         expr: max(lantern_cluster_site_retired) == 1
         labels: {severity: warning}

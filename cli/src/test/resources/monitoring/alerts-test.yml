@@ -27,6 +27,7 @@ tests:
       - {series: 'lantern_cluster_standby_can_take_over', values: 1x2000}
       - {series: 'lantern_archive_age_seconds', values: 2x2000}
       - {series: 'lantern_cluster_fully_replicated', values: 1x2000}
+      - {series: 'lantern_node_rebuild_lacks_space{node="a-store-1"}', values: 0x2000}
       - {series: 'lantern_cluster_site_retired', values: 0x2000}
       - {series: 'lantern_shard_journal_bytes{instance="store", shard="1"}', values: 20x2000}
       - {series: 'lantern_shard_journal_bytes{instance="store", shard="2"}', values: 20x2000}
@@ -74,6 +75,7 @@ tests:
       - {series: 'lantern_cluster_standby_can_take_over', values: 0x2000}
       - {series: 'lantern_archive_age_seconds', values: 0+60x2000}
       - {series: 'lantern_cluster_fully_replicated', values: 0x2000}
+      - {series: 'lantern_node_rebuild_lacks_space{node="a-store-1"}', values: 1x2000}
       - {series: 'lantern_cluster_site_retired', values: 1x2000}
       - {series: 'lantern_shard_journal_bytes{instance="store", shard="1"}', values: 30x2000}
       - {series: 'lantern_shard_journal_bytes{instance="store", shard="2"}', values: 30x2000}
@@ -108,6 +110,7 @@ tests:
           - {labels: '{alertname="LanternStandbyOutOfSync"}', value: 1}
           - {labels: '{alertname="LanternStandbyCannotServe"}', value: 1}
           - {labels: '{alertname="LanternNotFullyReplicated"}', value: 1}
+          - {labels: '{alertname="LanternRebuildLacksSpace"}', value: 1}
           - {labels: '{alertname="LanternSiteRetired"}', value: 1}
           - {labels: '{alertname="LanternJournalTailNearQuota"}', value: 1}
           - {labels: '{alertname="LanternArchiveStale"}', value: 1}

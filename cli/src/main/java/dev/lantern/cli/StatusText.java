@@ -3,6 +3,7 @@ package dev.lantern.cli;
 import dev.lantern.replication.witness.ClusterStatus;
 import dev.lantern.witness.ExternalSystems;
 import dev.lantern.witness.InDoubtSummary;
+import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,19 @@ final class StatusText {
               "Retired",
               "site " + status.retiredSite() + "; approvals may exist at one location only"));
     }
+    for (ClusterStatus.Node node : status.nodes()) {
+      if (node.rebuild() != null) {
+        rows.add(List.of("Rebuild", node.name() + " is " + node.rebuild().description()));
+      }
+    }
+    if (!status.upgradeWaitingFor().isEmpty()) {
+      rows.add(
+          List.of(
+              "Upgrade",
+              "waits for "
+                  + String.join(", ", status.upgradeWaitingFor())
+                  + " (older release, or down)"));
+    }
     rows.add(List.of("In doubt", describeInDoubt(inDoubt)));
     rows.add(List.of("Archive", describeArchive(external.archiveAgeMs())));
     appendRows(rows);
@@ -89,7 +103,7 @@ final class StatusText {
                 node.location(),
                 node.replicaCount() == 0 ? "-" : node.replicaCount(),
                 node.leaderCount() == 0 ? "-" : node.leaderCount(),
-                (node.fault() == null ? "ok" : "FAILED: " + node.fault())
+                describeHealth(node)
                     + (node.inService() ? "" : ", not in service")
                     + (node.name().equals(status.witnessLeader()) ? ", group leader" : "")));
   }
@@ -134,15 +148,17 @@ final class StatusText {
             + (status.standbyInSync() ? "" : "; NOT in sync");
   }
 
+  private static String describeHealth(ClusterStatus.Node node) {
+    if (node.fault() != null) {
+      return "FAILED: " + node.fault();
+    }
+    return node.rebuild() == null ? "ok" : "rebuilding";
+  }
+
   private static String describeArchive(@Nullable Long ageMs) {
     return ageMs == null
         ? "no archiver has reported a complete archive"
-        : "was complete " + formatDuration(ageMs) + " ago";
-  }
-
-  private static String formatDuration(long durationMs) {
-    long seconds = Math.ceilDiv(durationMs, 1000);
-    return seconds < 120 ? seconds + " s" : Math.round(seconds / 60.0) + " min";
+        : "was complete " + ClusterStatus.formatDuration(Duration.ofMillis(ageMs)) + " ago";
   }
 
   private static String describeInDoubt(InDoubtSummary inDoubt) {

@@ -41,6 +41,9 @@ final class SteadyHealthCondition implements Predicate<Optional<String>> {
       if (node.inService() && node.fault() != null) {
         return Optional.of(node.name() + " " + node.fault());
       }
+      if (node.inService() && node.rebuild() != null) {
+        return Optional.of(node.name() + " is rebuilding replicas");
+      }
     }
     if (!status.payments().causes().isEmpty()) {
       return Optional.of("Payments are " + StatusText.describePayments(status.payments()));

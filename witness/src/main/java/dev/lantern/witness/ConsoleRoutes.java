@@ -2,17 +2,23 @@ package dev.lantern.witness;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lantern.common.Json;
 import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.admin.AdminRequest;
 import dev.lantern.common.admin.AdminServer;
+import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.NodeConfiguration;
+import dev.lantern.common.money.Currencies;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.runtime.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.Currency;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -35,7 +41,15 @@ final class ConsoleRoutes {
   private static final Duration SCRAPE_TIMEOUT = Duration.ofMillis(1200);
   private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(6);
   private static final List<String> SCRIPTS =
-      List.of("main.js", "dom.js", "cluster.js", "traffic.js", "settlement.js", "payment.js");
+      List.of(
+          "main.js",
+          "dom.js",
+          "source.js",
+          "summary.js",
+          "cluster.js",
+          "traffic.js",
+          "settlement.js",
+          "payment.js");
   private static final List<String> RELAYED_PATHS =
       List.of(
           "/v1/settlement",
@@ -47,8 +61,13 @@ final class ConsoleRoutes {
   /** The samples of the nodes that responded, in the Prometheus text format. */
   record Scrape(long timeMs, Map<String, List<String>> samplesByNode) {}
 
-  /** This witness, and the consoles to use when it fails. */
-  record Witnesses(String name, Map<String, String> otherConsoleUrls) {}
+  /** What the page needs from the configuration, also after this witness has failed. */
+  record Settings(
+      String witness,
+      Map<String, String> otherConsoleUrls,
+      List<String> gateways,
+      List<String> acquirers,
+      Map<String, Integer> currencyExponents) {}
 
   private final NodeRuntime runtime;
   private final StatusSource statusSource;
@@ -70,21 +89,35 @@ final class ConsoleRoutes {
     registerFile(server, PATH + "/console.css", "console.css", "text/css");
     SCRIPTS.forEach(name -> registerFile(server, PATH + "/" + name, name, "text/javascript"));
     server.addRoute("GET", PATH + "/status", statusSource::getFullStatus);
-    server.addRoute("GET", PATH + "/witnesses", _ -> listWitnesses());
+    server.addStreamRoute(
+        "GET",
+        PATH + "/settings.js",
+        "text/javascript; charset=utf-8",
+        (_, body) -> body.write(createSettingsModule().getBytes(UTF_8)));
     server.addRoute("GET", PATH + "/metrics", request -> scrapeNodes(client.onBehalfOf(request)));
     for (String path : RELAYED_PATHS) {
       server.addRoute("GET", PATH + path, request -> relayRequest(path, request));
     }
   }
 
-  private Witnesses listWitnesses() {
+  private String createSettingsModule() {
+    ClusterConfiguration configuration = runtime.getConfiguration();
     String name = runtime.getNode().name();
     Map<String, String> urls = new TreeMap<>();
-    for (NodeConfiguration witness : runtime.getConfiguration().getNodes(Role.WITNESS)) {
+    for (NodeConfiguration witness : configuration.getNodes(Role.WITNESS)) {
       urls.put(witness.name(), "https://" + witness.admin().advertised() + PATH);
     }
     urls.remove(name);
-    return new Witnesses(name, urls);
+    Settings settings =
+        new Settings(
+            name,
+            urls,
+            configuration.getNodes(Role.GATEWAY).stream().map(NodeConfiguration::name).toList(),
+            configuration.acquirers().stream().map(AcquirerProfile::name).toList(),
+            Currency.getAvailableCurrencies().stream()
+                .map(currency -> currency.getCurrencyCode().toLowerCase(Locale.ROOT))
+                .collect(Collectors.toMap(code -> code, Currencies::getIsoExponent)));
+    return "export const SETTINGS = " + Json.MAPPER.writeValueAsString(settings) + ";\n";
   }
 
   private static void registerFile(AdminServer server, String path, String name, String type) {

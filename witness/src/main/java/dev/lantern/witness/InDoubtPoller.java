@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Collects the shard leaders' in-doubt counts for operators. No decision depends on them. */
 final class InDoubtPoller {
@@ -26,13 +27,16 @@ final class InDoubtPoller {
   private final ShardClient shards;
   private final Supplier<ClusterView> viewSupplier;
   private final Map<Integer, ShardStatistics> lastStatisticsByShard = new HashMap<>();
-  private volatile InDoubtSummary lastSummary = new InDoubtSummary(0, Map.of(), List.of());
+  private volatile InDoubtSummary lastSummary;
 
   InDoubtPoller(
       Scheduler scheduler, Rpc rpc, Topology topology, Supplier<ClusterView> viewSupplier) {
     this.paymentShardCount = topology.getPaymentShardCount();
     this.shards = new ShardClient(scheduler, rpc, topology);
     this.viewSupplier = viewSupplier;
+    this.lastSummary =
+        new InDoubtSummary(
+            0, Map.of(), IntStream.rangeClosed(1, paymentShardCount).boxed().toList());
     scheduler.schedulePeriodically(PERIOD_NANOS, () -> pollShards(_ -> {}));
   }
 

@@ -45,6 +45,12 @@ record WitnessMetrics(
   private void addClusterGauges(Gauges gauges, ClusterStatus status) {
     gauges.addFlag(
         "witness_is_leader", "This witness leads", witness.equals(status.witnessLeader()));
+    gauges.addValue(
+        "cluster_format_version", "The version that commands may use", status.formatVersion());
+    gauges.addValue(
+        "cluster_upgrade_waiting_nodes",
+        "Nodes that keep the format version down",
+        status.upgradeWaitingFor().size());
     gauges.addValue("cluster_epoch", "The current epoch", status.epoch());
     gauges.addFlag("cluster_serving", "A gateway and every shard serve", status.serving());
     gauges.addCheck(
@@ -105,6 +111,17 @@ record WitnessMetrics(
         "node_journal_bytes",
         "Journal bytes that the node retains",
         ClusterStatus.Node::journalBytes);
+    nodes.addValues(
+        "node_rebuild_remaining_bytes",
+        "Bytes that the store's rebuilds have yet to copy",
+        n ->
+            n.rebuild() == null
+                ? 0
+                : (double) (n.rebuild().totalBytes() - n.rebuild().copiedBytes()));
+    nodes.addValues(
+        "node_rebuild_lacks_space",
+        "A rebuild waits for disk space",
+        n -> n.rebuild() != null && n.rebuild().lacksSpace() ? 1 : 0);
     Series<ClusterStatus.Shard> shards =
         new Series<>(gauges, status.shards(), s -> Labels.of("shard", String.valueOf(s.shard())));
     shards.addValues(

@@ -1,154 +1,203 @@
 package dev.lantern.cli.console;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static org.awaitility.Awaitility.await;
 
 import dev.lantern.cli.fixture.TestCluster;
 import dev.lantern.common.Json;
-import dev.lantern.common.config.ConfigurationFile;
 import dev.lantern.common.config.Endpoint;
-import dev.lantern.common.security.Secrets;
-import dev.lantern.sandbox.cluster.Launcher;
+import dev.lantern.gateway.ledger.LedgerAdminApi.Timeline;
+import dev.lantern.gateway.ledger.LedgerAdminApi.TimelineEntry;
 import dev.lantern.sandbox.scenario.Scenario;
 import java.io.IOException;
 import java.net.URI;
-import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
-/** The operator console, as headless Chromium renders it. */
-final class ConsoleIT {
-  private static final String MARKUP_KEY = "<img src=x> & order+1";
+/** The console's payment search, and its panels through a takeover that leaves stray charges. */
+final class ConsoleIT extends ConsoleTestBase {
+  private static final String LATIN_1_KEY = "<img src=x> & caf\u00e9+1";
+  private static final String PAYMENTS = "/v1/payment_intents";
+  private static final String SALE = "confirm=true&payment_method=pm_card_visa&";
 
-  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+  /** Holds the response to the next search until {@code releaseSearch} is called. */
+  private static final String DELAY_SEARCH_SCRIPT =
+      """
+      const fetchNow = window.fetch;
+      const release = new Promise((resolve) => { window.releaseSearch = resolve; });
+      window.fetch = async (url, options) => {
+        if (!url.includes('timeline')) return fetchNow(url, options);
+        window.fetch = fetchNow;
+        const response = await fetchNow(url);
+        await release;
+        return response;
+      };\
+      """;
+
+  private static final String COUNT_CLIPPED_SCRIPT =
+      """
+      return [document.documentElement, ...document.querySelectorAll('section > div')]
+        .filter((element) => element.scrollWidth > element.clientWidth).length\
+      """;
 
   @Test
-  void requiresTheAdminToken() throws Exception {
-    for (String path : List.of("", "/main.js", "/metrics", "/v1/settlement")) {
-      URI uri = URI.create("https://" + getAdminAddress() + "/console" + path);
+  void showsPaymentsAndEveryPanelThroughATakeover() throws Exception {
+    checkAuthentication();
+    String paymentId = checkSearch();
+    Scenario scenario = cluster.startScenario(TestCluster.createLoadProfile());
+    browser.waitForPanel("throughput", "succeeded [1-9]");
+    browser.waitForPanel("latency", "p50 [1-9]");
+
+    cluster.injectFault("acquirer e age-limit-off");
+    cluster.injectFault("cut-acquirers a --deliver-on-heal");
+    scenario.waitUntilServingFrom("b");
+    cluster.injectFault("kill a");
+    checkClusterPanels();
+    createStrayCharges(scenario);
+
+    browser.waitForPanel("payment", paymentId, "capture approved 15.00 USD – 1, settled");
+    assertThat(showPayment(paymentId).settled()).isTrue();
+    browser.waitForPanel("open-batches", "a \\d open");
+    browser.waitForPanel(
+        "settled-batches", "a \\d \\S+ \\S+ UTC [1-9].* Net .*\\d\\.\\d\\d USD.* Fees \\d");
+    checkStrayCharge();
+  }
+
+  private void checkAuthentication() throws Exception {
+    Endpoint address = ConsoleBrowser.getAdminAddress(cluster, "witness-1");
+    for (String path :
+        List.of("", "/main.js", "/settings.js", "/status", "/metrics", "/v1/settlement")) {
+      URI uri = URI.create("https://" + address + "/console" + path);
       assertThat(sendRequest(HttpRequest.newBuilder(uri)).statusCode()).as(path).isEqualTo(401);
     }
   }
 
-  @Test
-  void showsEveryPanelAfterATakeover(@TempDir Path profileDirectory) throws Exception {
-    assumeTrue(isChromiumInstalled() || System.getenv("CI") != null, "No chromium");
-    String paymentId = createPayment();
-    Scenario scenario = CLUSTER.startScenario(TestCluster.createLoadProfile());
-    CLUSTER.runCommand("settlement", "close");
-    CLUSTER.injectFault("kill a");
-    scenario.waitUntilServingFrom("b");
-    String merchantId =
-        Json.MAPPER
-            .readTree(Files.readAllLines(Path.of(CLUSTER.getManifest().merchantsFile())).getFirst())
+  /** Returns the id of a captured payment, which stays on the page. */
+  private String checkSearch() throws Exception {
+    String id =
+        postForm(PAYMENTS, LATIN_1_KEY, SALE + "amount=1999&currency=usd&capture_method=manual")
             .get("id")
             .asString();
+    String declinedId =
+        postForm(
+                PAYMENTS,
+                "declined",
+                "amount=1999&currency=jpy&confirm=true&payment_method=pm_card_visa_chargeDeclinedInsufficientFunds")
+            .at("/error/payment_intent/id")
+            .asString();
+    browser.submitText("id", "none");
+    browser.waitForPanel("payment", "'none' is not a payment id");
+    browser.submitText("id", declinedId);
+    browser.waitForPanel("payment", "sale declined 1999 JPY insufficient funds");
 
-    String page =
-        renderPage(
-            profileDirectory,
-            "merchant=" + merchantId + "&key=" + URLEncoder.encode(MARKUP_KEY, UTF_8));
+    browser.runScript(DELAY_SEARCH_SCRIPT);
+    browser.submitText("id", declinedId);
+    browser.typeText("merchant", Objects.requireNonNull(showPayment(id).merchantId()));
+    browser.submitText("key", LATIN_1_KEY);
+    browser.waitForPanel("payment", id, "key " + Pattern.quote(LATIN_1_KEY), "19.99 USD");
+    browser.runScript("window.releaseSearch()");
+    await()
+        .during(Duration.ofMillis(500))
+        .atMost(Duration.ofSeconds(1))
+        .until(() -> !browser.getPanelText("payment").contains(declinedId));
+    assertThat(browser.runScript("return document.images.length")).isEqualTo(0L);
 
-    assertThat(page).doesNotContain("class=\"error\"", "<img");
-    assertThat(getPanelText(page, "summary"))
-        .contains("Epoch 2: site b is active", "Standby is not in sync");
-    assertThat(getPanelText(page, "sites"))
-        .contains("a-store-1 sends no reports", "b-gateway-1 lease of epoch 2");
-    assertThat(getPanelText(page, "links")).contains("b store 0 of 6 0 of 9 6 of 6");
-    assertThat(getPanelText(page, "throughput")).containsPattern("succeeded [1-9]");
-    assertThat(getPanelText(page, "latency")).containsPattern("p50 [1-9]");
-    assertThat(getPanelText(page, "backlog")).containsPattern("Voids repeating a \\d");
-    assertThat(getPanelText(page, "history")).contains("Epoch 2: a → b site a has no");
-    assertThat(getPanelText(page, "shards")).containsPattern("1 serving \\d+ b-store-1 [1-9]");
-    assertThat(getPanelText(page, "open-batches")).contains("a 2 open");
-    assertThat(getPanelText(page, "exceptions")).isEqualTo("None");
-    assertThat(getPanelText(page, "settled-batches")).containsPattern("a 1 \\S+ \\S+ UTC [1-9]");
-    assertThat(getPanelText(page, "payment"))
-        .contains(
-            paymentId, "key &lt;img src=x&gt; &amp; order+1", "1 sale intent", "1 sale approved");
-    assertThat(getPanelText(renderPage(profileDirectory, "id=" + paymentId), "payment"))
-        .contains(merchantId);
-    assertThat(getPanelText(renderPage(profileDirectory, "id=none"), "payment"))
-        .contains("'none' is not a payment id");
+    postForm(PAYMENTS + "/" + id + "/capture", "capture", "amount_to_capture=1500");
+    browser.waitForPanel("payment", "capture approved 15.00 USD – 1 ");
+    String acquirer = showPayment(id).acquirer();
+    cluster.injectFault("acquirer " + acquirer + " down");
+    browser.waitForPanel("summary", "Unreachable acquirers");
+    postForm("/v1/refunds", "refund", "amount=250&payment_intent=" + id);
+    browser.waitForPanel("payment", "refund queued 2.50 USD");
+    cluster.injectFault("acquirer " + acquirer + " normal");
+    browser.waitForPanel("payment", "refund attempt approved 2.50 USD", "refund approved 2.50 USD");
+    assertThat(showPayment(id).settled()).isFalse();
+    return id;
   }
 
-  private static String createPayment() throws IOException, InterruptedException {
+  private void checkClusterPanels() {
+    browser.waitForPanel("summary", "Epoch 2: site b is active", "The standby cannot take over");
+    browser.waitForPanel("sites", "a-store-1 sends no reports", "b-gateway-1 lease of epoch 2");
+    browser.waitForPanel("links", "b store 0 of 6 0 of 9 6 of 6");
+    browser.waitForPanel("history", "Epoch 2: a → b site a reaches 0 acquirers");
+    browser.waitForPanel("shards", "1 serving \\d+ b-store-\\d [1-9]");
+    browser.waitForPanel("exceptions", "None");
+  }
+
+  /** Site a's held requests reach acquirer e after their batch, and it settles them. */
+  private void createStrayCharges(Scenario scenario) throws Exception {
+    cluster.runCommand("settlement", "close");
+    cluster.injectFault("heal");
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() ->
+            cluster.runCommand("settlement", "reconcile", "--acquirer=e").contains("\"stray\""));
+    cluster.injectFault("acquirer e cutoff");
+    scenario.finish().load().requireCorrect();
+  }
+
+  private void checkStrayCharge() throws IOException {
+    JsonNode exception =
+        Json.MAPPER.readTree(
+            cluster.runCommand("settlement", "exceptions").lines().findFirst().orElseThrow());
+    String reference = exception.at("/transaction/reference").asString();
+    Timeline timeline = showPayment(reference);
+    assertThat(timeline.entries())
+        .map(entry -> entry.operation() + " " + entry.step())
+        .containsSubsequence("sale voided", "stray_charge exception", "stray_refund approved");
+    TimelineEntry refund = timeline.entries().getLast();
+    assertThat(showPayment(refund.reference())).isEqualTo(timeline);
+
+    browser.openConsole("witness-2", "id=" + reference);
+    browser.waitForPanel(
+        "payment", "in doubt for \\d+ s", "stray charge exception \\S+ \\w+ refunded");
+    browser.waitForPanel(
+        "exceptions",
+        "stray charge [\\d,.]+ [A-Z]{3} refunded "
+            + reference
+            + " "
+            + exception.get("id").asString());
+    browser.waitForPanel("settled-batches", "Acquirer's net");
+    assertThat(browser.runScript(COUNT_CLIPPED_SCRIPT)).isEqualTo(0L);
+    browser.setViewport(1440, 2400);
+    browser.saveScreenshot("desktop");
+
+    browser.setViewport(390, 700);
+    browser.openConsole("witness-2", "id=" + reference);
+    browser.waitForPanel("payment", "stray refund");
+    browser.waitForPanel("exceptions", reference);
+    assertThat(browser.runScript(COUNT_CLIPPED_SCRIPT)).isEqualTo(0L);
+    assertThat(browser.runScript("return Math.round(payment.getBoundingClientRect().top)"))
+        .asInstanceOf(InstanceOfAssertFactories.LONG)
+        .isBetween(0L, 350L);
+    browser.saveScreenshot("phone");
+  }
+
+  private Timeline showPayment(String id) {
+    return Json.MAPPER.readValue(cluster.runCommand("ledger", "show", id), Timeline.class);
+  }
+
+  private JsonNode postForm(String path, String key, String form) throws Exception {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(CLUSTER.getManifest().url() + "/v1/payment_intents"))
-            .header("Authorization", "Bearer " + CLUSTER.getApiKey(0))
-            .header("Idempotency-Key", MARKUP_KEY)
-            .header("Content-Type", "application/json")
-            .POST(
-                BodyPublishers.ofString(
-                    """
-                    {"amount": 1999, "currency": "usd", "confirm": true, "payment_method": "pm_card_visa"}
-                    """));
-    return Json.MAPPER.readTree(sendRequest(request).body()).get("id").asString();
+        HttpRequest.newBuilder(URI.create(cluster.getManifest().url() + path))
+            .header("Authorization", "Bearer " + cluster.getApiKey(0))
+            .header("Idempotency-Key", key)
+            .header("Content-Type", "application/x-www-form-urlencoded")
+            .POST(BodyPublishers.ofString(form));
+    return Json.MAPPER.readTree(sendRequest(request).body());
   }
 
-  private static HttpResponse<String> sendRequest(HttpRequest.Builder request)
+  private HttpResponse<String> sendRequest(HttpRequest.Builder request)
       throws IOException, InterruptedException {
-    return CLUSTER.createHttpClient().send(request.build(), BodyHandlers.ofString());
-  }
-
-  /** Returns the DOM after the page has polled each source a few times. */
-  private static String renderPage(Path profileDirectory, String query) {
-    String token =
-        new Secrets(CLUSTER.getSandbox().getDirectory().getSecretsDirectory()).readAdminToken();
-    List<String> command =
-        new ArrayList<>(
-            List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--no-proxy-server",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--ignore-certificate-errors",
-                "--user-data-dir=" + profileDirectory,
-                "--virtual-time-budget=9000",
-                "--dump-dom"));
-    if (System.getProperty("user.name").equals("root")) {
-      // Chromium refuses to start as root with its sandbox.
-      command.add("--no-sandbox");
-    }
-    command.add(
-        "https://admin:"
-            + URLEncoder.encode(token, UTF_8)
-            + "@"
-            + getAdminAddress()
-            + "/console?"
-            + query);
-    return Launcher.runProgram(command, Duration.ofSeconds(90)).requireSuccess();
-  }
-
-  private static String getPanelText(String page, String panelId) {
-    String content = page.split("<div id=\"" + panelId + "\"[^>]*>", 2)[1];
-    return content.split("</section>|</header>", 2)[0].replaceAll("(<[^>]*>|\\s)+", " ").strip();
-  }
-
-  private static Endpoint getAdminAddress() {
-    Path file = CLUSTER.getSandbox().getDirectory().getConfigurationFile();
-    return ConfigurationFile.read(file).getNode("witness-1").admin().advertised();
-  }
-
-  private static boolean isChromiumInstalled() {
-    return Stream.of(System.getenv("PATH").split(":"))
-        .anyMatch(directory -> Files.isExecutable(Path.of(directory, "chromium")));
+    return cluster.createHttpClient().send(request.build(), BodyHandlers.ofString());
   }
 }

@@ -47,37 +47,60 @@ public final class LedgerAdminApi {
       long fees,
       long merchantPayable) {}
 
-  /** A payment and what happened to it, oldest first. */
+  /**
+   * A payment and what happened to it, oldest first.
+   *
+   * @param merchantId null, as is the key, for a transaction that only the acquirer knows
+   * @param formattedAmount in major units, such as {@code 19.99 USD}
+   * @param inDoubt whether the payment, its capture or a refund is in doubt now
+   * @param settled whether the sale or its capture is in a batch that has settled
+   * @param sameKeyPaymentId a second payment whose key is the same text in Latin-1
+   * @param exceptionsComplete false if the shard has more exceptions than a search reads
+   */
   public record Timeline(
       String id,
-      String merchantId,
-      String idempotencyKey,
+      @Nullable String merchantId,
+      @Nullable String idempotencyKey,
       long amount,
       String currency,
+      String formattedAmount,
       String status,
       String outcome,
       String acquirer,
       int shard,
       boolean inDoubt,
       boolean settled,
+      @Nullable String sameKeyPaymentId,
+      boolean exceptionsComplete,
       List<TimelineEntry> entries) {}
 
   /**
-   * An intent or a decision.
+   * An intent, a decision or a settlement exception.
    *
-   * @param step {@code intent}, or the outcome: approved, declined, not_sent or voided
+   * @param epoch null for an exception
+   * @param operation the kind of the operation or of the exception
+   * @param step {@code intent}, {@code queued} for one that awaits its acquirer, {@code exception},
+   *     or the outcome: approved, declined, not_sent or voided
    * @param source for a decision: attempt, late_report or resolution
+   * @param timeInDoubtMs for an operation that is or was in doubt: from its intent until now or
+   *     until its decision
+   * @param remedy for an exception
    */
   public record TimelineEntry(
       long timeMs,
-      long epoch,
+      @Nullable Long epoch,
       String operation,
       String step,
       String reference,
       long amount,
+      String formattedAmount,
       @Nullable Long batchId,
+      boolean settled,
       @Nullable String transactionId,
-      @Nullable String source) {}
+      @Nullable String source,
+      @Nullable String declineReason,
+      @Nullable Long timeInDoubtMs,
+      @Nullable String remedy) {}
 
   private LedgerAdminApi() {}
 }

@@ -6,6 +6,7 @@ import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.merchants.MerchantIds;
+import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.PaymentStatus;
 import dev.lantern.payments.operation.References;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,16 @@ public final class LedgerExport {
         : null;
   }
 
+  /** Returns the attempts of a capture or refund that were rejected or voided before its last. */
+  static List<Long> listFailedReferences(Operation operation) {
+    List<Long> references =
+        operation.hasDeferral()
+            ? operation.getDeferral().getFailedReferencesList()
+            : operation.getDecision().getFailedReferencesList();
+    long lastReference = Attempts.getAttemptReference(operation);
+    return references.stream().filter(reference -> reference != lastReference).toList();
+  }
+
   private static int writePage(JsonGenerator json, ExportPage page) {
     Map<Long, FollowUps> followUpsByPayment = new HashMap<>();
     page.getFollowUpsList()
@@ -107,7 +119,10 @@ public final class LedgerExport {
     for (Operation followUp : followUps.getOperationsList()) {
       if (followUp.getKind() == OperationKind.REFUND) {
         writeOperation(json.writeStartObject(), "re_", followUp);
-        json.writeEndObject();
+        json.writeArrayPropertyStart("failed_references");
+        listFailedReferences(followUp)
+            .forEach(reference -> json.writeString(AcquirerReferences.formatReference(reference)));
+        json.writeEndArray().writeEndObject();
       }
     }
     json.writeEndArray().writeEndObject().writeRaw('\n');
@@ -115,11 +130,13 @@ public final class LedgerExport {
 
   private static void writeOperation(JsonGenerator json, String idPrefix, Operation operation) {
     json.writeStringProperty("id", References.formatId(idPrefix, operation.getReference()))
-        .writeStringProperty("idempotency_key", operation.getIdempotencyKey().toStringUtf8())
+        .writeStringProperty(
+            "idempotency_key", KeyEncodings.decodeKey(operation.getIdempotencyKey()))
         .writeNumberProperty("amount", operation.getAmount())
         .writeStringProperty("outcome", Operations.getOutcomeLabel(operation.getOutcome()))
         .writeStringProperty(
-            "reference", AcquirerReferences.formatReference(operation.getReference()))
+            "reference",
+            AcquirerReferences.formatReference(Attempts.getAttemptReference(operation)))
         .writeStringProperty("transaction_id", formatTransactionId(operation))
         .writeNumberProperty("intent_epoch", operation.getIntentEpoch())
         .writeNumberProperty("created_at_ms", operation.getCreatedAtMs());

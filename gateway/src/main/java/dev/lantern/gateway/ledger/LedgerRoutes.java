@@ -34,7 +34,10 @@ public final class LedgerRoutes {
   /** Uses {@code shardClient} on its own {@code loop}: a worker loop, since pages are large. */
   public LedgerRoutes(NodeLoop loop, ShardClient shardClient, Topology topology) {
     this.calls = new ShardCalls(loop, shardClient, topology);
-    this.timelineReader = new TimelineReader(loop, new PaymentQueries(shardClient, topology));
+    this.timelineReader =
+        new TimelineReader(
+            new LedgerSearch(loop, new PaymentQueries(shardClient, topology), calls),
+            () -> loop.callAndWait(loop::getWallClockMillis));
   }
 
   public void addRoutes(AdminServer server) {

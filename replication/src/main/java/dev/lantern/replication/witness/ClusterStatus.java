@@ -4,6 +4,7 @@ import dev.lantern.replication.proto.AuditRecord;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EpochChange;
 import dev.lantern.replication.proto.OperatorAction;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param takeoverObstacle why the standby cannot take over, or null if it can
  * @param standbyInSync whether every shard has an in-sync member in the standby site
  * @param fullyReplicated whether every shard's in-sync stores are exactly its replicas
+ * @param upgradeWaitingFor the nodes, down or of an older release, that keep the format version
+ *     down
  * @param movingReplicas whether replicas are still moving to an added store or off a retired one
  */
 public record ClusterStatus(
@@ -39,14 +42,17 @@ public record ClusterStatus(
     boolean recoveryHold,
     long revision,
     String witnessLeader,
+    int formatVersion,
+    List<String> upgradeWaitingFor,
     List<Site> sites,
     List<Node> nodes,
     List<Shard> shards,
     List<Takeover> epochHistory,
     List<Audit> auditLog) {
 
-  /** Accepts the status of a witness of release 0.1.0, which lacks {@code payments}. */
+  /** Accepts the status of a witness of release 0.1.0, which lacks the newer members. */
   public ClusterStatus {
+    upgradeWaitingFor = Objects.requireNonNullElse(upgradeWaitingFor, List.of());
     payments =
         Objects.requireNonNullElse(
             payments,
@@ -84,6 +90,7 @@ public record ClusterStatus(
    *
    * @param fault why the node counts as failed, or null
    * @param inService false for a store that is retired or not yet added
+   * @param rebuild null unless a working store rebuilds replicas
    */
   public record Node(
       String name,
@@ -93,7 +100,8 @@ public record ClusterStatus(
       boolean inService,
       int replicaCount,
       int leaderCount,
-      long journalBytes) {}
+      long journalBytes,
+      @Nullable RebuildSummary rebuild) {}
 
   /**
    * One shard.
@@ -141,6 +149,12 @@ public record ClusterStatus(
   /** Returns the admin API's name of {@code action}, such as {@code retire-site}. */
   public static String formatAction(OperatorAction action) {
     return action.name().replace("OPERATOR_ACTION_", "").replace('_', '-').toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns {@code duration} in seconds, or from two minutes in minutes. */
+  public static String formatDuration(Duration duration) {
+    long seconds = Math.ceilDiv(duration.toMillis(), 1000);
+    return seconds < 120 ? seconds + " s" : Math.round(seconds / 60.0) + " min";
   }
 
   static String formatPhase(ClusterView view) {

@@ -40,6 +40,8 @@ record StatusReporter(Topology topology, ClusterHealth health, ClusterController
         view.getRecoveryHold(),
         view.getRevision(),
         witnessLeader,
+        view.getFormatVersion(),
+        new FormatUpgrade(topology, health).findBlockingNodes(view),
         Stream.of(Location.A, Location.B).map(site -> describeSite(view, site)).toList(),
         topology.getNodes().stream().map(node -> describeNode(state, node)).toList(),
         shards.stream().map(shard -> describeShard(shard, standbySite)).toList(),
@@ -95,17 +97,18 @@ record StatusReporter(Topology topology, ClusterHealth health, ClusterController
     String name = node.name();
     List<ShardConfiguration> shards = state.getView().getShardsList();
     String witnessFault = health.isWitnessVoting(name) ? null : "is down, cut off or recovering";
+    String fault = node.role() == Role.WITNESS ? witnessFault : health.findFault(name).orElse(null);
+    List<ReplicaReport> replicas = health.getNode(name).getReport().getStore().getReplicasList();
     return new ClusterStatus.Node(
         name,
         node.role().getLabel(),
         node.location().getLabel(),
-        node.role() == Role.WITNESS ? witnessFault : health.findFault(name).orElse(null),
+        fault,
         node.role() != Role.STORE || state.getStoresInServiceList().contains(name),
         (int) shards.stream().filter(shard -> isHostedBy(shard, name)).count(),
         (int) shards.stream().filter(shard -> shard.getLeader().getNode().equals(name)).count(),
-        health.getNode(name).getReport().getStore().getReplicasList().stream()
-            .mapToLong(ReplicaReport::getJournalBytes)
-            .sum());
+        replicas.stream().mapToLong(ReplicaReport::getJournalBytes).sum(),
+        fault == null ? RebuildSummary.summarizeReplicas(replicas) : null);
   }
 
   private ClusterStatus.Shard describeShard(ShardConfiguration shard, Location standbySite) {

@@ -4,13 +4,17 @@
 import {
   createBadge, createElement, createTable, createText, formatCount, formatTime, showContent,
 } from "./dom.js";
+import { SETTINGS } from "./settings.js";
 
 /** @import { Content } from "./dom.js" */
 /** @import { Sample } from "./traffic.js" */
-/** @typedef {{name: string, role: string, location: string, fault: ?string}} ClusterNode */
+/**
+ * @typedef {{name: string, role: string, location: string, fault: ?string, in_service: boolean,
+ *     rebuild: ?{description: string}}} ClusterNode
+ */
 /**
  * @typedef {{name: string, ingress_reachable: boolean, reachable_acquirer_count: number,
- *     servable_shard_count: number}} Site
+ *     reachable_acquirers: ?string[], live_gateway_count: number, servable_shard_count: number}} Site
  */
 /**
  * @typedef {{shard: number, state: string, term: number, leader: ?string, in_sync: string[],
@@ -18,8 +22,10 @@ import {
  */
 /**
  * @typedef {{epoch: number, active_site: ?string, phase: string, incoming_site: ?string,
- *     transition_reason: ?string, serving: boolean, standby_in_sync: boolean,
- *     retired_site: ?string, recovery_hold: boolean, in_doubt_count: number,
+ *     transition_reason: ?string, payments: {state: string, causes: string[]},
+ *     takeover_obstacle: ?string, standby_in_sync: boolean, retired_site: ?string,
+ *     upgrade_waiting_for: string[],
+ *     unreachable_acquirers: string[], archive_age_ms: ?number, in_doubt_count: number,
  *     unresponsive_shards: number[], sites: Site[], nodes: ClusterNode[], shards: Shard[],
  *     epoch_history: {epoch: number, previous_site: string, active_site: string, reason: string,
  *         time: string}[],
@@ -30,7 +36,6 @@ import {
 
 /** @type {(status: Status, samples: SamplesByNode) => void} */
 export function showCluster(status, samples) {
-  showContent("summary", ...createSummary(status));
   showContent("sites", createElement("div", "columns",
     ...status.sites.map((site) => createSite(status, site, samples)),
     createElement("div", "",
@@ -40,39 +45,39 @@ export function showCluster(status, samples) {
   showContent("history", createHistoryTable(status));
 }
 
-/** @type {(status: Status) => Content[]} */
-function createSummary(status) {
-  const isEstimate = status.unresponsive_shards.length > 0;
-  const badges = [
-    status.incoming_site === null
-      ? createBadge("neutral", `Epoch ${status.epoch}: site ${status.active_site} is active`)
-      : createBadge("warning", `Epoch ${status.epoch} is ${status.phase}, moving to site `
-          + `${status.incoming_site}: ${status.transition_reason}`),
-    status.serving && !status.recovery_hold
-      ? createBadge("good", "Payments are served")
-      : createBadge("bad", status.recovery_hold
-          ? "Recovery hold: payments are refused" : "Payments are not fully served"),
-    status.standby_in_sync
-      ? createBadge("good", "Standby is in sync")
-      : createBadge("warning", "Standby is not in sync"),
-    createBadge(status.in_doubt_count > 0 || isEstimate ? "warning" : "good",
-      `${isEstimate ? "About " : ""}${formatCount(status.in_doubt_count)} in doubt`),
-  ];
-  return status.retired_site === null
-    ? badges : [...badges, createBadge("bad", `Site ${status.retired_site} is retired`)];
+/**
+ * Returns 0 for a gateway without a lease, and nothing for a node that reported none.
+ * @type {(samples: SamplesByNode, node: string) => number | undefined}
+ */
+export const findLeaseEpoch = (samples, node) =>
+  samples.get(node)?.find(({ name }) => name === "lantern_gateway_lease_epoch")?.value;
+
+/** @type {(status: Status, site: string) => string} */
+function describeRole({ active_site, incoming_site, retired_site }, site) {
+  if (incoming_site !== null) {
+    return site === incoming_site ? "incoming" : "outgoing";
+  }
+  if (site === active_site) {
+    return "active";
+  }
+  return site === retired_site ? "retired" : "standby";
 }
 
 /** @type {(status: Status, site: Site, samples: SamplesByNode) => HTMLElement} */
 function createSite(status, site, samples) {
   /** @type {(isGood: boolean, text: string) => HTMLElement} */
   const createFact = (isGood, text) => createElement("div", isGood ? "muted" : "bad", text);
-  const role = site.name === status.active_site ? "active" : "standby";
+  const missingAcquirers = SETTINGS.acquirers.filter((name) => site.reachable_acquirers?.includes(name) === false);
   return createElement("div", "",
-    createElement("h3", "", `Site ${site.name}: ${role}`),
+    createElement("h3", "", `Site ${site.name}: ${describeRole(status, site.name)}`),
     ...createNodes(status, site.name, samples),
     createFact(site.ingress_reachable,
-      `Merchant address ${site.ingress_reachable ? "responds" : "is unreachable"}`),
-    createFact(site.reachable_acquirer_count > 0, `Reaches ${site.reachable_acquirer_count} acquirers`),
+      `Merchant address ${site.ingress_reachable ? "responds" : "does not respond"}`),
+    site.live_gateway_count === 0
+      ? createFact(false, "No working gateway")
+      : createFact(missingAcquirers.length === 0, missingAcquirers.length === 0
+        ? `Reaches ${site.reachable_acquirer_count} acquirers`
+        : `Cannot reach acquirer ${missingAcquirers.join(", ")}`),
     createFact(site.servable_shard_count === status.shards.length,
       `Can lead ${site.servable_shard_count} of ${status.shards.length} shards`));
 }
@@ -80,13 +85,19 @@ function createSite(status, site, samples) {
 /** @type {(status: Status, location: string, samples: SamplesByNode) => HTMLElement[]} */
 function createNodes(status, location, samples) {
   return status.nodes.filter((node) => node.location === location).map((node) => {
+    if (!node.in_service) {
+      return createElement("div", "muted", `○ ${node.name} is not in service`);
+    }
     if (node.fault !== null) {
       return createElement("div", "bad", `✕ ${node.name} ${node.fault}`);
     }
-    const lease = samples.get(node.name)?.find(({ name }) => name === "lantern_gateway_lease_epoch");
-    const leaseText = lease && (lease.value > 0 ? ` lease of epoch ${lease.value}` : " no lease");
-    return createElement("div", "",
-      createText("good", "● "), node.name, createText(lease?.value ? "neutral" : "muted", leaseText ?? ""));
+    if (node.rebuild !== null) {
+      return createElement("div", "warning", `◐ ${node.name} is ${node.rebuild.description}`);
+    }
+    const epoch = findLeaseEpoch(samples, node.name);
+    const leaseText = epoch === 0 ? " no lease" : ` lease of epoch ${epoch}`;
+    return createElement("div", "", createText("good", "● "), node.name,
+      epoch === undefined ? "" : createText(epoch > 0 ? "neutral" : "muted", leaseText));
   });
 }
 

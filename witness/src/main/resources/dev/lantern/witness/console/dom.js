@@ -1,6 +1,8 @@
 // @ts-check
 // Builds elements. Data enters the page only as text nodes, never as markup.
 
+import { SETTINGS } from "./settings.js";
+
 /** @typedef {Node | string} Content */
 /** @typedef {"good" | "warning" | "bad" | "neutral" | "muted"} Tone */
 
@@ -16,22 +18,40 @@ export function createElement(tag, className, ...children) {
 export const createText = (tone, text) => createElement("span", tone, text);
 
 /** @type {(tone: Tone, text: string) => HTMLElement} */
-export const createBadge = (tone, text) => createElement("span", `badge ${tone}`, text);
+export const createBadge = (tone, text) =>
+  createElement("span", "", createElement("span", `badge ${tone}`, text), " ");
 
-/** @type {(header: string[], rows: Content[][], emptyText?: string) => HTMLElement} */
-export function createTable(header, rows, emptyText = "None") {
+/** @type {(url: string, text: string) => HTMLElement} */
+export function createLink(url, text) {
+  const link = createElement("a", "", text);
+  link.setAttribute("href", url);
+  return link;
+}
+
+/** @type {(id: string) => HTMLElement} */
+export const createTimelineLink = (id) => createLink(`?${new URLSearchParams({ id })}`, id);
+
+/**
+ * Each cell carries its column's name, which a narrow screen shows in place of the header.
+ * @type {(header: string[], rows: Content[][]) => HTMLElement}
+ */
+export function createTable(header, rows) {
   if (rows.length === 0) {
-    return createElement("p", "muted", emptyText);
+    return createElement("p", "muted", "None");
   }
-  /** @type {(tag: string, cells: Content[]) => HTMLElement} */
-  const createRow = (tag, cells) =>
-    createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
-  return createElement(
-    "table", "", createRow("th", header), ...rows.map((row) => createRow("td", row)));
+  /** @type {(content: Content, column: number) => HTMLElement} */
+  const createCell = (content, column) => {
+    const cell = createElement("td", content === "–" ? "empty" : "", content);
+    cell.dataset.label = header[column];
+    return cell;
+  };
+  return createElement("table", "",
+    createElement("tr", "", ...header.map((name) => createElement("th", "", name))),
+    ...rows.map((row) => createElement("tr", "", ...row.map(createCell))));
 }
 
 /** @type {(panelId: string) => HTMLElement} */
-function getPanel(panelId) {
+export function getPanel(panelId) {
   const panel = document.getElementById(panelId);
   if (panel === null) {
     throw new Error(`The page has no element with id=${panelId}`);
@@ -41,29 +61,45 @@ function getPanel(panelId) {
 
 /** @type {(panelId: string, ...children: Content[]) => void} */
 export function showContent(panelId, ...children) {
-  getPanel(panelId).classList.remove("stale");
-  getPanel(panelId).replaceChildren(...children);
+  const panel = getPanel(panelId);
+  const next = /** @type {HTMLElement} */ (panel.cloneNode());
+  next.append(...children);
+  updateChildren(panel, next);
 }
 
 /**
- * Dims the panel's last content, so that it cannot be mistaken for current data.
- * @type {(panelId: string, error: unknown) => void}
+ * Keeps the nodes that are unchanged, so that a refresh does not end the selection of an id.
+ * @type {(current: Node, next: Node) => void}
  */
-export function showError(panelId, error) {
-  const panel = getPanel(panelId);
-  panel.classList.add("stale");
-  panel.querySelector(".error")?.remove();
-  panel.prepend(createElement("p", "error", error instanceof Error ? error.message : `${error}`));
+function updateChildren(current, next) {
+  const nextChildren = [...next.childNodes];
+  [...current.childNodes].slice(nextChildren.length).forEach((child) => child.remove());
+  nextChildren.forEach((nextChild, index) => {
+    const child = current.childNodes[index];
+    if (child === undefined) {
+      current.appendChild(nextChild);
+    } else if (child.cloneNode().isEqualNode(nextChild.cloneNode())) {
+      updateChildren(child, nextChild);
+    } else {
+      child.replaceWith(nextChild);
+    }
+  });
 }
 
-/** @type {(path: string) => Promise<any>} */
-export async function fetchJson(path) {
-  const response = await fetch(location.origin + path, { signal: AbortSignal.timeout(15_000) });
-  const body = await response.json();
-  if (!response.ok) {
-    throw new Error(body.error);
+/**
+ * While there is a problem, the panel's last content is grey, so that it cannot pass for current.
+ * @type {(panelId: string, problem: string | undefined) => void}
+ */
+export function showProblem(panelId, problem) {
+  const panel = getPanel(panelId);
+  panel.classList.toggle("stale", problem !== undefined);
+  if (!panel.previousElementSibling?.classList.contains("error")) {
+    panel.before(createElement("p", "error"));
   }
-  return body;
+  const message = /** @type {Element} */ (panel.previousElementSibling);
+  if (message.textContent !== (problem ?? "")) {
+    message.textContent = problem ?? "";
+  }
 }
 
 /** @type {(count: number) => string} */
@@ -78,8 +114,17 @@ export function formatDuration(milliseconds) {
   return seconds < 120 ? `${seconds} s` : `${Math.round(seconds / 60)} min`;
 }
 
+/** @type {(label: string) => string} */
+export const formatLabel = (label) => label.replaceAll("_", " ");
+
 /**
- * Amounts stay in minor units, as in the API and the ledger, so that they can be searched for.
- * @type {(amount: number, currency: string) => string}
+ * Formats ISO 4217 minor units as major units, with the ledger's exponent and not the browser's.
+ * @type {(minorUnits: number, currency: string) => string}
  */
-export const formatAmount = (amount, currency) => `${formatCount(amount)} ${currency}`;
+export function formatAmount(minorUnits, currency) {
+  const exponent = SETTINGS.currency_exponents[currency] ?? 0;
+  const format = new Intl.NumberFormat("en-US", { minimumFractionDigits: exponent });
+  // A decimal string is formatted exactly.
+  const majorUnits = /** @type {Intl.StringNumericLiteral} */ (`${minorUnits}e-${exponent}`);
+  return `${format.format(majorUnits)}\u00a0${currency.toUpperCase()}`;
+}

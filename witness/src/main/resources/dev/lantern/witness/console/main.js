@@ -2,33 +2,60 @@
 // Polls each data source on its own, so that one that hangs or fails affects only its own panels.
 
 import { showCluster } from "./cluster.js";
-import { fetchJson, showError } from "./dom.js";
-import { startPaymentSearch } from "./payment.js";
+import { showProblem } from "./dom.js";
+import { PaymentSearch } from "./payment.js";
 import { showAcquirers, showExceptions, showSettledBatches } from "./settlement.js";
+import { Source } from "./source.js";
+import { showSummary } from "./summary.js";
 import { TrafficCharts, parseScrape } from "./traffic.js";
 
-/** @import { SamplesByNode } from "./cluster.js" */
+/** @import { SamplesByNode, Status } from "./cluster.js" */
 
-/** @type {(path: string, periodMs: number, panelIds: string[], onBody: (body: any) => void) => void} */
-function startPolling(path, periodMs, panelIds, onBody) {
-  fetchJson(path)
-    .then(onBody)
-    .catch((error) => panelIds.forEach((panelId) => showError(panelId, error)))
-    .finally(() => setTimeout(startPolling, periodMs, path, periodMs, panelIds, onBody));
+const AGE_CHECK_PERIOD_MS = 200;
+
+/** @type {Map<Source<any>, string[]>} */
+const panelIdsBySource = new Map();
+
+/** @type {(path: string, periodMs: number, maxAgeMs: number, panelIds: string[], onBody: (body: any) => void) => Source<any>} */
+function addSource(path, periodMs, maxAgeMs, panelIds, onBody) {
+  const source = new Source(path, periodMs, maxAgeMs, ({ body, error }) => {
+    if (error === undefined) {
+      onBody(body);
+    }
+    showFreshness();
+  });
+  panelIdsBySource.set(source, panelIds);
+  return source;
 }
 
 const charts = new TrafficCharts();
+const search = new PaymentSearch();
 /** @type {SamplesByNode} */
-let samplesByNode = new Map();
+let lastSamples = new Map();
 
-startPolling("/console/metrics", 1500, ["throughput", "latency"], (body) => {
+const metrics = addSource("/console/metrics", 700, 4000, ["throughput", "latency"], (body) => {
   const scrape = parseScrape(body);
-  samplesByNode = scrape.samplesByNode;
+  lastSamples = scrape.samplesByNode;
   charts.addScrape(scrape);
 });
-startPolling("/v1/status", 1000, ["summary", "sites", "links", "shards", "history"],
-  (status) => showCluster(status, samplesByNode));
-startPolling("/console/v1/settlement", 2000, ["backlog", "open-batches"], showAcquirers);
-startPolling("/console/v1/settlement/batches?limit=2", 10_000, ["settled-batches"], showSettledBatches);
-startPolling("/console/v1/settlement/exceptions", 10_000, ["exceptions"], showExceptions);
-startPaymentSearch(document.forms[0]);
+/** @type {() => SamplesByNode} */
+const getSamples = () => (metrics.isStale() ? new Map() : lastSamples);
+
+/** @type {Source<Status>} */
+const status = addSource("/console/status", 500, 2000, ["sites", "links", "shards", "history"],
+  (body) => showCluster(body, getSamples()));
+addSource("/console/v1/settlement", 2000, 5000, ["backlog", "open-batches"],
+  (body) => showAcquirers(body, status.getCurrentBody()));
+addSource("/console/v1/settlement/batches?limit=2", 5000, 12_000, ["settled-batches"], showSettledBatches);
+addSource("/console/v1/settlement/exceptions", 5000, 12_000, ["exceptions"], showExceptions);
+
+/** Runs on a timer too, because a request to a frozen node neither succeeds nor fails. */
+function showFreshness() {
+  document.body.classList.toggle("stale", status.isStale());
+  showSummary(status, getSamples(), metrics.isStale() ? 0 : charts.getUnservedShare());
+  panelIdsBySource.forEach((panelIds, source) =>
+    panelIds.forEach((panelId) => showProblem(panelId, source.findProblem())));
+  search.showFreshness();
+}
+
+setInterval(showFreshness, AGE_CHECK_PERIOD_MS);

@@ -2,10 +2,12 @@
 // The recovery backlog, the batches and the exceptions. docs/settlement.md describes the data.
 
 import {
-  createElement, createTable, createText, formatAmount, formatCount, formatDuration, formatTime,
-  showContent,
+  createElement, createTable, createText, createTimelineLink, formatAmount, formatCount, formatDuration,
+  formatLabel, formatTime, showContent,
 } from "./dom.js";
 
+/** @import { Status } from "./cluster.js" */
+/** @import { Content } from "./dom.js" */
 /**
  * @typedef {{currency: string, charge_count: number, charge_amount: number, refund_count: number,
  *     refund_amount: number}} Total
@@ -18,11 +20,12 @@ import {
  */
 /**
  * @typedef {{acquirer: string, id: number, settled_at: string, ledger_totals: Total[],
- *     difference_count: number}} SettledBatch
+ *     reported_totals: Total[], fees: Record<string, number>, difference_count: number}} SettledBatch
  */
 /**
  * @typedef {{id: string, acquirer: string, kind: string, remedy: string, raised_at: string,
- *     transaction: ?{reference: string}}} Exception
+ *     batch_id: number, amounts?: Record<string, number>,
+ *     transaction: ?{reference: string, amount: number, currency: string}}} Exception
  */
 
 /** @type {(count: number) => HTMLElement} */
@@ -31,24 +34,42 @@ const createBacklogCount = (count) => createText(count > 0 ? "warning" : "muted"
 /** @type {(totals: Total[]) => string} */
 const countCharges = (totals) => formatCount(totals.reduce((sum, total) => sum + total.charge_count, 0));
 
-/** @type {(totals: Total[]) => string} */
-const formatNetAmounts = (totals) =>
-  totals.map((total) => formatAmount(total.charge_amount - total.refund_amount, total.currency)).join("; ");
+/** @type {(amountsByCurrency: [string, number][]) => string} */
+const formatAmounts = (amountsByCurrency) =>
+  amountsByCurrency.map(([currency, amount]) => formatAmount(amount, currency)).join("; ") || "–";
 
-/** @type {(body: {acquirers: AcquirerStatus[]}) => void} */
-export function showAcquirers({ acquirers }) {
+/** @type {(totals: Total[]) => string} */
+const formatNetAmounts = (totals) => formatAmounts(totals
+  .toSorted((first, second) => first.currency.localeCompare(second.currency))
+  .map((total) => [total.currency, total.charge_amount - total.refund_amount]));
+
+/**
+ * The estimate assumes that inquiries are answered, so it needs a link that is known to work.
+ * @type {(acquirer: AcquirerStatus, cluster: Status | undefined) => Content}
+ */
+function describeInquiryTime({ acquirer, in_doubt_count, resolution_estimate_ms }, cluster) {
+  if (cluster?.unreachable_acquirers.includes(acquirer)) {
+    return createText("bad", "unreachable");
+  }
+  const activeSite = cluster?.sites.find(({ name }) => name === cluster.active_site);
+  return in_doubt_count > 0 && activeSite?.reachable_acquirers?.includes(acquirer)
+    ? `at least ${formatDuration(Math.max(1, resolution_estimate_ms))}` : "–";
+}
+
+/** @type {(body: {acquirers: AcquirerStatus[]}, cluster: Status | undefined) => void} */
+export function showAcquirers({ acquirers }, cluster) {
   showContent("backlog", createTable(
-    ["Acquirer", "In doubt", "Resolved in about", "Voids queued", "Oldest void", "Voids repeating"],
+    ["Acquirer", "In doubt", "Time to resolve", "Voids queued", "Oldest void", "Voids repeating"],
     acquirers.map((status) => [
       status.acquirer,
       createBacklogCount(status.in_doubt_count),
-      status.in_doubt_count > 0 ? formatDuration(status.resolution_estimate_ms) : "–",
+      describeInquiryTime(status, cluster),
       createBacklogCount(status.void_count),
       status.void_count > 0 ? formatDuration(status.oldest_void_age_ms) : "–",
       createBacklogCount(status.watched_void_count),
     ])));
   showContent("open-batches", createTable(
-    ["Acquirer", "Batch", "Stage", "Charges", "Exceptions", "Next cutoff"],
+    ["Acquirer", "Batch", "Stage", "Charges", "Exceptions", "Next cutoff", "Net amount"],
     acquirers.map(({ acquirer, batch, next_cutoff, cutoff_at_risk, open_exception_count }) => [
       acquirer,
       `${batch.id}`,
@@ -56,29 +77,47 @@ export function showAcquirers({ acquirers }) {
       countCharges(batch.totals),
       createBacklogCount(open_exception_count),
       cutoff_at_risk ? createText("bad", `${formatTime(next_cutoff)}, at risk`) : formatTime(next_cutoff),
+      formatNetAmounts(batch.totals),
     ])));
 }
 
 /** @type {(body: {batches: SettledBatch[]}) => void} */
 export function showSettledBatches({ batches }) {
   showContent("settled-batches", createTable(
-    ["Acquirer", "Batch", "Settled", "Charges", "Differences", "Net amount, minor units"],
-    batches.map((batch) => [
-      batch.acquirer,
-      `${batch.id}`,
-      formatTime(batch.settled_at),
-      countCharges(batch.ledger_totals),
-      createBacklogCount(batch.difference_count),
-      formatNetAmounts(batch.ledger_totals),
-    ])));
+    ["Acquirer", "Batch", "Settled", "Charges", "Differences", "Amounts"],
+    batches.map((batch) => {
+      const [ledgerText, reportedText] = [batch.ledger_totals, batch.reported_totals].map(formatNetAmounts);
+      return [
+        batch.acquirer,
+        `${batch.id}`,
+        formatTime(batch.settled_at),
+        countCharges(batch.ledger_totals),
+        createBacklogCount(batch.difference_count),
+        createElement("div", "",
+          createElement("div", "", `Net ${ledgerText}`),
+          reportedText === ledgerText ? "" : createElement("div", "warning", `Acquirer's net ${reportedText}`),
+          createElement("div", "muted", `Fees ${formatAmounts(Object.entries(batch.fees))}`)),
+      ];
+    })));
 }
 
 /** @type {(body: {exceptions: Exception[], next_cursor: ?string}) => void} */
 export function showExceptions({ exceptions, next_cursor }) {
   const table = createTable(
-    ["Raised", "Acquirer", "Kind", "Remedy", "Reference", "Id"],
-    exceptions.map(({ raised_at, acquirer, kind, remedy, transaction, id }) =>
-      [formatTime(raised_at), acquirer, kind, remedy, transaction?.reference ?? "–", id]));
+    ["Raised", "Acquirer", "Batch", "Kind", "Amount", "Remedy", "Reference", "Id"],
+    exceptions
+      .toSorted((first, second) => Date.parse(second.raised_at) - Date.parse(first.raised_at))
+      .map(({ raised_at, acquirer, batch_id, kind, amounts, remedy, transaction, id }) => [
+        formatTime(raised_at),
+        acquirer,
+        `${batch_id}`,
+        formatLabel(kind),
+        formatAmounts(transaction === null
+          ? Object.entries(amounts ?? {}) : [[transaction.currency, transaction.amount]]),
+        formatLabel(remedy),
+        transaction === null ? "–" : createTimelineLink(transaction.reference),
+        id,
+      ]));
   const hint = next_cursor === null ? "" : "There may be more: run 'lantern settlement exceptions'.";
-  showContent("exceptions", table, createElement("p", "muted", hint));
+  showContent("exceptions", createElement("p", "warning", hint), table);
 }

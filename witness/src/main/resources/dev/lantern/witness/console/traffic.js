@@ -1,20 +1,31 @@
 // @ts-check
 // Throughput and latency, from differences between successive scrapes of the gateways' counters.
 
-import { createBadge, createElement, formatCount, showContent } from "./dom.js";
+import { findLeaseEpoch } from "./cluster.js";
+import { createBadge, createElement, formatCount, getPanel, showContent } from "./dom.js";
 
 /** @import { Tone } from "./dom.js" */
 /** @typedef {{name: string, label: string, value: number}} Sample A metric has at most one label. */
 /** @typedef {{timeMs: number, samplesByNode: Map<string, Sample[]>}} Scrape */
-/** @typedef {{timeMs: number, rates: Map<string, number>, buckets: Map<string, number>}} Point */
+/**
+ * @typedef {{timeMs: number, rates: Map<string, number>, activeRates: Map<string, number>,
+ *     buckets: Map<string, number>}} Point `activeRates` covers the gateways that have a lease.
+ */
 /** @typedef {{label: string, tone: Tone, getValue: (point: Point) => number | undefined}} Series */
 
 const WINDOW_MS = 120_000;
-const CHART = { width: 660, height: 150, left: 52, top: 8, bottom: 18 };
+const RECENT_WINDOW_MS = 3000;
+const MIN_RECENT_RATE = 3;
+const UNSERVED_STATUSES = ["202", "429", "500", "503"];
+const RESPONSES_METRIC = "lantern_gateway_responses_total";
+const CHART = { height: 150, left: 52, top: 8, bottom: 18 };
+
+/** @type {(rates: Map<string, number>, statuses: string[]) => number} */
+const sumRates = (rates, statuses) => statuses.reduce((sum, status) => sum + (rates.get(status) ?? 0), 0);
 
 /** @type {(label: string, tone: Tone, ...statuses: string[]) => Series} */
 const createRateSeries = (label, tone, ...statuses) => ({
-  label, tone, getValue: ({ rates }) => statuses.reduce((sum, s) => sum + (rates.get(s) ?? 0), 0),
+  label, tone, getValue: ({ rates }) => (rates.size === 0 ? undefined : sumRates(rates, statuses)),
 });
 
 const THROUGHPUT_SERIES = [
@@ -56,17 +67,31 @@ export class TrafficCharts {
     const previous = this.#previousScrape;
     this.#previousScrape = scrape;
     if (previous !== undefined && scrape.timeMs > previous.timeMs) {
+      const { timeMs, samplesByNode } = scrape;
+      const activeSamples = [...samplesByNode].filter(([node]) => findLeaseEpoch(samplesByNode, node));
       this.#points = [
-        ...this.#points.filter(({ timeMs }) => scrape.timeMs - timeMs <= WINDOW_MS),
+        ...this.#points.filter((point) => timeMs - point.timeMs <= WINDOW_MS),
         {
-          timeMs: scrape.timeMs,
-          rates: computeRates(previous, scrape, "lantern_gateway_responses_total"),
+          timeMs,
+          rates: computeRates(previous, scrape, RESPONSES_METRIC),
+          activeRates: computeRates(previous, { timeMs, samplesByNode: new Map(activeSamples) }, RESPONSES_METRIC),
           buckets: computeRates(previous, scrape, "lantern_gateway_added_latency_seconds_bucket"),
         },
       ];
     }
-    showContent("throughput", ...createChart(this.#points, THROUGHPUT_SERIES, scrape.timeMs));
-    showContent("latency", ...createChart(this.#points, LATENCY_SERIES, scrape.timeMs));
+    showChart("throughput", this.#points, THROUGHPUT_SERIES, scrape.timeMs);
+    showChart("latency", this.#points, LATENCY_SERIES, scrape.timeMs);
+  }
+
+  /** Returns the share of the active site's recent responses that are refusals or pending. */
+  getUnservedShare() {
+    const nowMs = this.#previousScrape?.timeMs ?? 0;
+    const points = this.#points.filter(({ timeMs }) => nowMs - timeMs < RECENT_WINDOW_MS);
+    /** @type {(statuses: string[]) => number} */
+    const getMeanRate = (statuses) =>
+      points.reduce((sum, { activeRates }) => sum + sumRates(activeRates, statuses) / points.length, 0);
+    const totalRate = getMeanRate(["200", "402", ...UNSERVED_STATUSES]);
+    return totalRate < MIN_RECENT_RATE ? 0 : getMeanRate(UNSERVED_STATUSES) / totalRate;
   }
 }
 
@@ -114,9 +139,10 @@ function createShape(tag, attributes, ...children) {
   return shape;
 }
 
-/** @type {(points: Point[], seriesList: Series[], nowMs: number) => Element[]} */
-function createChart(points, seriesList, nowMs) {
-  const { width, height, left, top, bottom } = CHART;
+/** @type {(panelId: string, points: Point[], seriesList: Series[], nowMs: number) => void} */
+function showChart(panelId, points, seriesList, nowMs) {
+  const { height, left, top, bottom } = CHART;
+  const width = getPanel(panelId).clientWidth;
   const peak = Math.max(10, ...seriesList.flatMap((s) => points.map((point) => s.getValue(point) ?? 0)));
   const step = 10 ** Math.floor(Math.log10(peak));
   const maximum = Math.ceil(peak / step) * step;
@@ -140,10 +166,9 @@ function createChart(points, seriesList, nowMs) {
     const value = lastPoint && getValue(lastPoint);
     return createBadge(tone, `${label} ${value === undefined ? "–" : formatCount(value)}`);
   });
-  return [
+  showContent(panelId,
     createElement("div", "", ...legend),
     createShape("svg", { viewBox: `0 0 ${width} ${height}`, "aria-hidden": "true" }, ...grid, ...lines,
       createShape("text", { x: left, y: height - 2 }, "2 min ago"),
-      createShape("text", { x: width, y: height - 2, "text-anchor": "end" }, "now")),
-  ];
+      createShape("text", { x: width, y: height - 2, "text-anchor": "end" }, "now")));
 }

@@ -1,0 +1,36 @@
+package dev.lantern.cli.console;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.lantern.cli.fixture.TestCluster;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Gives each test a cluster of its own, and a browser that shows the console of witness-1. */
+@Execution(ExecutionMode.CONCURRENT)
+abstract class ConsoleTestBase {
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+
+  ConsoleBrowser browser;
+
+  @BeforeAll
+  static void requireBrowser() {
+    assumeTrue(
+        ConsoleBrowser.isInstalled() || System.getenv("CI") != null, "No chromium or chromedriver");
+  }
+
+  @BeforeEach
+  final void openBrowser() {
+    browser = new ConsoleBrowser(cluster);
+    browser.openConsole("witness-1", "");
+  }
+
+  @AfterEach
+  final void closeBrowser() {
+    browser.close();
+  }
+}

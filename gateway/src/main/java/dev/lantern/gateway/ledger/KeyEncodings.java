@@ -1,0 +1,29 @@
+package dev.lantern.gateway.ledger;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Converts between stored idempotency keys and text. A key is the bytes of a header, which some
+ * HTTP clients write as UTF-8 and others as Latin-1.
+ */
+final class KeyEncodings {
+  private KeyEncodings() {}
+
+  static String decodeKey(ByteString key) {
+    return key.toString(key.isValidUtf8() ? UTF_8 : ISO_8859_1);
+  }
+
+  /** Returns each distinct key that a client may have sent for {@code text}, UTF-8 first. */
+  static List<ByteString> listEncodings(String text) {
+    return Stream.of(UTF_8, ISO_8859_1)
+        .filter(charset -> charset.newEncoder().canEncode(text))
+        .map(charset -> ByteString.copyFrom(text, charset))
+        .distinct()
+        .toList();
+  }
+}
