@@ -54,11 +54,13 @@ final class MerchantCsvReader {
   }
 
   private final CSVRecord header;
+  private final char separator;
   private final Map<Column, Integer> indexesByColumn = new EnumMap<>(Column.class);
   private final Map<String, Long> rowNumbersByReference = new HashMap<>();
 
-  private MerchantCsvReader(CSVRecord header) {
+  private MerchantCsvReader(CSVRecord header, char separator) {
     this.header = header;
+    this.separator = separator;
     for (int index = 0; index < header.size(); index++) {
       Column column = Column.findByHeading(header.get(index)).orElse(null);
       Integer earlierIndex = column == null ? null : indexesByColumn.put(column, index);
@@ -83,7 +85,7 @@ final class MerchantCsvReader {
       try (CSVParser parser = format.parse(new StringReader(text))) {
         Optional<CSVRecord> header = findHeader(parser);
         if (header.isPresent()) {
-          return new MerchantCsvReader(header.get()).parseRows(parser);
+          return new MerchantCsvReader(header.get(), separator).parseRows(parser);
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -140,6 +142,7 @@ final class MerchantCsvReader {
   }
 
   private Row parseRow(CSVRecord record) {
+    rejectUnclosedQuote(record);
     if (!isEmptyFrom(record, header.size())) {
       throw new IllegalArgumentException(
           "it has more cells than the header; quote a value that contains the separator");
@@ -160,6 +163,27 @@ final class MerchantCsvReader {
           "reference '" + reference + "' is already in row " + earlierRowNumber);
     }
     return new Row(record.getRecordNumber(), reference, name, email);
+  }
+
+  /**
+   * A quotation mark that is not closed in its own row ends at the next one in the file, and the
+   * rows between become one cell. Its later lines then have as many cells as precede it, or the
+   * second mark of a pair.
+   */
+  private void rejectUnclosedQuote(CSVRecord record) {
+    for (int index = 0; index < record.size(); index++) {
+      List<String> lines = record.get(index).lines().toList();
+      for (String line : lines.subList(Math.min(1, lines.size()), lines.size())) {
+        if (countCharacter(line, separator) >= Math.max(1, index) || countCharacter(line, '"') % 2 == 1) {
+          throw new IllegalArgumentException(
+              "the quotation mark in column %d is not closed, so the cell includes the following lines; close it, or remove the cell's line breaks".formatted(index + 1));
+        }
+      }
+    }
+  }
+
+  private static long countCharacter(String text, char character) {
+    return text.chars().filter(other -> other == character).count();
   }
 
   private String getCell(CSVRecord record, Column column) {

@@ -52,6 +52,28 @@ final class MerchantCsvReaderTest {
             "row 11: a quotation mark is never closed");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "m1,\"Acme,,\nm2,Bar,,\nm3,\"Baz\",,\n",
+        "m1,\"Acme,,\r\nm2,Bar,,\r\nm3,Baz 5\",,\r\n",
+        "m1,\"Acme\n\"m2\",\"Bar\"\n",
+        "\"m1,Acme\n\"m2\",Bar\n",
+        "m1,Acme,,\"a note\nm2,Bar,,\nm3,Baz,,\"another note\"\n",
+        "m1,Acme,,\"a note\nm2,\"Bar\"\n"
+      })
+  void namesTheRowOfAQuotationMarkThatALaterRowCloses(String rows) {
+    assertThatThrownBy(() -> MerchantCsvReader.parseMerchants("reference,name,email,notes\n" + rows))
+        .hasMessageContaining("row 2: the quotation mark in column");
+  }
+
+  @Test
+  void acceptsAnAddressOfSeveralLines() {
+    String text = "reference,name,email,address\nm1,Acme,,\"1 Main St\nSuite 5, \"\"East\"\"\nSalem, OR\"\n";
+
+    assertThat(MerchantCsvReader.parseMerchants(text)).extracting(Row::name).containsExactly("Acme");
+  }
+
   @Test
   void rejectsAMissingAnAmbiguousOrALoneHeader() {
     assertThatThrownBy(() -> MerchantCsvReader.parseMerchants("m1,Acme\n"))

@@ -1,5 +1,6 @@
 package dev.lantern.common.config;
 
+import java.time.LocalTime;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -32,6 +33,10 @@ import tools.jackson.databind.exc.InvalidNullException;
 import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.ValueInstantiationException;
 import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.dataformat.yaml.YAMLParser;
 import tools.jackson.databind.ser.std.ToStringSerializer;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 import tools.jackson.dataformat.yaml.YAMLWriteFeature;
@@ -50,7 +55,9 @@ public final class ConfigurationFile {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-          .changeDefaultNullHandling(_ -> JsonSetter.Value.forContentNulls(Nulls.FAIL))
+          .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+          .withCoercionConfig(boolean.class, rules -> rules.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail))
+          
           .changeDefaultPropertyInclusion(
               inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
           .addModule(
@@ -61,24 +68,30 @@ public final class ConfigurationFile {
 
   private ConfigurationFile() {}
 
-  /** Reads {@code file}, or throws an {@link OperationException} that names the key and cause. */
+  /** Reads {@code file}, or throws an {@link OperationException} that names the line and cause. */
   public static ClusterConfiguration read(Path file) {
     if (!Files.isRegularFile(file)) {
       String cause = Files.exists(file) ? " is not a regular file" : " does not exist";
       throw new OperationException("Configuration file " + file + cause);
     }
-    try {
+    try (YAMLParser parser = (YAMLParser) MAPPER.createParser(file)) {
+      KeyLines lines = new KeyLines(file, parser);
       JsonNode root = MAPPER.readTree(file);
       if (!root.isObject()) {
-        throw new OperationException(file + ": expected a YAML mapping with keys such as nodes");
+        throw lines.createError("", "expected a YAML mapping with keys such as nodes");
       }
-      rejectUnknownKeys(root, MAPPER.constructType(ClusterConfiguration.class));
-      return MAPPER
-          .readerFor(ClusterConfiguration.class)
-          .withAttribute(Path.class, file.toAbsolutePath())
-          .readValue(file);
+      try {
+        rejectUnknownKeys(root, MAPPER.constructType(ClusterConfiguration.class));
+        return MAPPER
+            .readerFor(ClusterConfiguration.class)
+            .withAttribute(Path.class, file.toAbsolutePath())
+            .readValue(file);
+      } catch (DatabindException e) {
+        throw lines.createError(formatKeyPath(e), describeCause(e));
+      }
     } catch (JacksonException e) {
-      throw new OperationException(file + ": " + formatKeyPath(e) + describeCause(e));
+      int line = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
+      throw new OperationException(file + ": " + (line < 1 ? "" : "line " + line + ": ") + e.getOriginalMessage());
     }
   }
 
@@ -143,7 +156,7 @@ public final class ConfigurationFile {
         path.append(path.isEmpty() ? "" : ".").append(reference.getPropertyName());
       }
     }
-    return path.isEmpty() ? "" : path + ": ";
+    return path.toString();
   }
 
   private static String describeCause(JacksonException error) {
@@ -157,14 +170,10 @@ public final class ConfigurationFile {
               + invalid.getValue()
               + "'";
       case MismatchedInputException missing when isMissingKey(missing) -> "this key is required";
-      case InvalidNullException _ -> "expected a value";
+      
       case MismatchedInputException mismatch when mismatch.getTargetType() != null ->
           "expected " + describeType(mismatch.getTargetType());
-      default ->
-          error.getOriginalMessage()
-              + (error.getLocation() == null || error.getLocation().getLineNr() < 1
-                  ? ""
-                  : " (line " + error.getLocation().getLineNr() + ")");
+      default -> error.getOriginalMessage();
     };
   }
 
@@ -178,6 +187,9 @@ public final class ConfigurationFile {
     }
     if (type == Endpoint.class || type == ServiceAddress.class) {
       return "host:port, in quotation marks if the host is an IPv6 address";
+    }
+    if (type == LocalTime.class) {
+      return "a time of day such as \"22:00\"";
     }
     if (type.isRecord() || Map.class.isAssignableFrom(type)) {
       return "a mapping of keys to values";

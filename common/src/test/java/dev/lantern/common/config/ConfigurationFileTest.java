@@ -119,6 +119,21 @@ class ConfigurationFileTest {
           admin: g1:7001       | admin: 7001        | nodes[0].admin: expected host:port
           "x:2"                | null               | acquirers[0].connection.endpoints.b: expected a value
           sites:               | sites: [           | line
+          visibility_lag_ms: 0 | visibility_lag_ms: | line 34: acquirers[0].recovery.visibility_lag_ms: expected a value
+          drain_margin_ms: 9   | drain_margin_ms:   | line 40: acquirers[0].settlement.drain_margin_ms: expected a value
+          drain_margin_ms: 9   | drain_margin_ms: "" | line 40: acquirers[0].settlement.drain_margin_ms: expected a value
+          drain_margin_ms: 9   | drain_margin_ms: ~ | line 40: acquirers[0].settlement.drain_margin_ms: expected a
+          drain_margin_ms: 9   | drain_margin_ms: "null" | line 40: acquirers[0].settlement.drain_margin_ms: expected a
+          drain_margin_ms: 9   | drain_margin_ms: 9.5 | line 40: acquirers[0].settlement.drain_margin_ms: expected a
+          drain_margin_ms: 9   | drain_margin_ms: 5m | line 40: acquirers[0].settlement.drain_margin_ms: expected a
+          /data/g1             | ` `                | line 13: nodes[0].data_directory: expected a value
+          capture_kind: host   | capture_kind: 1    | line 36: acquirers[0].settlement.capture_kind: expected one of [terminal, host]
+          capture_kind: host   | capture_kind: "1"  | line 36: acquirers[0].settlement.capture_kind: expected one of [terminal, host]
+          "22:30"              | 2230               | line 38: acquirers[0].settlement.cutoff_time: expected a time
+          server_name: x       | server_name: *x    | line 32: acquirers[0].connection.server_name: YAML aliases
+          `# A comment.`       | sandbox: 1         | line 1: sandbox: expected a value of type boolean
+          worker_count: 4      | workers: 4         | line 12: nodes[0].workers
+          drain_margin_ms: 9   | # none             | line 35: acquirers[0].settlement.drain_margin_ms
           """)
   void namesKeyAndCause(String original, String replacement, String expectedMessage) {
     assertThatThrownBy(() -> readText(VALID_TEXT.replace(original, replacement)))
