@@ -117,7 +117,7 @@ public final class GatewayWorker {
         new ConnectionGroup(
             loop.getEventLoop(),
             process.getTlsContext(),
-            HttpLimits.createDefaults(),
+            HttpLimits.createDefaults(runtime.getNode().workerCount()),
             dispatcher,
             admission.getRateLimiter());
     loop.schedulePeriodically(PUBLISH_PERIOD_NANOS, this::publishStatistics);

@@ -20,7 +20,7 @@ public final class JsonText {
 
   /** Returns an object with the properties that {@code propertyWriter} writes. */
   public static byte[] writeDocument(Consumer<JsonGenerator> propertyWriter) {
-    return JsonDocuments.renderDocument(json -> {
+    return JsonDocuments.renderSecretDocument(json -> {
       json.writeStartObject();
       propertyWriter.accept(json);
       json.writeEndObject();

@@ -174,9 +174,11 @@ final class MerchantCsvReader {
     for (int index = 0; index < record.size(); index++) {
       List<String> lines = record.get(index).lines().toList();
       for (String line : lines.subList(Math.min(1, lines.size()), lines.size())) {
-        if (countCharacter(line, separator) >= Math.max(1, index) || countCharacter(line, '"') % 2 == 1) {
+        if (countCharacter(line, separator) >= Math.max(1, index)
+            || countCharacter(line, '"') % 2 == 1) {
           throw new IllegalArgumentException(
-              "the quotation mark in column %d is not closed, so the cell includes the following lines; close it, or remove the cell's line breaks".formatted(index + 1));
+              "the quotation mark in column %d is not closed, so the cell includes the following lines; close it, or remove the cell's line breaks"
+                  .formatted(index + 1));
         }
       }
     }

@@ -63,15 +63,19 @@ final class MerchantCsvReaderTest {
         "m1,Acme,,\"a note\nm2,\"Bar\"\n"
       })
   void namesTheRowOfAQuotationMarkThatALaterRowCloses(String rows) {
-    assertThatThrownBy(() -> MerchantCsvReader.parseMerchants("reference,name,email,notes\n" + rows))
+    assertThatThrownBy(
+            () -> MerchantCsvReader.parseMerchants("reference,name,email,notes\n" + rows))
         .hasMessageContaining("row 2: the quotation mark in column");
   }
 
   @Test
   void acceptsAnAddressOfSeveralLines() {
-    String text = "reference,name,email,address\nm1,Acme,,\"1 Main St\nSuite 5, \"\"East\"\"\nSalem, OR\"\n";
+    String text =
+        "reference,name,email,address\nm1,Acme,,\"1 Main St\nSuite 5, \"\"East\"\"\nSalem, OR\"\n";
 
-    assertThat(MerchantCsvReader.parseMerchants(text)).extracting(Row::name).containsExactly("Acme");
+    assertThat(MerchantCsvReader.parseMerchants(text))
+        .extracting(Row::name)
+        .containsExactly("Acme");
   }
 
   @Test

@@ -51,6 +51,8 @@ public final class AdminServer implements AutoCloseable {
   static {
     // The JDK's server has no other way to set this, and reads it once.
     System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTION_COUNT));
+    // At the default of 380 KiB, that many connections could fill a witness's heap with headers.
+    System.setProperty("sun.net.httpserver.maxReqHeaderSize", Integer.toString(32 * 1024));
   }
 
   /** Returns an object that is sent as JSON. */

@@ -1,15 +1,13 @@
 package dev.lantern.common.config;
 
-import java.time.LocalTime;
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
 import dev.lantern.common.DurableFiles;
 import dev.lantern.common.OperationException;
 import java.io.IOException;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.LocalTime;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -28,17 +26,16 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.ValueDeserializer;
-import tools.jackson.databind.exc.InvalidFormatException;
-import tools.jackson.databind.exc.InvalidNullException;
-import tools.jackson.databind.exc.MismatchedInputException;
-import tools.jackson.databind.exc.ValueInstantiationException;
-import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.EnumFeature;
-import tools.jackson.dataformat.yaml.YAMLParser;
+import tools.jackson.databind.exc.InvalidFormatException;
+import tools.jackson.databind.exc.MismatchedInputException;
+import tools.jackson.databind.exc.ValueInstantiationException;
+import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.std.ToStringSerializer;
 import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.dataformat.yaml.YAMLParser;
 import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
 /** Reads and writes the YAML configuration. Relative paths start at the file's directory. */
@@ -56,8 +53,9 @@ public final class ConfigurationFile {
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
-          .withCoercionConfig(boolean.class, rules -> rules.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail))
-          
+          .withCoercionConfig(
+              boolean.class,
+              rules -> rules.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail))
           .changeDefaultPropertyInclusion(
               inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
           .addModule(
@@ -91,7 +89,8 @@ public final class ConfigurationFile {
       }
     } catch (JacksonException e) {
       int line = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
-      throw new OperationException(file + ": " + (line < 1 ? "" : "line " + line + ": ") + e.getOriginalMessage());
+      throw new OperationException(
+          file + ": " + (line < 1 ? "" : "line " + line + ": ") + e.getOriginalMessage());
     }
   }
 
@@ -170,7 +169,7 @@ public final class ConfigurationFile {
               + invalid.getValue()
               + "'";
       case MismatchedInputException missing when isMissingKey(missing) -> "this key is required";
-      
+
       case MismatchedInputException mismatch when mismatch.getTargetType() != null ->
           "expected " + describeType(mismatch.getTargetType());
       default -> error.getOriginalMessage();

@@ -1,12 +1,12 @@
 package dev.lantern.common.config;
 
 import dev.lantern.common.OperationException;
-import java.util.regex.Pattern;
-import tools.jackson.core.JsonToken;
-import java.util.Map;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.Map;
+import java.util.regex.Pattern;
 import tools.jackson.core.JsonPointer;
+import tools.jackson.core.JsonToken;
 import tools.jackson.dataformat.yaml.YAMLParser;
 
 /** The line of each key and list item of a YAML file, by its path such as {@code nodes[0].name}. */
@@ -39,13 +39,19 @@ final class KeyLines {
   OperationException createError(String path, String cause) {
     String knownPath = path;
     while (!knownPath.isEmpty() && !linesByPath.containsKey(knownPath)) {
-      knownPath = knownPath.substring(0, Math.max(0, Math.max(knownPath.lastIndexOf('.'), knownPath.lastIndexOf('['))));
+      knownPath =
+          knownPath.substring(
+              0, Math.max(0, Math.max(knownPath.lastIndexOf('.'), knownPath.lastIndexOf('['))));
     }
     String line = knownPath.isEmpty() ? "" : "line " + linesByPath.get(knownPath) + ": ";
     return new OperationException(file + ": " + line + (path.isEmpty() ? "" : path + ": ") + cause);
   }
 
   private static String formatPath(JsonPointer pointer) {
-    return pointer.toString().replaceAll("/(\\d+)", "[$1]").replaceFirst("^/", "").replace('/', '.');
+    return pointer
+        .toString()
+        .replaceAll("/(\\d+)", "[$1]")
+        .replaceFirst("^/", "")
+        .replace('/', '.');
   }
 }

@@ -45,7 +45,7 @@ public abstract class Http2Endpoint<S extends Http2Stream> {
    * the connection's window is ever extended.
    */
   Http2Endpoint(boolean isServer, Http2Settings settings, SensitivityDetector unindexedHeaders) {
-    output = new Http2Output<>(unindexedHeaders, new OutputListener());
+    output = new Http2Output<>(unindexedHeaders, this::finishMessage);
     input =
         new Http2Input(
             isServer,
@@ -64,9 +64,6 @@ public abstract class Http2Endpoint<S extends Http2Stream> {
   public final void installHandlers(ChannelPipeline pipeline) {
     pipeline.addLast(output, input);
   }
-
-  /** Called when the socket has taken, or has failed to take, the frames of a flush. */
-  protected void handleWriteCompletion() {}
 
   protected void handlePingAcknowledgement() {}
 
@@ -162,18 +159,6 @@ public abstract class Http2Endpoint<S extends Http2Stream> {
     } catch (Http2Exception connectionError) {
       output.writeGoAway(getLastProcessedId(), connectionError.error());
       return connectionError;
-    }
-  }
-
-  private final class OutputListener implements Http2Output.Listener<S> {
-    @Override
-    public void handleMessageWritten(S stream) {
-      finishMessage(stream);
-    }
-
-    @Override
-    public void handleWriteCompletion() {
-      Http2Endpoint.this.handleWriteCompletion();
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The outbound half of an HTTP/2 connection (RFC 9113): frames, HPACK state and flow control. All
@@ -32,38 +33,26 @@ final class Http2Output<S extends Http2Stream> extends ChannelOutboundHandlerAda
   private static final int MAX_RETAINED_BUFFER_BYTES = 128 << 10;
   private static final int MIN_BUFFER_BYTES = 256;
 
-  /** Follows the progress of the output. */
-  interface Listener<S> {
-    /** Called after the last frame of a message has been queued. */
-    void handleMessageWritten(S stream);
-
-    void handleWriteCompletion();
-  }
-
   private final ByteBuf frames = Unpooled.buffer(MIN_BUFFER_BYTES);
   private final DefaultHttp2HeadersEncoder headersEncoder;
-  private final Listener<S> listener;
+  private final Consumer<S> messageListener;
 
   // Two sets, so that a WINDOW_UPDATE visits only the streams that it can resume.
   private final Set<S> streamsAwaitingConnectionWindow = new LinkedHashSet<>();
   private final Set<S> streamsAwaitingOwnWindow = new LinkedHashSet<>();
 
-  private long flushedByteCount;
   private long connectionWindow = DEFAULT_WINDOW_SIZE;
   private int initialStreamWindow = DEFAULT_WINDOW_SIZE;
 
-  Http2Output(SensitivityDetector unindexedHeaders, Listener<S> listener) {
-    this.listener = listener;
+  /** {@code messageListener} is called after the last frame of a message has been queued. */
+  Http2Output(SensitivityDetector unindexedHeaders, Consumer<S> messageListener) {
+    this.messageListener = messageListener;
     // SETTINGS_MAX_HEADER_LIST_SIZE is advisory, and checking it costs a pass over the headers.
     headersEncoder = new DefaultHttp2HeadersEncoder(unindexedHeaders, true);
   }
 
   boolean hasUnflushedFrames() {
     return frames.isReadable();
-  }
-
-  long getUnsentByteCount() {
-    return frames.readableBytes() + flushedByteCount;
   }
 
   @Override
@@ -74,26 +63,12 @@ final class Http2Output<S extends Http2Stream> extends ChannelOutboundHandlerAda
       return;
     }
     ByteBuf message = context.alloc().directBuffer(length).writeBytes(frames);
-    frames.clear();
+    // A request to an acquirer holds a card number, which must not outlive its send.
+    frames.setZero(0, length).clear();
     if (frames.capacity() > MAX_RETAINED_BUFFER_BYTES) {
       frames.capacity(MAX_RETAINED_BUFFER_BYTES);
     }
-    flushedByteCount += length;
-    context
-        .writeAndFlush(message)
-        .addListener(_ -> {
-          flushedByteCount -= length;
-          listener.handleWriteCompletion();
-        });
-  }
-
-  /** Frees the space that a burst of frames has left behind. */
-  void trimBuffer() {
-    frames.capacity(Math.max(frames.writerIndex(), MIN_BUFFER_BYTES));
-  }
-
-  int getBufferCapacity() {
-    return frames.capacity();
+    context.writeAndFlush(message);
   }
 
   void writeClientPreface() {
@@ -124,7 +99,7 @@ final class Http2Output<S extends Http2Stream> extends ChannelOutboundHandlerAda
   void writeMessage(S stream, Http2Headers headers, byte[] body) {
     writeHeaders(stream.id, headers, body.length == 0);
     if (body.length == 0) {
-      listener.handleMessageWritten(stream);
+      messageListener.accept(stream);
     } else {
       writeData(stream, body);
     }
@@ -210,7 +185,7 @@ final class Http2Output<S extends Http2Stream> extends ChannelOutboundHandlerAda
       stream.sendWindowOffset -= length;
       connectionWindow -= length;
       if (isLast) {
-        listener.handleMessageWritten(stream);
+        messageListener.accept(stream);
         return;
       }
     }

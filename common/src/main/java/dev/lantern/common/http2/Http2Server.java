@@ -12,7 +12,10 @@ import io.netty.handler.codec.http2.Http2HeadersEncoder.SensitivityDetector;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 
-/** The server's end of a connection. It validates requests, and passes on their parts. */
+/**
+ * The server's end of a connection, for the stand-ins. It validates requests, and passes on their
+ * parts. It is not meant for untrusted clients: merchants are served by Netty's own layer.
+ */
 public abstract class Http2Server<S extends Http2Stream> extends Http2Endpoint<S> {
   private static final Http2Headers HEADERS_TOO_LARGE =
       ReadOnlyHttp2Headers.serverHeaders(
@@ -22,9 +25,6 @@ public abstract class Http2Server<S extends Http2Stream> extends Http2Endpoint<S
   public record Limits(int maxStreamCount, int maxHeaderBytes, int maxBodyBytes) {}
 
   private final int maxStreamCount;
-
-  /** Streams above the id of the last GOAWAY frame are ignored. */
-  private int maxAcceptedId = Integer.MAX_VALUE;
 
   /** Creates a server that keeps {@code unindexedHeaders} out of the HPACK table. */
   protected Http2Server(Limits limits, SensitivityDetector unindexedHeaders) {
@@ -49,11 +49,6 @@ public abstract class Http2Server<S extends Http2Stream> extends Http2Endpoint<S
   /** Called when a stream has been reset, or its whole response has been turned into frames. */
   protected void handleStreamClose(S stream) {}
 
-  /** Returns false to refuse a new stream, which tells the client that it may send it again. */
-  protected boolean canAcceptStream() {
-    return true;
-  }
-
   /** Responds, unless the stream has been reset. The request need not be complete. */
   protected final void writeResponse(S stream, Http2Headers headers, byte[] body) {
     if (!stream.isClosed) {
@@ -61,39 +56,12 @@ public abstract class Http2Server<S extends Http2Stream> extends Http2Endpoint<S
     }
   }
 
-  /** Asks the client to open no more streams, but accepts those in transit (RFC 9113, 6.8). */
-  protected final void announceShutdown() {
-    output.writeGoAway(maxAcceptedId, Http2Error.NO_ERROR);
-  }
-
-  /** Ignores all later streams, and tells the client that they were not processed. */
-  protected final void stopAcceptingStreams() {
-    maxAcceptedId = getLastProcessedId();
-    announceShutdown();
-  }
-
-  protected final boolean hasUnflushedFrames() {
-    return output.hasUnflushedFrames();
-  }
-
-  /** Frees spare buffer space, which would add up over thousands of idle connections. */
-  protected final void trimBuffer() {
-    output.trimBuffer();
-  }
-
-  /** Returns the size of the frames that the socket has not taken yet. */
-  protected final long getUnsentByteCount() {
-    return output.getUnsentByteCount();
-  }
-
   @Override
   final void receiveHeaders(int streamId, Http2Headers headers, boolean isLastFrame)
       throws Http2Exception {
     if (streamId > getLastStreamId()) {
       advanceStreamId(streamId);
-      if (streamId <= maxAcceptedId) {
-        startRequest(streamId, headers, isLastFrame);
-      }
+      startRequest(streamId, headers, isLastFrame);
     } else if (findStream(streamId) instanceof S stream) {
       requireValidStream(isLastFrame, streamId, "Trailers that do not end the stream");
       receiveData(stream, Unpooled.EMPTY_BUFFER, true);
@@ -146,12 +114,12 @@ public abstract class Http2Server<S extends Http2Stream> extends Http2Endpoint<S
 
   @Override
   final int getLastProcessedId() {
-    return Math.clamp(getLastStreamId(), 0, maxAcceptedId);
+    return Math.max(getLastStreamId(), 0);
   }
 
   private void startRequest(int streamId, Http2Headers headers, boolean isComplete)
       throws Http2Exception {
-    if (getStreamCount() >= maxStreamCount || !canAcceptStream()) {
+    if (getStreamCount() >= maxStreamCount) {
       throw Http2Exception.streamError(streamId, Http2Error.REFUSED_STREAM, "No capacity");
     }
     requireValidStream(

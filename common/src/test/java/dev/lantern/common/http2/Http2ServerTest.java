@@ -112,20 +112,6 @@ final class Http2ServerTest {
   }
 
   @Test
-  void servesStreamsInTransitAtAnAnnouncementAndNoneAfterTheStop() {
-    server.announceShutdown();
-    server.sendHeaders(1, createHeaders(), true);
-    server.stopAcceptingStreams();
-    server.sendHeaders(3, createHeaders(), false);
-    server.sendData(3, "ignored", true);
-
-    assertThat(server.readFrames())
-        .containsExactly(Integer.MAX_VALUE + " GOAWAY NO_ERROR", "1 GOAWAY NO_ERROR");
-    assertThat(server.completeRequestIds).containsExactly(1);
-    assertThat(server.channel.isOpen()).isTrue();
-  }
-
-  @Test
   void closesTheConnectionAtHeadersOnAnEvenStream() {
     server.sendHeaders(2, createHeaders(), true);
 
@@ -173,17 +159,6 @@ final class Http2ServerTest {
     }
 
     assertThat(server.readFrames()).endsWith("1 GOAWAY ENHANCE_YOUR_CALM");
-  }
-
-  @Test
-  void trimsItsBufferWithoutLosingFrames() {
-    server.sendHeaders(1, createHeaders(), true);
-    sendResponse(1, 16_000);
-    server.trimBuffer();
-    assertThat(server.readFrames()).containsExactly("1 HEADERS", "1 DATA 16000 end");
-
-    server.trimBuffer();
-    assertThat(server.output.getBufferCapacity()).isLessThan(1_024);
   }
 
   private void sendResponse(int streamId, int bodyLength) {

@@ -4,10 +4,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the bytes that a connection, or all connections of a loop, buffer for slow clients. */
 final class BufferBudget {
+  /** A budget that is over its limit still admits this much, which is any ordinary message. */
   private static final int MIN_BYTES_TO_REFUSE = 64 * 1024;
 
   private final long limitBytes;
-  private final @Nullable BufferBudget parent;
+  private @Nullable BufferBudget parent;
   private long usedBytes;
 
   BufferBudget(long limitBytes, @Nullable BufferBudget parent) {
@@ -23,6 +24,14 @@ final class BufferBudget {
     usedBytes += byteCount;
     if (parent != null) {
       parent.addBytes(byteCount);
+    }
+  }
+
+  /** Returns everything to the parent, which no later change reaches. */
+  void close() {
+    if (parent != null) {
+      parent.addBytes(-usedBytes);
+      parent = null;
     }
   }
 

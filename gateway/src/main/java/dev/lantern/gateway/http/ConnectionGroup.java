@@ -9,9 +9,9 @@ import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
@@ -38,9 +38,8 @@ public final class ConnectionGroup {
   private final SslContext sslContext;
   private final HttpLimits limits;
   private final MerchantHandler handler;
-  private final BufferBudget budget =
-      new BufferBudget(HttpLimits.MAX_BUFFERED_BYTES_PER_LOOP, null);
-  private final Set<MerchantConnection> connections = new HashSet<>();
+  private final BufferLimiter buffers;
+  private final Map<MerchantConnection, ConnectionMeter> connections = new HashMap<>();
   private final AtomicInteger channelCount = new AtomicInteger();
   private final AdaptiveRecvByteBufAllocator readAllocator =
       new AdaptiveRecvByteBufAllocator(MAX_READ_BYTES / 16, MAX_READ_BYTES / 4, MAX_READ_BYTES);
@@ -58,6 +57,7 @@ public final class ConnectionGroup {
     this.sslContext = sslContext;
     this.limits = limits;
     this.handler = handler;
+    this.buffers = new BufferLimiter(limits.maxBufferedBytesPerLoop());
     this.readScheduler = new ReadScheduler(loop, overloadControl);
     this.handshakes = new HandshakeQueue(loop, limits.receiveTimeout(), this::startHandshake);
     readAllocator.maxMessagesPerRead(MAX_READS_PER_ITERATION);
@@ -77,7 +77,8 @@ public final class ConnectionGroup {
 
   /** Closes the current connections without failing a request that is open or in transit. */
   public void closeConnections() {
-    List.copyOf(connections).forEach(connection -> startClosing(connection, CLOSE_GRACE_MILLIS));
+    List.copyOf(connections.keySet())
+        .forEach(connection -> startClosing(connection, CLOSE_GRACE_MILLIS));
   }
 
   /** Takes ownership of an accepted, unregistered {@code channel}, on any thread. */
@@ -101,14 +102,15 @@ public final class ConnectionGroup {
     return handler;
   }
 
-  BufferBudget createConnectionBudget() {
-    return new BufferBudget(HttpLimits.MAX_BUFFERED_BYTES_PER_CONNECTION, budget);
+  long getBufferedBytes() {
+    return buffers.getUsedBytes();
   }
 
   private void startHandshake(Channel channel) {
     SslHandler sslHandler = sslContext.newHandler(channel.alloc());
     sslHandler.setHandshakeTimeoutMillis(limits.receiveTimeout().toMillis());
-    channel.pipeline().addLast(sslHandler, new ProtocolSelector());
+    ConnectionMeter meter = buffers.createMeter(channel);
+    channel.pipeline().addLast(meter, sslHandler, new ProtocolSelector(meter));
     channel.config().setAutoRead(true);
   }
 
@@ -117,7 +119,7 @@ public final class ConnectionGroup {
    * spare capacity, such as one that has restarted; HTTP/2 connections would otherwise never move.
    */
   private void rebalanceConnection() {
-    for (MerchantConnection connection : connections) {
+    for (MerchantConnection connection : connections.keySet()) {
       if (connection.isThrottled() && startClosing(connection, REBALANCE_GRACE_MILLIS)) {
         return;
       }
@@ -131,7 +133,7 @@ public final class ConnectionGroup {
     }
     loop.schedule(
         () -> {
-          if (connections.contains(connection)) {
+          if (connections.containsKey(connection)) {
             connection.closeWhenIdle();
           }
         },
@@ -142,7 +144,9 @@ public final class ConnectionGroup {
 
   private void enforceTimeouts() {
     long nowNanos = System.nanoTime();
-    for (MerchantConnection connection : List.copyOf(connections)) {
+    connections.values().forEach(ConnectionMeter::updateCharge);
+    buffers.enforceLimit();
+    for (MerchantConnection connection : List.copyOf(connections.keySet())) {
       connection.enforceTimeouts(nowNanos);
     }
   }
@@ -154,8 +158,11 @@ public final class ConnectionGroup {
   }
 
   private final class ProtocolSelector extends ApplicationProtocolNegotiationHandler {
-    private ProtocolSelector() {
+    private final ConnectionMeter meter;
+
+    private ProtocolSelector(ConnectionMeter meter) {
       super(ApplicationProtocolNames.HTTP_1_1);
+      this.meter = meter;
     }
 
     @Override
@@ -164,14 +171,19 @@ public final class ConnectionGroup {
       MerchantConnection connection;
       if (protocol.equals(ApplicationProtocolNames.HTTP_2)) {
         ReadScheduler.ConnectionReader reader = readScheduler.createReader();
-        channel.pipeline().addFirst(reader);
-        connection =
-            Http2MerchantConnection.install(ConnectionGroup.this, channel, reader::isThrottled);
+        channel.pipeline().addAfter(channel.pipeline().context(meter).name(), null, reader);
+        Http2MerchantConnection codec =
+            new Http2ConnectionBuilder(ConnectionGroup.this, meter.getBudget(), reader::isThrottled)
+                .createConnection();
+        channel.pipeline().addLast(codec);
+        connection = codec;
       } else {
-        connection = Http1MerchantConnection.install(ConnectionGroup.this, channel);
+        connection =
+            Http1MerchantConnection.install(ConnectionGroup.this, channel, meter.getBudget());
       }
       channel.pipeline().addLast(new ErrorHandler());
-      connections.add(connection);
+      meter.attachCodec(connection::getRetainedBytes);
+      connections.put(connection, meter);
       channel.closeFuture().addListener(unused -> connections.remove(connection));
     }
 

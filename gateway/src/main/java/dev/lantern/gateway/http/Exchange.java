@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The progress of one request and its response, and the memory charged for them. */
 final class Exchange {
-  private static final int OVERHEAD_BYTES = 512;
+  /** The codec's objects for one request or response, and a response's headers. */
+  private static final int OVERHEAD_BYTES = 1_024;
 
   enum Phase {
     RECEIVING,
@@ -46,15 +47,15 @@ final class Exchange {
   }
 
   /** Copies {@code content} into the body, or returns the limit that this would exceed. */
-  @Nullable Refusal appendBody(ByteBuf content, boolean isLast) {
+  @Nullable HttpRefusal appendBody(ByteBuf content, boolean isLast) {
     BodyBuffer body = getRequest().body();
     if (body.getLength() + content.readableBytes() > HttpLimits.MAX_BODY_BYTES) {
-      return Refusal.BODY_TOO_LARGE;
+      return HttpRefusal.BODY_TOO_LARGE;
     }
     body.appendData(content);
     chargeBytes(OVERHEAD_BYTES + getRequest().head().getSizeBytes() + body.getCapacity());
     // A complete request is about to release its memory, so slow clients cannot block it.
-    return !isLast && budget.isExceeded() ? Refusal.BUFFERS_FULL : null;
+    return !isLast && budget.isExceeded() ? HttpRefusal.BUFFERS_FULL : null;
   }
 
   /** Ends the receiving phase. Admission control bounds the requests that are being processed. */
@@ -72,10 +73,15 @@ final class Exchange {
     MerchantResponse boundedResponse =
         budget.hasRoomFor(response.getBody().length)
             ? response
-            : Refusal.BUFFERS_FULL.createResponse(handler);
+            : HttpRefusal.BUFFERS_FULL.createResponse(handler);
     enterPhase(Phase.SENDING, OVERHEAD_BYTES + boundedResponse.getBody().length);
     phaseStartNanos = nowNanos;
     return boundedResponse;
+  }
+
+  /** Drops the request, and waits for a reset to be sent in place of a response. */
+  void abort() {
+    enterPhase(Phase.SENDING, OVERHEAD_BYTES);
   }
 
   void finish() {

@@ -9,12 +9,10 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -22,9 +20,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 connection. Pipelined requests are served one at a time, in order. */
@@ -36,7 +32,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   private final ConnectionGroup group;
   private final Channel channel;
   private final BufferBudget budget;
-  private final Queue<HttpObject> pipelinedMessages = new ArrayDeque<>();
+  private final Http1RequestDecoder decoder = new Http1RequestDecoder(this::getInputMode);
   private @Nullable Exchange exchange;
   private boolean isKeepAlive = true;
   private boolean isReceivingHead;
@@ -44,33 +40,26 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   private long stateStartNanos;
 
   /** Adds the codec and a new connection handler to the pipeline of {@code channel}. */
-  static Http1MerchantConnection install(ConnectionGroup group, Channel channel) {
-    Http1MerchantConnection connection = new Http1MerchantConnection(group, channel);
-    HttpDecoderConfig limits =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(HttpLimits.MAX_HEADER_BYTES)
-            .setMaxHeaderSize(HttpLimits.MAX_HEADER_BYTES);
-    channel
-        .pipeline()
-        .addLast(
-            connection.new InputObserver(),
-            new HttpRequestDecoder(limits),
-            new HttpResponseEncoder(),
-            connection);
+  static Http1MerchantConnection install(
+      ConnectionGroup group, Channel channel, BufferBudget budget) {
+    Http1MerchantConnection connection = new Http1MerchantConnection(group, channel, budget);
+    channel.pipeline().addLast(connection.decoder, new HttpResponseEncoder(), connection);
     return connection;
   }
 
-  private Http1MerchantConnection(ConnectionGroup group, Channel channel) {
+  private Http1MerchantConnection(ConnectionGroup group, Channel channel, BufferBudget budget) {
     this.group = group;
     this.channel = channel;
-    this.budget = group.createConnectionBudget();
+    this.budget = budget;
     this.stateStartNanos = System.nanoTime();
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    pipelinedMessages.add((HttpObject) message);
-    processMessages();
+    if (!isDiscardingInput) {
+      processMessage((HttpObject) message);
+    }
+    ReferenceCountUtil.release(message);
   }
 
   @Override
@@ -79,7 +68,11 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     if (exchange != null) {
       exchange.finish();
     }
-    processMessages();
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return decoder.getRetainedBytes();
   }
 
   @Override
@@ -89,7 +82,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     if (exchange != null) {
       if (exchange.isOverdue(limits, nowNanos)) {
         if (exchange.getPhase() == Exchange.Phase.RECEIVING) {
-          refuseRequest(Refusal.TIMEOUT);
+          refuseRequest(HttpRefusal.TIMEOUT);
         } else {
           channel.close();
         }
@@ -98,8 +91,13 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
       if (stateNanos > ConnectionGroup.SWEEP_PERIOD_NANOS) {
         channel.close();
       }
-    } else if (isReceivingHead && stateNanos > limits.receiveTimeout().toNanos()) {
-      refuseRequest(Refusal.TIMEOUT);
+    } else if (decoder.hasPartialRequest()) {
+      if (!isReceivingHead) {
+        isReceivingHead = true;
+        stateStartNanos = nowNanos;
+      } else if (stateNanos > limits.receiveTimeout().toNanos()) {
+        refuseRequest(HttpRefusal.TIMEOUT);
+      }
     } else if (stateNanos > limits.idleTimeout().toNanos()) {
       channel.close();
     }
@@ -115,30 +113,24 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   @Override
   public void closeWhenIdle() {
     isKeepAlive = false;
-    if (exchange == null && !isReceivingHead) {
+    if (exchange == null && !decoder.hasPartialRequest()) {
       channel.close();
     }
   }
 
-  private void processMessages() {
-    while (!pipelinedMessages.isEmpty() && (isDiscardingInput || isAcceptingInput())) {
-      HttpObject message = pipelinedMessages.remove();
-      if (!isDiscardingInput) {
-        processMessage(message);
-      }
-      ReferenceCountUtil.release(message);
+  private Http1RequestDecoder.InputMode getInputMode() {
+    if (isDiscardingInput) {
+      return Http1RequestDecoder.InputMode.DISCARD;
     }
-    channel.config().setAutoRead(pipelinedMessages.isEmpty());
-  }
-
-  private boolean isAcceptingInput() {
-    return exchange == null || exchange.getPhase() == Exchange.Phase.RECEIVING;
+    return exchange == null || exchange.getPhase() == Exchange.Phase.RECEIVING
+        ? Http1RequestDecoder.InputMode.DECODE
+        : Http1RequestDecoder.InputMode.PAUSE;
   }
 
   private void processMessage(HttpObject message) {
     if (message.decoderResult().isFailure()) {
       boolean isTooLong = message.decoderResult().cause() instanceof TooLongFrameException;
-      refuseRequest(isTooLong ? Refusal.HEADERS_TOO_LARGE : Refusal.MALFORMED);
+      refuseRequest(isTooLong ? HttpRefusal.HEADERS_TOO_LARGE : HttpRefusal.MALFORMED);
     } else if (message instanceof HttpRequest request) {
       startRequest(request);
     } else if (message instanceof HttpContent content && exchange != null) {
@@ -160,13 +152,13 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     isReceivingHead = false;
     isKeepAlive &=
         HttpUtil.isKeepAlive(request) && request.protocolVersion().equals(HttpVersion.HTTP_1_1);
-    Refusal refusal =
-        Refusal.findForHeaders(
+    HttpRefusal refusal =
+        HttpRefusal.findForHeaders(
             keys.size() > 1, request.headers().contains(MerchantRequest.STRIPE_ACCOUNT));
     if (refusal != null) {
       refuseRequest(refusal);
     } else if (HttpUtil.getContentLength(request, 0L) > HttpLimits.MAX_BODY_BYTES) {
-      refuseRequest(Refusal.BODY_TOO_LARGE);
+      refuseRequest(HttpRefusal.BODY_TOO_LARGE);
     } else if (HttpUtil.is100ContinueExpected(request)) {
       channel.writeAndFlush(
           new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -174,7 +166,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   }
 
   private void receiveBody(Exchange current, ByteBuf content, boolean isLast) {
-    Refusal refusal = current.appendBody(content, isLast);
+    HttpRefusal refusal = current.appendBody(content, isLast);
     if (refusal != null) {
       refuseRequest(refusal);
     } else if (isLast) {
@@ -188,7 +180,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
    * Responds and discards further input until the next sweep. Closing at once would reset the
    * connection, and a client that is still sending would lose the response.
    */
-  private void refuseRequest(Refusal refusal) {
+  private void refuseRequest(HttpRefusal refusal) {
     isKeepAlive = false;
     isDiscardingInput = true;
     if (exchange == null) {
@@ -230,20 +222,6 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
       isDiscardingInput = true;
       channel.close();
     }
-    if (!pipelinedMessages.isEmpty()) {
-      channel.eventLoop().execute(this::processMessages);
-    }
-  }
-
-  /** Starts the receive timeout at a request's first byte, which the decoder does not report. */
-  private final class InputObserver extends ChannelInboundHandlerAdapter {
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object bytes) {
-      if (exchange == null && !isReceivingHead && !isDiscardingInput) {
-        isReceivingHead = true;
-        stateStartNanos = System.nanoTime();
-      }
-      context.fireChannelRead(bytes);
-    }
+    decoder.resumeDecoding(channel);
   }
 }

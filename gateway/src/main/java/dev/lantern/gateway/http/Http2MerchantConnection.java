@@ -1,29 +1,47 @@
 package dev.lantern.gateway.http;
 
-import dev.lantern.common.http2.Http2Server;
-import dev.lantern.common.http2.Http2Stream;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Connection;
+import io.netty.handler.codec.http2.Http2ConnectionAdapter;
+import io.netty.handler.codec.http2.Http2ConnectionDecoder;
+import io.netty.handler.codec.http2.Http2ConnectionEncoder;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2FrameAdapter;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
 import io.netty.util.AsciiString;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An HTTP/2 connection. All responses of one event loop iteration share a flush. */
-final class Http2MerchantConnection extends Http2Server<Http2MerchantConnection.MerchantStream>
-    implements MerchantConnection {
-  private static final Limits LIMITS =
-      new Limits(
-          HttpLimits.MAX_STREAMS_PER_CONNECTION,
-          HttpLimits.MAX_HEADER_BYTES,
-          HttpLimits.MAX_BODY_BYTES);
+/**
+ * An HTTP/2 connection. A stream costs one {@link Exchange} instead of a child channel, and all
+ * responses of one event loop iteration share a flush.
+ */
+final class Http2MerchantConnection extends Http2ConnectionHandler implements MerchantConnection {
+  /** A SETTINGS frame can change the window of every stream. Netty does not limit them. */
+  static final int MAX_SETTINGS_PER_PERIOD = 100;
+
+  private static final int CONNECTION_WINDOW_BYTES = 16 * 1024 * 1024;
+
+  /** Two full HPACK tables, an unfinished header block, and a read that the scheduler defers. */
+  private static final int CODEC_BYTES = 56 * 1024;
+
+  /** Netty's table of streams never shrinks. */
+  private static final int STREAM_SLOT_BYTES = 48;
 
   /**
    * While {@link ReadScheduler} throttles a connection, its responses share fewer socket writes.
@@ -31,67 +49,84 @@ final class Http2MerchantConnection extends Http2Server<Http2MerchantConnection.
   private static final long THROTTLED_FLUSH_DELAY_MILLIS = 50;
 
   private final ConnectionGroup group;
-  private final Channel channel;
   private final BooleanSupplier isThrottled;
   private final BufferBudget budget;
+  private final Http2Connection.PropertyKey exchangeKey;
   private final Runnable flushTask = this::flushResponses;
+  private @Nullable ChannelHandlerContext context;
   private boolean isFlushScheduled;
-  private boolean hasAnnouncedClose;
-  private boolean isClosing;
+  private int maxStreamCount;
+  private int settingsCount;
 
-  /** The frames that the client has yet to read, as last charged to the budget. */
-  private long chargedByteCount;
+  /** The streams that are receiving or sending. Only these have a timeout. */
+  private int transferringCount;
 
-  // Progress is sampled by enforceTimeouts, which saves clock readings on the request path.
+  // Activity is sampled by enforceTimeouts, which saves clock readings on the request path.
   private boolean hasClosedStream;
-  private boolean hasCompletedWrite;
   private long lastActivityNanos = System.nanoTime();
-  private long lastWriteNanos = lastActivityNanos;
+  private long floodPeriodStartNanos = lastActivityNanos;
 
-  private Http2MerchantConnection(
-      ConnectionGroup group, Channel channel, BooleanSupplier isThrottled) {
-    // Values that never repeat would only evict useful entries from the HPACK table.
-    super(
-        LIMITS,
-        (name, _) ->
-            MerchantResponse.REQUEST_ID.contentEquals(name)
-                || MerchantResponse.IDEMPOTENCY_KEY.contentEquals(name)
-                || MerchantResponse.SERVER_TIMING.contentEquals(name));
+  Http2MerchantConnection(
+      Http2ConnectionDecoder decoder,
+      Http2ConnectionEncoder encoder,
+      Http2Settings settings,
+      ConnectionGroup group,
+      BufferBudget budget,
+      BooleanSupplier isThrottled) {
+    super(decoder, encoder, settings);
     this.group = group;
-    this.channel = channel;
     this.isThrottled = isThrottled;
-    this.budget = group.createConnectionBudget();
+    this.budget = budget;
+    this.exchangeKey = connection().newKey();
+    decoder.frameListener(new FrameListener());
+    connection()
+        .addListener(
+            new Http2ConnectionAdapter() {
+              @Override
+              public void onStreamClosed(Http2Stream stream) {
+                if (stream.removeProperty(exchangeKey) instanceof Exchange exchange) {
+                  transferringCount -= exchange.getPhase() == Exchange.Phase.PROCESSING ? 0 : 1;
+                  exchange.finish();
+                }
+                hasClosedStream = true;
+              }
+            });
   }
 
-  /** Appends the codec to the pipeline of {@code channel}. */
-  static Http2MerchantConnection install(
-      ConnectionGroup group, Channel channel, BooleanSupplier isThrottled) {
-    Http2MerchantConnection connection = new Http2MerchantConnection(group, channel, isThrottled);
-    connection.installHandlers(channel.pipeline());
-    channel.closeFuture().addListener(_ -> connection.releaseBuffers());
-    return connection;
+  @Override
+  public void handlerAdded(ChannelHandlerContext newContext) throws Exception {
+    context = newContext;
+    super.handlerAdded(newContext);
+    decoder()
+        .flowController()
+        .incrementWindowSize(connection().connectionStream(), CONNECTION_WINDOW_BYTES);
+    scheduleFlush();
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return CODEC_BYTES + internalBuffer().capacity() + (long) maxStreamCount * STREAM_SLOT_BYTES;
   }
 
   @Override
   public void enforceTimeouts(long nowNanos) {
-    HttpLimits limits = group.getLimits();
-    trimBuffer();
-    chargeUnsentBytes();
-    if (hasClosedStream || getStreamCount() > 0) {
+    if (nowNanos - floodPeriodStartNanos
+        > TimeUnit.SECONDS.toNanos(Http2ConnectionBuilder.FLOOD_PERIOD_SECONDS)) {
+      floodPeriodStartNanos = nowNanos;
+      settingsCount = 0;
+    }
+    if (hasClosedStream || connection().numActiveStreams() > 0) {
+      hasClosedStream = false;
       lastActivityNanos = nowNanos;
     }
-    if (hasCompletedWrite || getUnsentByteCount() == 0) {
-      lastWriteNanos = nowNanos;
-    }
-    hasClosedStream = false;
-    hasCompletedWrite = false;
-    if (nowNanos - lastWriteNanos > limits.sendTimeout().toNanos()) {
-      channel.close();
-    } else if (nowNanos - lastActivityNanos > limits.idleTimeout().toNanos()) {
+    HttpLimits limits = group.getLimits();
+    long idleNanos = nowNanos - lastActivityNanos - limits.idleTimeout().toNanos();
+    if (idleNanos > limits.sendTimeout().toNanos()) {
+      getContext().close();
+    } else if (idleNanos > 0) {
       closeWhenIdle();
-    } else if (budget.getUsedBytes() > chargedByteCount) {
-      // Only a stream that buffers bytes has a timeout, and visiting thousands stalls the loop.
-      listStreams().forEach(stream -> enforceStreamTimeout(stream, nowNanos));
+    } else if (transferringCount > 0) {
+      findOverdueStreams(nowNanos).forEach(this::expireStream);
     }
   }
 
@@ -100,34 +135,61 @@ final class Http2MerchantConnection extends Http2Server<Http2MerchantConnection.
     return isThrottled.getAsBoolean();
   }
 
+  /** Sends the first GOAWAY of RFC 9113 section 6.8, which refuses no stream in transit. */
   @Override
   public boolean announceClose() {
-    if (hasAnnouncedClose) {
-      return false;
+    boolean isFirst = !connection().goAwaySent();
+    if (isFirst) {
+      writeGoAway(Integer.MAX_VALUE);
     }
-    hasAnnouncedClose = true;
-    announceShutdown();
-    scheduleFlush();
-    return true;
+    return isFirst;
   }
 
   @Override
   public void closeWhenIdle() {
-    if (!isClosing) {
-      isClosing = true;
-      hasAnnouncedClose = true;
-      stopAcceptingStreams();
-      channel.flush();
+    writeGoAway(connection().remote().lastStreamCreated());
+    getContext().channel().close();
+  }
+
+  private void writeGoAway(int lastStreamId) {
+    ChannelHandlerContext current = getContext();
+    goAway(
+        current,
+        lastStreamId,
+        Http2Error.NO_ERROR.code(),
+        Unpooled.EMPTY_BUFFER,
+        current.newPromise());
+    flush(current);
+  }
+
+  private List<Http2Stream> findOverdueStreams(long nowNanos) {
+    List<Http2Stream> overdueStreams = new ArrayList<>();
+    try {
+      connection()
+          .forEachActiveStream(stream -> {
+            Exchange exchange = stream.getProperty(exchangeKey);
+            if (exchange != null && exchange.isOverdue(group.getLimits(), nowNanos)) {
+              overdueStreams.add(stream);
+            }
+            return true;
+          });
+    } catch (Http2Exception e) {
+      throw new IllegalStateException("The stream visitor throws no Http2Exception", e);
+    }
+    return overdueStreams;
+  }
+
+  private void expireStream(Http2Stream stream) {
+    if (stream.getProperty(exchangeKey) instanceof Exchange exchange) {
+      if (exchange.getPhase() == Exchange.Phase.RECEIVING) {
+        refuseRequest(stream, exchange, HttpRefusal.TIMEOUT);
+      } else {
+        getContext().close();
+      }
     }
   }
 
-  @Override
-  protected boolean canAcceptStream() {
-    return !budget.isExceeded();
-  }
-
-  @Override
-  protected MerchantStream createStream(int streamId, Http2Headers headers) {
+  private void startRequest(Http2Stream stream, Http2Headers headers, boolean isComplete) {
     Iterator<CharSequence> keys = headers.valueIterator(MerchantResponse.IDEMPOTENCY_KEY);
     MerchantRequest.Head head =
         new MerchantRequest.Head(
@@ -137,116 +199,154 @@ final class Http2MerchantConnection extends Http2Server<Http2MerchantConnection.
             keys.hasNext() ? keys.next().toString() : null,
             Objects.toString(headers.get(HttpHeaderNames.CONTENT_TYPE), null),
             Objects.toString(headers.get(MerchantRequest.STRIPE_VERSION), null));
-    return new MerchantStream(
-        streamId,
-        new Exchange(head, budget, System.nanoTime()),
-        Refusal.findForHeaders(keys.hasNext(), headers.contains(MerchantRequest.STRIPE_ACCOUNT)));
+    Exchange exchange = new Exchange(head, budget, System.nanoTime());
+    stream.setProperty(exchangeKey, exchange);
+    transferringCount++;
+    maxStreamCount = Math.max(maxStreamCount, connection().numActiveStreams());
+    HttpRefusal refusal =
+        HttpRefusal.findForHeaders(
+            keys.hasNext(), headers.contains(MerchantRequest.STRIPE_ACCOUNT));
+    if (budget.isExceeded()) {
+      resetStream(stream, Http2Error.REFUSED_STREAM);
+    } else if (refusal != null) {
+      refuseRequest(stream, exchange, refusal);
+    } else if (isComplete) {
+      dispatchRequest(stream, exchange);
+    }
   }
 
-  @Override
-  protected void handleRequestPart(MerchantStream stream, ByteBuf data, boolean isLast) {
-    Exchange exchange = stream.exchange;
-    if (exchange.getPhase() != Exchange.Phase.RECEIVING) {
+  private void receiveBody(Http2Stream stream, ByteBuf content, boolean isLast) {
+    Exchange exchange = stream.getProperty(exchangeKey);
+    if (exchange == null || exchange.getPhase() != Exchange.Phase.RECEIVING) {
       return;
     }
-    Refusal refusal =
-        stream.headerRefusal != null ? stream.headerRefusal : exchange.appendBody(data, isLast);
+    HttpRefusal refusal = exchange.appendBody(content, isLast);
     if (refusal != null) {
-      stream.accept(refusal.createResponse(group.getHandler()));
+      refuseRequest(stream, exchange, refusal);
     } else if (isLast) {
-      group.getHandler().handleRequest(exchange.startProcessing(), stream);
+      dispatchRequest(stream, exchange);
     }
   }
 
-  @Override
-  protected void handleStreamClose(MerchantStream stream) {
-    stream.exchange.finish();
-    hasClosedStream = true;
-    chargeUnsentBytes();
-    closeIfDrained();
+  private void dispatchRequest(Http2Stream stream, Exchange exchange) {
+    transferringCount--;
+    group
+        .getHandler()
+        .handleRequest(
+            exchange.startProcessing(), response -> writeResponse(stream, exchange, response));
   }
 
-  @Override
-  protected void handleWriteCompletion() {
-    hasCompletedWrite = true;
-    chargeUnsentBytes();
-    closeIfDrained();
+  /** Responds early, then asks the client to stop sending (RFC 9113 section 8.1). */
+  private void refuseRequest(Http2Stream stream, Exchange exchange, HttpRefusal refusal) {
+    writeResponse(stream, exchange, refusal.createResponse(group.getHandler()));
+    getContext()
+        .executor()
+        .execute(() -> {
+          if (stream.state() == Http2Stream.State.HALF_CLOSED_LOCAL) {
+            resetStream(stream, Http2Error.NO_ERROR);
+          }
+        });
   }
 
-  private void enforceStreamTimeout(MerchantStream stream, long nowNanos) {
-    if (!stream.exchange.isOverdue(group.getLimits(), nowNanos)) {
+  private void resetStream(Http2Stream stream, Http2Error error) {
+    if (stream.getProperty(exchangeKey) instanceof Exchange exchange) {
+      exchange.abort();
+    }
+    resetStream(getContext(), stream.id(), error.code(), getContext().newPromise());
+    scheduleFlush();
+  }
+
+  private void writeResponse(
+      Http2Stream stream, Exchange exchange, MerchantResponse offeredResponse) {
+    if (exchange.getPhase() == Exchange.Phase.FINISHED || stream.isResetSent()) {
       return;
     }
-    if (stream.exchange.getPhase() == Exchange.Phase.RECEIVING) {
-      stream.accept(Refusal.TIMEOUT.createResponse(group.getHandler()));
-    } else {
-      channel.close();
+    transferringCount += exchange.getPhase() == Exchange.Phase.PROCESSING ? 1 : 0;
+    ChannelHandlerContext current = getContext();
+    MerchantResponse response =
+        exchange.startSending(offeredResponse, group.getHandler(), System.nanoTime());
+    Http2Headers headers =
+        ReadOnlyHttp2Headers.serverHeaders(
+            false,
+            HttpResponseStatus.valueOf(response.getStatus()).codeAsText(),
+            response.getHeaderNamesAndValues().toArray(new AsciiString[0]));
+    boolean hasBody = !exchange.isHeadRequest();
+    encoder().writeHeaders(current, stream.id(), headers, 0, !hasBody, current.newPromise());
+    if (hasBody) {
+      ByteBuf body = Unpooled.wrappedBuffer(response.getBody());
+      encoder().writeData(current, stream.id(), body, 0, true, current.newPromise());
     }
-  }
-
-  private void chargeUnsentBytes() {
-    long byteCount = channel.isOpen() ? getUnsentByteCount() : 0;
-    budget.addBytes(byteCount - chargedByteCount);
-    chargedByteCount = byteCount;
-  }
-
-  private void closeIfDrained() {
-    if (isClosing && getStreamCount() == 0 && getUnsentByteCount() == 0) {
-      channel.close();
-    }
-  }
-
-  private void releaseBuffers() {
-    listStreams().forEach(stream -> stream.exchange.finish());
-    chargeUnsentBytes();
+    scheduleFlush();
   }
 
   private void scheduleFlush() {
     if (!isFlushScheduled) {
       isFlushScheduled = true;
       if (isThrottled()) {
-        channel
-            .eventLoop()
+        getContext()
+            .executor()
             .schedule(flushTask, THROTTLED_FLUSH_DELAY_MILLIS, TimeUnit.MILLISECONDS);
       } else {
-        channel.eventLoop().execute(flushTask);
+        getContext().executor().execute(flushTask);
       }
     }
   }
 
   private void flushResponses() {
     isFlushScheduled = false;
-    if (hasUnflushedFrames()) {
-      channel.flush();
-    }
+    flush(getContext());
   }
 
-  /** A request, which accepts its response. */
-  final class MerchantStream extends Http2Stream implements Consumer<MerchantResponse> {
-    private final Exchange exchange;
-    private final @Nullable Refusal headerRefusal;
+  private ChannelHandlerContext getContext() {
+    return Objects.requireNonNull(context, "The handler is not in a pipeline");
+  }
 
-    private MerchantStream(int id, Exchange exchange, @Nullable Refusal headerRefusal) {
-      super(id);
-      this.exchange = exchange;
-      this.headerRefusal = headerRefusal;
+  private final class FrameListener extends Http2FrameAdapter {
+    @Override
+    public void onHeadersRead(
+        ChannelHandlerContext current,
+        int streamId,
+        Http2Headers headers,
+        int streamDependency,
+        short weight,
+        boolean isExclusive,
+        int padding,
+        boolean isEndOfStream) {
+      Http2Stream stream = connection().stream(streamId);
+      if (stream.getProperty(exchangeKey) == null) {
+        startRequest(stream, headers, isEndOfStream);
+      } else {
+        receiveBody(stream, Unpooled.EMPTY_BUFFER, isEndOfStream);
+      }
     }
 
     @Override
-    public void accept(MerchantResponse offeredResponse) {
-      if (exchange.getPhase() == Exchange.Phase.FINISHED) {
-        return;
+    public int onDataRead(
+        ChannelHandlerContext current,
+        int streamId,
+        ByteBuf data,
+        int padding,
+        boolean isEndOfStream) {
+      int consumedBytes = data.readableBytes() + padding;
+      receiveBody(connection().stream(streamId), data, isEndOfStream);
+      return consumedBytes;
+    }
+
+    @Override
+    public void onSettingsRead(ChannelHandlerContext current, Http2Settings settings)
+        throws Http2Exception {
+      if (++settingsCount > MAX_SETTINGS_PER_PERIOD) {
+        throw Http2Exception.connectionError(
+            Http2Error.ENHANCE_YOUR_CALM, "More than %d SETTINGS frames", MAX_SETTINGS_PER_PERIOD);
       }
-      MerchantResponse response =
-          exchange.startSending(offeredResponse, group.getHandler(), System.nanoTime());
-      Http2Headers headers =
-          ReadOnlyHttp2Headers.serverHeaders(
-              false,
-              HttpResponseStatus.valueOf(response.getStatus()).codeAsText(),
-              response.getHeaderNamesAndValues().toArray(new AsciiString[0]));
-      writeResponse(this, headers, exchange.isHeadRequest() ? new byte[0] : response.getBody());
-      chargeUnsentBytes();
-      scheduleFlush();
+      // Netty would let the encoder's table grow to whatever size the client permits.
+      if (settings.headerTableSize() instanceof Long size
+          && size > Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE) {
+        encoder()
+            .configuration()
+            .headersConfiguration()
+            .maxHeaderTableSize(Http2CodecUtil.DEFAULT_HEADER_TABLE_SIZE);
+      }
     }
   }
 }

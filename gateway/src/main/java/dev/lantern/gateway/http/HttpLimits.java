@@ -7,14 +7,20 @@ import java.time.Duration;
 /**
  * The limits that the merchant server enforces on clients.
  *
- * @param maxConnectionCount connections beyond this are closed before the TLS handshake
+ * @param maxConnectionCount connections of the process beyond this are closed before the handshake
+ * @param maxBufferedBytesPerLoop bounds what one event loop holds of partly received requests,
+ *     unread responses and codec state
  * @param receiveTimeout bounds the TLS handshake, and the time from a request's first byte to its
  *     last
  * @param sendTimeout bounds the time that a client may take to read a response
  * @param idleTimeout closes a connection that has no open request
  */
 public record HttpLimits(
-    int maxConnectionCount, Duration receiveTimeout, Duration sendTimeout, Duration idleTimeout) {
+    int maxConnectionCount,
+    long maxBufferedBytesPerLoop,
+    Duration receiveTimeout,
+    Duration sendTimeout,
+    Duration idleTimeout) {
   /** Fits the largest valid metadata when every character is percent-encoded UTF-8. */
   public static final int MAX_BODY_BYTES = 256 * 1024;
 
@@ -24,19 +30,22 @@ public record HttpLimits(
   /** Bounds the partly received requests and unsent responses of one connection. */
   static final int MAX_BUFFERED_BYTES_PER_CONNECTION = 32 * 1024 * 1024;
 
-  /** Bounds the same for all connections of one event loop. */
-  static final int MAX_BUFFERED_BYTES_PER_LOOP = 128 * 1024 * 1024;
+  /** The objects of an idle HTTP/1.1 connection, rounded up. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 4 * 1024;
 
-  private static final int MAX_CONNECTION_COUNT = 100_000;
-
-  /** Returns the defaults, which leave a fifth of the open-file limit to peers and acquirers. */
-  public static HttpLimits createDefaults() {
+  /**
+   * Returns the limits for a process with {@code loopCount} loops. Connections get an eighth of the
+   * heap and their buffers a fifth. Peers and acquirers keep a fifth of the open-file limit.
+   */
+  public static HttpLimits createDefaults(int loopCount) {
+    long heapBytes = Runtime.getRuntime().maxMemory();
     long fileLimit =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
             ? system.getMaxFileDescriptorCount()
-            : MAX_CONNECTION_COUNT;
+            : Integer.MAX_VALUE;
     return new HttpLimits(
-        (int) Math.min(MAX_CONNECTION_COUNT, fileLimit / 5 * 4),
+        (int) Math.min(heapBytes / 8 / HEAP_BYTES_PER_CONNECTION, fileLimit / 5 * 4),
+        heapBytes / 5 / loopCount,
         Duration.ofSeconds(10),
         Duration.ofSeconds(30),
         Duration.ofMinutes(5));

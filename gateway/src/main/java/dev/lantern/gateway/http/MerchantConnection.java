@@ -5,6 +5,9 @@ interface MerchantConnection {
   /** Refuses requests and closes the connection as the timeouts of {@link HttpLimits} require. */
   void enforceTimeouts(long nowNanos);
 
+  /** Returns an upper estimate of the memory that the codec holds outside of exchanges. */
+  long getRetainedBytes();
+
   /** Returns whether {@link ReadScheduler} is serving this connection last. */
   default boolean isThrottled() {
     return false;

@@ -10,6 +10,7 @@ import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /** Decodes a JSON object into the tree that the equivalent form gives. */
 final class JsonDecoder {
@@ -17,6 +18,8 @@ final class JsonDecoder {
       JsonFactory.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .disable(TokenStreamFactory.Feature.INTERN_PROPERTY_NAMES)
+          // A pooled buffer would keep the last card number that it decoded.
+          .recyclerPool(JsonRecyclerPools.nonRecyclingPool())
           .build();
 
   private JsonDecoder() {}

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
+import java.util.Arrays;
 import java.util.Map;
 import javax.crypto.Mac;
 import javax.crypto.SecretKey;
@@ -49,6 +50,8 @@ public final class RequestFingerprinter {
     appendText(path);
     appendTree("", parameters);
     mac.update(input.array(), 0, input.position());
+    // The input includes the card number.
+    Arrays.fill(input.array(), 0, input.position(), (byte) 0);
     return ByteString.copyFrom(mac.doFinal(), 0, FINGERPRINT_BYTES);
   }
 

@@ -92,7 +92,7 @@ public final class WarmUp implements WarmUpRunner.Workload {
         new ConnectionGroup(
             loop.getEventLoop(),
             serverContext,
-            HttpLimits.createDefaults(),
+            HttpLimits.createDefaults(1),
             loop.callAndWait(this::createDispatcher),
             overloadControl);
     listener =

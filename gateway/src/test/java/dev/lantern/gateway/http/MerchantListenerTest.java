@@ -5,16 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import dev.lantern.common.security.TlsContexts;
-import dev.lantern.gateway.TestCertificates;
-import dev.lantern.gateway.errors.ApiError;
 import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.EpollIoHandler;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -27,15 +20,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -50,39 +38,26 @@ final class MerchantListenerTest {
   private static final HttpLimits LIMITS =
       new HttpLimits(
           MAX_CONNECTION_COUNT,
+          4L * HttpLimits.MAX_BUFFERED_BYTES_PER_CONNECTION,
           Duration.ofSeconds(4),
           Duration.ofSeconds(30),
           Duration.ofMinutes(1));
 
-  private final EventLoopGroup loops =
-      new MultiThreadIoEventLoopGroup(2, EpollIoHandler.newFactory());
-  private final List<EventLoop> eventLoops = List.of(loops.next(), loops.next());
-  private final List<ConnectionGroup> groups = new ArrayList<>();
-  private final Queue<Runnable> deferredResponses = new ConcurrentLinkedQueue<>();
-  private final SSLContext clientContext;
-  private final MerchantListener listener;
+  private final EchoServer server;
+  private final List<EventLoop> eventLoops;
+  private final List<ConnectionGroup> groups;
+  private final Queue<Runnable> deferredResponses;
 
   MerchantListenerTest(@TempDir Path directory) throws IOException {
-    TestCertificates certificates = TestCertificates.createCertificates(directory, "localhost");
-    clientContext = TlsContexts.createJdkClientContext(certificates.caFile());
-    for (EventLoop loop : eventLoops) {
-      RecordingOverloadControl control = new RecordingOverloadControl();
-      groups.add(
-          new ConnectionGroup(
-              loop,
-              certificates.createServerContext(),
-              LIMITS,
-              new EchoHandler(loop, control),
-              control));
-    }
-    listener =
-        new MerchantListener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), groups);
+    server = new EchoServer(directory, 2, LIMITS);
+    eventLoops = server.eventLoops;
+    groups = server.groups;
+    deferredResponses = server.deferredResponses;
   }
 
   @AfterEach
   void stopServer() {
-    listener.close();
-    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    server.close();
   }
 
   @ParameterizedTest
@@ -272,7 +247,7 @@ final class MerchantListenerTest {
   }
 
   private int getPort() {
-    return listener.getAddress().getPort();
+    return server.getPort();
   }
 
   private int countConnections() {
@@ -280,7 +255,7 @@ final class MerchantListenerTest {
   }
 
   private HttpClient createClient(HttpClient.Version version) {
-    return HttpClient.newBuilder().sslContext(clientContext).version(version).build();
+    return HttpClient.newBuilder().sslContext(server.clientContext).version(version).build();
   }
 
   private HttpRequest.Builder createPost(String path, String body) {
@@ -289,10 +264,7 @@ final class MerchantListenerTest {
   }
 
   private Socket openSocket() throws IOException {
-    SSLSocket socket =
-        (SSLSocket) clientContext.getSocketFactory().createSocket("localhost", getPort());
-    socket.startHandshake();
-    return socket;
+    return server.openSocket("http/1.1");
   }
 
   private static CompletableFuture<HttpResponse<String>> sendRequest(
@@ -308,34 +280,5 @@ final class MerchantListenerTest {
   private static String readText(Socket socket) throws IOException {
     socket.setSoTimeout(30_000);
     return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
-  }
-
-  private final class EchoHandler implements MerchantHandler {
-    private final EventLoop loop;
-    private final RecordingOverloadControl control;
-
-    private EchoHandler(EventLoop loop, RecordingOverloadControl control) {
-      this.loop = loop;
-      this.control = control;
-    }
-
-    @Override
-    public void handleRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
-      Runnable respond = () -> responder.accept(new MerchantResponse(200, request.getBody()));
-      if (request.getHead().getPath().equals("/overload")) {
-        control.recordDecision(true);
-        LockSupport.parkNanos(10 * ReadScheduler.TIME_SLICE_NANOS);
-      }
-      if (request.getHead().getPath().equals("/defer")) {
-        deferredResponses.add(() -> loop.execute(respond));
-      } else {
-        respond.run();
-      }
-    }
-
-    @Override
-    public MerchantResponse createRefusal(int status, String message) {
-      return ApiError.ofStatus(status, message).createResponse();
-    }
   }
 }

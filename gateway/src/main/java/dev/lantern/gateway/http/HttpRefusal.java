@@ -3,7 +3,7 @@ package dev.lantern.gateway.http;
 import org.jspecify.annotations.Nullable;
 
 /** A reason to refuse a request at the HTTP level. */
-enum Refusal {
+enum HttpRefusal {
   MALFORMED(400, "The request is not valid HTTP."),
   DUPLICATE_KEY(400, "The request has more than one Idempotency-Key header."),
   /** Ignoring the header would book a payment to another account than its sender intends. */
@@ -18,13 +18,13 @@ enum Refusal {
   private final int status;
   private final String message;
 
-  Refusal(int status, String message) {
+  HttpRefusal(int status, String message) {
     this.status = status;
     this.message = message;
   }
 
   /** Returns the reason to refuse a request with such headers, in either HTTP version. */
-  static @Nullable Refusal findForHeaders(boolean hasSecondKey, boolean hasStripeAccount) {
+  static @Nullable HttpRefusal findForHeaders(boolean hasSecondKey, boolean hasStripeAccount) {
     if (hasSecondKey) {
       return DUPLICATE_KEY;
     }

@@ -1,0 +1,115 @@
+package dev.lantern.gateway.http;
+
+import dev.lantern.common.security.TlsContexts;
+import dev.lantern.gateway.TestCertificates;
+import dev.lantern.gateway.errors.ApiError;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+
+/** The merchant server on loopback, with a handler that echoes each request's body. */
+final class EchoServer implements AutoCloseable {
+  final List<EventLoop> eventLoops = new ArrayList<>();
+  final List<ConnectionGroup> groups = new ArrayList<>();
+
+  /** The responses to requests for {@code /defer}, which the test sends by running them. */
+  final Queue<Runnable> deferredResponses = new ConcurrentLinkedQueue<>();
+
+  final SSLContext clientContext;
+  private final EventLoopGroup loops;
+  private final MerchantListener listener;
+
+  EchoServer(Path directory, int loopCount, HttpLimits limits) throws IOException {
+    TestCertificates certificates = TestCertificates.createCertificates(directory, "localhost");
+    clientContext = TlsContexts.createJdkClientContext(certificates.caFile());
+    loops = new MultiThreadIoEventLoopGroup(loopCount, EpollIoHandler.newFactory());
+    for (int index = 0; index < loopCount; index++) {
+      EventLoop loop = loops.next();
+      RecordingOverloadControl control = new RecordingOverloadControl();
+      eventLoops.add(loop);
+      groups.add(
+          new ConnectionGroup(
+              loop,
+              certificates.createServerContext(),
+              limits,
+              new EchoHandler(loop, control),
+              control));
+    }
+    listener =
+        new MerchantListener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), groups);
+  }
+
+  int getPort() {
+    return listener.getAddress().getPort();
+  }
+
+  SSLSocket openSocket(String protocol) throws IOException {
+    return startTls(new Socket(InetAddress.getLoopbackAddress(), getPort()), protocol);
+  }
+
+  SSLSocket startTls(Socket plainSocket, String protocol) throws IOException {
+    plainSocket.setTcpNoDelay(true);
+    SSLSocket socket =
+        (SSLSocket)
+            clientContext
+                .getSocketFactory()
+                .createSocket(plainSocket, "localhost", getPort(), true);
+    SSLParameters parameters = socket.getSSLParameters();
+    parameters.setApplicationProtocols(new String[] {protocol});
+    socket.setSSLParameters(parameters);
+    socket.setSoTimeout(30_000);
+    socket.startHandshake();
+    return socket;
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  private final class EchoHandler implements MerchantHandler {
+    private final EventLoop loop;
+    private final RecordingOverloadControl control;
+
+    private EchoHandler(EventLoop loop, RecordingOverloadControl control) {
+      this.loop = loop;
+      this.control = control;
+    }
+
+    @Override
+    public void handleRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
+      Runnable respond = () -> responder.accept(new MerchantResponse(200, request.getBody()));
+      if (request.getHead().getPath().equals("/overload")) {
+        control.recordDecision(true);
+        LockSupport.parkNanos(10 * ReadScheduler.TIME_SLICE_NANOS);
+      }
+      if (request.getHead().getPath().equals("/defer")) {
+        deferredResponses.add(() -> loop.execute(respond));
+      } else {
+        respond.run();
+      }
+    }
+
+    @Override
+    public MerchantResponse createRefusal(int status, String message) {
+      return ApiError.ofStatus(status, message).createResponse();
+    }
+  }
+}

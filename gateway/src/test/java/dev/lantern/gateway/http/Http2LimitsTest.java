@@ -1,0 +1,146 @@
+package dev.lantern.gateway.http;
+
+import static dev.lantern.gateway.http.RawHttp2Client.createHeaders;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Sends frames that cost a client less than the server, and expects a prompt end to each. */
+@Timeout(60)
+final class Http2LimitsTest {
+  private final EchoServer server;
+  private final RawHttp2Client client;
+
+  Http2LimitsTest(@TempDir Path directory) throws IOException {
+    Duration timeout = Duration.ofMinutes(1);
+    server = new EchoServer(directory, 1, new HttpLimits(10, 128 << 20, timeout, timeout, timeout));
+    client = new RawHttp2Client(server.openSocket("h2"));
+  }
+
+  @AfterEach
+  void stopServer() throws IOException {
+    client.close();
+    server.close();
+  }
+
+  @Test
+  void doesNotUseAHeaderNameAsAFormat() throws Exception {
+    long allocatedBefore = countAllocatedBytes();
+    client.addHeaders(1, createHeaders("/echo").add(":%2000000000%", "x"), true);
+    client.addHeaders(3, createHeaders("/echo"), true);
+    client.sendFrames();
+
+    assertThat(List.of(client.readFrame(), client.readFrame()))
+        .containsExactly("1 RESET PROTOCOL_ERROR", "3 HEADERS");
+    assertThat(countAllocatedBytes() - allocatedBefore).isLessThan(100 << 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "content-length, 3",
+    "content-length, 5",
+    "content-length, four",
+    "connection, close",
+    "Upper-Case, 1",
+    ":path, /second"
+  })
+  void resetsAMalformedRequestWithoutServingIt(String name, String value) throws Exception {
+    client.addHeaders(1, createHeaders("/defer").add(name, value), false);
+    client.addFrame(Http2FrameTypes.DATA, Http2Flags.END_STREAM, 1, Unpooled.copyInt(0));
+    client.sendFrames();
+
+    assertThat(client.readFrame()).isEqualTo("1 RESET PROTOCOL_ERROR");
+    assertThat(server.deferredResponses).isEmpty();
+  }
+
+  @Test
+  void closesTheConnectionAfterEmptyDataFrames() throws Exception {
+    client.addHeaders(1, createHeaders("/echo"), false);
+    for (int count = 0; count < 100; count++) {
+      client.addFrame(Http2FrameTypes.DATA, 0, 1, Unpooled.EMPTY_BUFFER);
+    }
+    client.sendFrames();
+
+    assertThat(client.readFrame()).endsWith("GOAWAY ENHANCE_YOUR_CALM");
+  }
+
+  @Test
+  void answersHeadersOnAClosedStreamWithAnError() throws Exception {
+    client.addHeaders(1, createHeaders("/echo"), true);
+    client.sendFrames();
+    assertThat(client.readFrame()).isEqualTo("1 HEADERS");
+
+    client.addHeaders(1, createHeaders("/defer"), true);
+    client.sendFrames();
+
+    assertThat(client.readFrame()).containsAnyOf("STREAM_CLOSED", "PROTOCOL_ERROR");
+    assertThat(server.deferredResponses).isEmpty();
+  }
+
+  @Test
+  void closesTheConnectionAfterTooManySettings() throws Exception {
+    for (int count = 0; count < Http2MerchantConnection.MAX_SETTINGS_PER_PERIOD; count++) {
+      client.addFrame(Http2FrameTypes.SETTINGS, 0, 0, Unpooled.EMPTY_BUFFER);
+    }
+    client.sendFrames();
+
+    assertThat(client.readFrame()).endsWith("GOAWAY ENHANCE_YOUR_CALM");
+  }
+
+  @Test
+  void closesTheConnectionAfterTooManyResets() throws Exception {
+    for (int count = 0; count <= Http2ConnectionBuilder.MAX_RESETS_PER_PERIOD; count++) {
+      client.addHeaders(2 * count + 1, createHeaders("/echo"), false);
+      client.addFrame(Http2FrameTypes.RST_STREAM, 0, 2 * count + 1, Unpooled.copyInt(8));
+    }
+    client.sendFrames();
+
+    assertThat(client.readFrame()).endsWith("GOAWAY ENHANCE_YOUR_CALM");
+  }
+
+  @Test
+  void limitsTheStreamsOfAClientThatNeverAcknowledgesTheLimit() throws Exception {
+    int lastStreamId = 2 * HttpLimits.MAX_STREAMS_PER_CONNECTION + 1;
+    for (int streamId = 1; streamId <= lastStreamId; streamId += 2) {
+      client.addHeaders(streamId, createHeaders("/defer"), true);
+    }
+    client.sendFrames();
+
+    assertThat(client.readFrame()).isEqualTo(lastStreamId + " RESET REFUSED_STREAM");
+    assertThat(server.deferredResponses).hasSize(HttpLimits.MAX_STREAMS_PER_CONNECTION);
+  }
+
+  @Test
+  void servesAStreamInTransitAtTheFirstGoAway() throws Exception {
+    client.addHeaders(1, createHeaders("/echo"), true);
+    client.sendFrames();
+    assertThat(client.readFrame()).isEqualTo("1 HEADERS");
+    server.eventLoops.getFirst().execute(server.groups.getFirst()::closeConnections);
+    assertThat(client.readFrame()).isEqualTo(Integer.MAX_VALUE + " GOAWAY NO_ERROR");
+
+    client.addHeaders(3, createHeaders("/echo"), true);
+    client.sendFrames();
+
+    assertThat(List.of(client.readFrame(), client.readFrame(), client.readFrame()))
+        .containsExactly("3 HEADERS", "3 GOAWAY NO_ERROR", "closed");
+  }
+
+  private long countAllocatedBytes() throws Exception {
+    com.sun.management.ThreadMXBean threads =
+        (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    return server.eventLoops.getFirst().submit(threads::getCurrentThreadAllocatedBytes).get();
+  }
+}
