@@ -6,6 +6,7 @@ import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.security.CardKeyRing;
+import dev.lantern.common.security.Sha256;
 import dev.lantern.common.security.TlsContexts;
 import dev.lantern.common.warmup.ClassPreloader;
 import dev.lantern.common.warmup.WarmUpRunner;
@@ -22,7 +23,9 @@ import dev.lantern.replication.cluster.GatewayHost;
 import dev.lantern.replication.cluster.GatewayMode;
 import dev.lantern.replication.cluster.GatewayWitnessClient;
 import dev.lantern.replication.cluster.Lease;
+import dev.lantern.replication.cluster.LocalSettings;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.NodeSettings;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import java.nio.file.Path;
@@ -96,7 +99,7 @@ public final class GatewayProcess {
                 controlLoop.getNetwork(),
                 runtime.getTopology(),
                 runtime.getWorkerLoops(),
-                new WitnessHost()));
+                new WitnessHost(runtime)));
     metrics = new GatewayMetrics(runtime.getMetrics(), workers, witnessClient);
   }
 
@@ -212,6 +215,24 @@ public final class GatewayProcess {
   }
 
   private final class WitnessHost implements GatewayHost {
+    private final NodeRuntime runtime;
+    private final String hmacKeyCheckValue;
+
+    WitnessHost(NodeRuntime runtime) {
+      this.runtime = runtime;
+      this.hmacKeyCheckValue = Sha256.computeCheckValue(apiSettings.fingerprintKey());
+    }
+
+    @Override
+    public NodeSettings getSettings() {
+      ClusterConfiguration configuration = runtime.getConfiguration();
+      return LocalSettings.describeGateway(
+          LocalSettings.describeNode(runtime.getTopology(), configuration.acquirers()),
+          configuration.sandbox(),
+          hmacKeyCheckValue,
+          apiSettings.cardKeys().get().createSummary());
+    }
+
     @Override
     public void updateView(ClusterView view) {
       workers.forEach(worker -> worker.getLoop().execute(() -> worker.updateView(view)));

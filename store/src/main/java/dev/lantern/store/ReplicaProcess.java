@@ -2,8 +2,11 @@ package dev.lantern.store;
 
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
+import dev.lantern.replication.cluster.LocalSettings;
 import dev.lantern.replication.journal.FileDisk;
 import dev.lantern.replication.journal.Journal;
+import dev.lantern.replication.proto.AcquirerUsage;
+import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.shard.ReplicaNode;
 import dev.lantern.replication.shard.ReplicationSettings;
 import dev.lantern.replication.shard.StateMachineFactory;
@@ -11,9 +14,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +30,19 @@ public final class ReplicaProcess {
 
   /** Attaches a log replica to {@code runtime}. */
   public static void startLogReplica(NodeRuntime runtime) throws IOException {
-    startReplicas(runtime, null);
+    reportSettings(runtime, startReplicas(runtime, null), Map.of());
+  }
+
+  /** {@code usageByShard} is a live view, which the control loop reads. */
+  static void reportSettings(
+      NodeRuntime runtime, ReplicaNode node, Map<Integer, AcquirerUsage> usageByShard) {
+    Supplier<NodeSettings> source =
+        () ->
+            LocalSettings.describeNode(
+                    runtime.getTopology(), runtime.getConfiguration().acquirers())
+                .putAllUsageByShard(usageByShard)
+                .build();
+    runtime.getControlLoop().runAndWait(() -> node.setSettingsSource(source));
   }
 
   static ReplicaNode startReplicas(NodeRuntime runtime, @Nullable StateMachineFactory stateMachines)

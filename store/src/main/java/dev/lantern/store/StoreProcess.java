@@ -10,6 +10,7 @@ import dev.lantern.payments.merchants.SystemShard;
 import dev.lantern.payments.settlement.ShardSettlement;
 import dev.lantern.payments.shard.BulkReadQueue;
 import dev.lantern.payments.shard.PaymentShard;
+import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.shard.ReplicaNode;
 import dev.lantern.replication.shard.StateMachine;
 import dev.lantern.replication.storage.ShardStorage;
@@ -29,6 +30,7 @@ public final class StoreProcess {
   private final NodeRuntime runtime;
   private final StorageEngine storageEngine;
   private final Map<Scheduler, BulkReadQueue> bulkReadsByLoop = new ConcurrentHashMap<>();
+  private final Map<Integer, AcquirerUsage> usageByShard = new ConcurrentHashMap<>();
 
   private StoreProcess(NodeRuntime runtime, StorageEngine storageEngine) {
     this.runtime = runtime;
@@ -43,8 +45,9 @@ public final class StoreProcess {
         StoreProcess.class, PaymentShard.class, ReplicaNode.class, NodeRuntime.class);
     storageEngine.registerMetrics(runtime.getMetrics());
     runtime.addShutdownHook(storageEngine::close);
-    ReplicaNode node =
-        ReplicaProcess.startReplicas(runtime, new StoreProcess(runtime, storageEngine)::openShard);
+    StoreProcess process = new StoreProcess(runtime, storageEngine);
+    ReplicaNode node = ReplicaProcess.startReplicas(runtime, process::openShard);
+    ReplicaProcess.reportSettings(runtime, node, process.usageByShard);
     new BackupRoutes(runtime, node).addRoutes();
     RoleObserver roles = new RoleObserver();
     WarmUpRunner.startThread(
@@ -66,7 +69,8 @@ public final class StoreProcess {
             bulkReadsByLoop.computeIfAbsent(loop.scheduler(), BulkReadQueue::new),
             runtime.getTopology(),
             acquirers,
-            ShardSettlement.createLoader(loop.scheduler(), acquirers));
+            ShardSettlement.createLoader(loop.scheduler(), acquirers),
+            usageByShard);
     return PaymentShard.createStateMachine(shard, storage, environment);
   }
 }

@@ -1,6 +1,5 @@
 package dev.lantern.common.security;
 
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -14,8 +13,6 @@ import javax.crypto.SecretKey;
 public record CardKeyRing(int activeKeyId, Map<Integer, SecretKey> keysById) {
   /** The admin route on which a gateway reports its {@link Summary}. */
   public static final String ADMIN_PATH = "/v1/card-keys";
-
-  private static final int CHECK_VALUE_BYTES = 8;
 
   /** Identifies the keys without revealing them. A check value is a prefix of the key's SHA-256. */
   public record Summary(int activeKeyId, Map<Integer, String> checkValuesById) {}
@@ -38,12 +35,7 @@ public record CardKeyRing(int activeKeyId, Map<Integer, SecretKey> keysById) {
 
   public Summary createSummary() {
     Map<Integer, String> checkValuesById = new TreeMap<>();
-    keysById.forEach((keyId, key) -> checkValuesById.put(keyId, computeCheckValue(key)));
+    keysById.forEach((keyId, key) -> checkValuesById.put(keyId, Sha256.computeCheckValue(key)));
     return new Summary(activeKeyId, checkValuesById);
-  }
-
-  private static String computeCheckValue(SecretKey key) {
-    byte[] digest = Sha256.createDigest().digest(key.getEncoded());
-    return HexFormat.of().formatHex(digest, 0, CHECK_VALUE_BYTES);
   }
 }

@@ -86,6 +86,9 @@ record Submission(
           createError("charge_already_refunded", "The payment is already refunded in full.");
       case TOO_MANY_REFUNDS ->
           createError("refund_limit_exceeded", "The payment has the maximum number of refunds.");
+      case ACQUIRER_RETIRED ->
+          createError(
+              "charge_not_refundable", "The acquirer of this payment is no longer connected.");
       case NOT_REJECTED, UNRECOGNIZED -> ApiError.INTERNAL;
     };
   }

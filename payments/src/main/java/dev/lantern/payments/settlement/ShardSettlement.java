@@ -17,6 +17,7 @@ import dev.lantern.payments.resolution.VoidQueue;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.resolution.proto.VoidResult;
+import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.CheckTransactions;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
@@ -30,6 +31,7 @@ import dev.lantern.payments.shard.SettlementLeader;
 import dev.lantern.payments.shard.SettlementState;
 import dev.lantern.payments.shard.ShardLeader;
 import dev.lantern.payments.shard.ShardState;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -137,6 +139,20 @@ public final class ShardSettlement implements SettlementState {
   @Override
   public SettlementLeader startLeading(ShardLeader leader) {
     return new SettlementService(scheduler, profiles, this, leader);
+  }
+
+  @Override
+  public Collection<String> getKnownAcquirers() {
+    return batchesByAcquirer.keySet();
+  }
+
+  @Override
+  public boolean hasUnfinishedWork(String acquirer) {
+    ShardBatches batches = getBatches(acquirer);
+    return batches.getStage() != BatchStage.OPEN
+        || !shard.getLedger().getBatchTotals(acquirer, batches.getOldestBatchId()).isEmpty()
+        || exceptions.getOpenCounts().getOrDefault(acquirer, 0L) > 0
+        || voids.getEntries().stream().anyMatch(entry -> entry.getAcquirer().equals(acquirer));
   }
 
   ShardState getShardState() {

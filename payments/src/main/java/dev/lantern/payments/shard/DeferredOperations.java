@@ -34,6 +34,10 @@ public final class DeferredOperations {
     this.listener = listener;
   }
 
+  boolean containsAcquirer(String acquirer) {
+    return byteCountsByAcquirer.getOrDefault(acquirer, 0L) > 0;
+  }
+
   boolean isFull(String acquirer) {
     return byteCountsByAcquirer.getOrDefault(acquirer, 0L) >= MAX_BYTES;
   }

@@ -9,12 +9,14 @@ import dev.lantern.payments.proto.BeginIntentResponse;
 import dev.lantern.payments.proto.BeginIntentResponse.Status;
 import dev.lantern.payments.proto.IntentCommand;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.Rejection;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.shard.OperationTable.KeySlot;
 import dev.lantern.payments.shard.PaymentLifecycle.Admission;
 import dev.lantern.replication.cluster.ClusterFormat;
+import dev.lantern.replication.cluster.SettingsRules;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +109,7 @@ final class IntentService {
 
   private void serveNewKey(
       BeginIntent begin, long slot, Consumer<Message> responder, boolean isConfirmed) {
-    switch (state.getLifecycle().checkAdmission(begin.getOperation())) {
+    switch (checkAdmission(begin.getOperation())) {
       case Admission.Admitted(Operation admitted) -> {
         Status refusal = findRefusal(begin, admitted);
         if (refusal == null) {
@@ -126,6 +128,21 @@ final class IntentService {
       }
       case Admission.Busy() -> responder.accept(createRefusal(Status.PAYMENT_BUSY));
     }
+  }
+
+  private Admission checkAdmission(Operation request) {
+    Admission admission = state.getLifecycle().checkAdmission(request);
+    return admission instanceof Admission.Admitted(Operation admitted)
+            && admitted.getKind() == OperationKind.REFUND
+            && isRetired(admitted)
+        ? new Admission.Rejected(Rejection.ACQUIRER_RETIRED)
+        : admission;
+  }
+
+  /** An operation that was already accepted is still attempted wherever that is possible. */
+  private boolean isRetired(Operation request) {
+    return !Attempts.hasParent(request)
+        && SettingsRules.isRetired(leadership.getClusterView(), request.getAcquirer());
   }
 
   private @Nullable Status findRefusal(BeginIntent begin, Operation admitted) {
@@ -150,7 +167,7 @@ final class IntentService {
 
   private boolean isAcquirerAvailable(Operation request) {
     String acquirer = request.getAcquirer();
-    if (!settlement.isConfigured(acquirer)) {
+    if (!settlement.isConfigured(acquirer) || isRetired(request)) {
       return false;
     }
     if (isDeferrable(request)) {

@@ -10,12 +10,15 @@ import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.proto.GetAuditReport;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.proto.ShardImage;
+import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.shard.Leadership;
 import dev.lantern.replication.shard.StateMachine;
 import dev.lantern.replication.storage.CheckpointedStateMachine;
 import dev.lantern.replication.storage.ShardStorage;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,14 +26,30 @@ import org.jspecify.annotations.Nullable;
 public final class PaymentShard implements CheckpointedStateMachine.State {
   private static final int ACCOUNTS_PER_FLUSH = 128;
 
-  /** What the payment shards of one store loop have in common. */
+  /**
+   * What the payment shards of one store loop have in common.
+   *
+   * @param usageByShard where each leader publishes the acquirers that its shard needs
+   */
   public record Environment(
       Scheduler scheduler,
       Rpc rpc,
       BulkReadQueue bulkReads,
       Topology topology,
       List<AcquirerProfile> acquirers,
-      SettlementState.Loader settlementLoader) {}
+      SettlementState.Loader settlementLoader,
+      Map<Integer, AcquirerUsage> usageByShard) {
+    /** Creates an environment whose acquirer usage nobody reads. */
+    public Environment(
+        Scheduler scheduler,
+        Rpc rpc,
+        BulkReadQueue bulkReads,
+        Topology topology,
+        List<AcquirerProfile> acquirers,
+        SettlementState.Loader settlementLoader) {
+      this(scheduler, rpc, bulkReads, topology, acquirers, settlementLoader, new HashMap<>());
+    }
+  }
 
   private final Environment environment;
   private final AppliedState state;

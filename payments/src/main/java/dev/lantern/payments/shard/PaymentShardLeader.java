@@ -47,6 +47,7 @@ final class PaymentShardLeader implements ShardLeader {
   private final InDoubtTracker inDoubtTracker;
   private final OutcomeService outcomes;
   private final AuthorizationExpirer expirer;
+  private final AcquirerUsageTracker usageTracker;
   private Cancellable sweepTimer;
   private boolean hasSkippedSequences;
   private boolean isStopped;
@@ -77,6 +78,7 @@ final class PaymentShardLeader implements ShardLeader {
     this.outcomes =
         new OutcomeService(state.getOperations(), leadership, proposer, inDoubtTracker, intents);
     this.expirer = new AuthorizationExpirer(scheduler, state, leadership, proposer);
+    this.usageTracker = new AcquirerUsageTracker(state, environment);
     this.sweepTimer = scheduler.schedule(0, this::sweepOperations);
     leadership.registerHandler(BeginIntent.getDefaultInstance(), intents::handleBeginIntent);
     leadership.registerHandler(RecordOutcome.getDefaultInstance(), outcomes::handleRecordOutcome);
@@ -121,6 +123,7 @@ final class PaymentShardLeader implements ShardLeader {
     isStopped = true;
     sweepTimer.cancel();
     expirer.stop();
+    usageTracker.stop();
     settlement.stop();
   }
 
@@ -200,5 +203,6 @@ final class PaymentShardLeader implements ShardLeader {
           ShardCommand.newBuilder().setSkippedSequenceCount(count), unused -> {});
     }
     inDoubtTracker.sweepOperations(scheduler.getMonotonicNanos());
+    usageTracker.publishUsage();
   }
 }

@@ -1,6 +1,7 @@
 package dev.lantern.payments.shard;
 
 import com.google.protobuf.Message;
+import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.EventBatch;
@@ -84,9 +85,14 @@ final class QueryService {
       return state.getOperations().probeKey(hash, merchant, query.getIdempotencyKey()).operation();
     }
     Operation operation = state.findOperation(query.getReference());
-    return operation != null && (merchant == 0 || merchant == operation.getMerchant())
+    return operation != null && (merchant == 0 || isVisibleTo(merchant, operation))
         ? operation
         : null;
+  }
+
+  /** A further attempt of a capture or refund is no object of the merchant API. */
+  private static boolean isVisibleTo(int merchant, Operation operation) {
+    return merchant == operation.getMerchant() && !Attempts.hasParent(operation);
   }
 
   /** Returns whether no later journal entry can change what {@code query} reads. */
@@ -118,6 +124,12 @@ final class QueryService {
         isEvent
             ? state.getLifecycle().createResultView(operation)
             : state.getLifecycle().createCurrentView(operation);
-    return view.toBuilder().setIsSettled(state.getLedger().hasSettled(operation)).build();
+    // A deferred capture or refund is posted by the attempt that decided it.
+    long postedReference = Attempts.getAttemptReference(operation);
+    Operation posted =
+        postedReference == operation.getReference()
+            ? operation
+            : state.getOperations().getOperation(postedReference);
+    return view.toBuilder().setIsSettled(state.getLedger().hasSettled(posted)).build();
   }
 }

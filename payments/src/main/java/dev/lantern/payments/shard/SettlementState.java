@@ -3,6 +3,8 @@ package dev.lantern.payments.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.payments.proto.Operation;
+import java.util.Collection;
+import java.util.List;
 
 /**
  * The replicated state of voids and batches in one payment shard. Every replica calls these methods
@@ -36,6 +38,16 @@ public interface SettlementState {
    * one that arrived after another outcome. The same transaction can be reported repeatedly.
    */
   void recordStrayApproval(Operation operation, long transactionId);
+
+  /** Returns, in a fixed order, every acquirer at which the shard has had a payment. */
+  default Collection<String> getKnownAcquirers() {
+    return List.of();
+  }
+
+  /** Returns whether {@code acquirer} has an unsettled approval, a void or an open exception. */
+  default boolean hasUnfinishedWork(String acquirer) {
+    return false;
+  }
 
   /** Starts the components that run only on the leader. */
   SettlementLeader startLeading(ShardLeader leader);

@@ -1,6 +1,7 @@
 package dev.lantern.replication.cluster;
 
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.NodeSettings;
 import java.util.List;
 
 /** The gateway as its {@link GatewayWitnessClient} sees it. Called on the control loop. */
@@ -19,4 +20,11 @@ public interface GatewayHost {
 
   /** Returns the operations that this gateway has admitted and whose outcome is not committed. */
   int getInFlightCount();
+
+  /**
+   * Returns the keys and settings in use, or the default instance if they are not to be checked.
+   */
+  default NodeSettings getSettings() {
+    return NodeSettings.getDefaultInstance();
+  }
 }

@@ -10,6 +10,9 @@ public enum GatewayMode {
   OUTGOING,
   /** Its site expects to receive a lease: it holds the request for a few seconds (E3). */
   INCOMING,
-  /** It refuses the request: its site is the standby, is deposed or cannot reach the witnesses. */
+  /**
+   * It refuses the request: its site is the standby, is deposed or cannot reach the witnesses, or
+   * its settings are wrong.
+   */
   STANDBY
 }

@@ -75,6 +75,7 @@ public final class GatewayWitnessClient {
     this.site = topology.getNode(node).location();
     this.lease = new Lease(scheduler::getMonotonicNanos);
     this.link = new WitnessLink(scheduler, network, topology, this::handleView, this::addShare);
+    link.getSettings().setSource(host::getSettings);
     network.register(
         StoreProbeResponse.getDefaultInstance(),
         (source, _) -> storeResponses.recordResponse(source.node()));
@@ -145,6 +146,9 @@ public final class GatewayWitnessClient {
         lease.release();
       }
     }
+    if (link.getSettings().hasConflict()) {
+      lease.release();
+    }
     hasStoppedAdmitting = false;
     if (view.getIsTakeoverPending() && !isTakeoverPending) {
       pendingTakeoverEndNanos = scheduler.getMonotonicNanos() + PENDING_TAKEOVER_TIMEOUT_NANOS;
@@ -169,7 +173,7 @@ public final class GatewayWitnessClient {
 
   private void addShare(String witness, NodeReportResponse response) {
     long epoch = response.getGrantedEpoch();
-    if (epoch <= revokedEpoch || epoch < shareEpoch) {
+    if (epoch <= revokedEpoch || epoch < shareEpoch || link.getSettings().hasConflict()) {
       return;
     }
     if (epoch > shareEpoch) {
@@ -210,6 +214,9 @@ public final class GatewayWitnessClient {
   }
 
   private GatewayMode selectMode(ClusterView view) {
+    if (link.getSettings().hasConflict()) {
+      return GatewayMode.STANDBY;
+    }
     EpochPhase phase = view.getPhase();
     boolean expectsTakeover =
         isTakeoverPending && scheduler.getMonotonicNanos() - pendingTakeoverEndNanos < 0;

@@ -6,6 +6,7 @@ import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.MembershipChange;
 import dev.lantern.replication.proto.NodeReport;
+import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.StoreProbe;
 import dev.lantern.replication.proto.StoreProbeResponse;
 import dev.lantern.replication.proto.StoreReport;
@@ -39,6 +40,11 @@ public final class StoreWitnessClient {
     scheduler.schedulePeriodically(
         WitnessLink.REPORT_PERIOD_NANOS,
         () -> link.sendReport(NodeReport.newBuilder().setStore(reportSupplier.get())));
+  }
+
+  /** Starts to check {@code source}'s settings against the cluster's. */
+  public void setSettingsSource(Supplier<NodeSettings> source) {
+    link.getSettings().setSource(source);
   }
 
   /**

@@ -34,6 +34,7 @@ final class WitnessLink {
   private final long incarnation;
   private final Consumer<ClusterView> onView;
   private final ResponseTracker responses = new ResponseTracker(MAX_UNANSWERED_PERIODS);
+  private final SettingsMonitor settings;
   private ClusterView view = ClusterView.getDefaultInstance();
 
   /** {@code onResponse} receives (witness, response) for this incarnation's reports only. */
@@ -48,6 +49,7 @@ final class WitnessLink {
     this.witnesses = topology.getNodes(Role.WITNESS).stream().map(Topology.Node::name).toList();
     this.incarnation = scheduler.getRandom().nextLong();
     this.onView = onView;
+    this.settings = new SettingsMonitor(topology.getNode(network.getLocalAddress().node()).role());
     network.register(ViewUpdate.getDefaultInstance(), (_, update) -> applyUpdate(update));
     network.register(
         NodeReportResponse.getDefaultInstance(),
@@ -67,6 +69,10 @@ final class WitnessLink {
     return view;
   }
 
+  SettingsMonitor getSettings() {
+    return settings;
+  }
+
   int getMajorityCount() {
     return witnesses.size() / 2 + 1;
   }
@@ -77,6 +83,7 @@ final class WitnessLink {
 
   /** Adds the common fields to {@code report} and sends it. */
   void sendReport(NodeReport.Builder report) {
+    settings.completeReport(report);
     broadcastMessage(
         report
             .setNode(network.getLocalAddress().node())
@@ -114,6 +121,7 @@ final class WitnessLink {
     update.getView().getShardsList().forEach(shard -> shards.put(shard.getShard(), shard));
     view = update.getView().toBuilder().clearShards().addAllShards(shards.values()).build();
     network.requirePeerFormat(view.getFormatVersion());
+    settings.updateCluster(view.getSettings());
     onView.accept(view);
   }
 }

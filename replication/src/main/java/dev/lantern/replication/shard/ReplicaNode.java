@@ -9,11 +9,13 @@ import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.MembershipChange;
+import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.StoreReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A store or log replica without its I/O: what the real process and the simulator both run. */
@@ -78,6 +80,13 @@ public final class ReplicaNode {
       worker.scheduler().execute(host::start);
     }
     controlScheduler.schedulePeriodically(PROBE_PERIOD_NANOS, journal::probeDisk);
+  }
+
+  /**
+   * Starts to check {@code source}'s settings against the cluster's. Called on the control loop.
+   */
+  public void setSettingsSource(Supplier<NodeSettings> source) {
+    witness.setSettingsSource(source);
   }
 
   /** Returns the node's current state. May be called from any thread. */

@@ -27,7 +27,7 @@ final class ClusterController {
   private final TakeoverDetector detector;
   private final EpochPolicy epochs;
   private final OperatorCommands commands;
-  private final GatewayRoster roster;
+  private final GatewayMembership gateways;
   private long nextPlacementMillis;
 
   ClusterController(
@@ -41,7 +41,7 @@ final class ClusterController {
     this.detector = new TakeoverDetector(health, selector, leaders, timings);
     this.epochs = new EpochPolicy(health, detector, leaders, eventLog);
     this.commands = new OperatorCommands(topology, health, selector, epochs);
-    this.roster = new GatewayRoster(health);
+    this.gateways = new GatewayMembership(health);
   }
 
   void observeCluster(ClusterView view) {
@@ -89,7 +89,7 @@ final class ClusterController {
       new ReplicaPlacement(topology, next, Location.A, eventLog).advancePlacement();
       new ReplicaPlacement(topology, next, Location.B, eventLog).advancePlacement();
     }
-    roster.updateGateways(view);
+    gateways.updateGateways(view);
   }
 
   CommandResult applyCommand(

@@ -124,6 +124,9 @@ final class NodeHealth {
     if (getDiskCondition() == NodeCondition.FAILED) {
       return Optional.of("has a stalled disk");
     }
+    if (!report.getSettingsConflict().isEmpty()) {
+      return Optional.of(report.getSettingsConflict());
+    }
     return missesWitnessResponses()
         ? Optional.of("receives no responses from the witnesses")
         : Optional.empty();

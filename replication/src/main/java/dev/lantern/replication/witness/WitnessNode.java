@@ -52,6 +52,7 @@ public final class WitnessNode {
   private final ClusterController controller;
   private final LeaseGrantor grantor;
   private final ClockQuorum clocks;
+  private final SettingsPolicy settings;
   private final ViewPublisher publisher;
   private final WitnessGroup group;
   private final Map<Integer, MembershipChange> queuedChangesByShard = new TreeMap<>();
@@ -84,6 +85,7 @@ public final class WitnessNode {
     this.controller = new ClusterController(topology, health, timings, eventLog);
     this.grantor = new LeaseGrantor(scheduler, topology, network.getLocalAddress().node(), timings);
     this.clocks = new ClockQuorum(scheduler, topology, network.getLocalAddress().node());
+    this.settings = new SettingsPolicy(topology, health);
     this.publisher = new ViewPublisher(scheduler, network, topology);
     this.group = new WitnessGroup(scheduler, network, peers, disk, this::handleCommit);
     this.lastTickNanos = scheduler.getMonotonicNanos();
@@ -204,6 +206,7 @@ public final class WitnessNode {
     }
     health.recordReport(report);
     clocks.recordReport(report);
+    settings.recordReport(report);
     if (!isRelayed && state.hasView()) {
       NodeReportResponse response = grantor.respondToReport(report, state.getView());
       network.send(
@@ -259,6 +262,7 @@ public final class WitnessNode {
     if (usesHealth) {
       controller.applyPolicies(next, scheduler.getWallClockMillis());
       applyCommands(next);
+      settings.updateSettings(next.getViewBuilder());
       if (new FormatUpgrade(topology, health).raiseVersion(next.getViewBuilder())) {
         eventLog.accept("Every node runs this release: formatVersion=" + ClusterFormat.CURRENT);
       }

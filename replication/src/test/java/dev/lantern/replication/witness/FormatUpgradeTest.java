@@ -55,7 +55,7 @@ final class FormatUpgradeTest {
         .hasSize(nodes.size() - 1)
         .allMatch(node -> node.fault() == null);
     cluster.topology.updateNodes(nodes);
-    assertThat(findFault("b-gateway-2")).isEqualTo("sends no reports");
+    assertThat(cluster.findFault("b-gateway-2")).isEqualTo("sends no reports");
   }
 
   @Test
@@ -70,15 +70,7 @@ final class FormatUpgradeTest {
 
     assertThat(cluster.getView().getFormatVersion()).isEqualTo(ClusterFormat.CURRENT);
     assertThat(cluster.getGateway("a-gateway-1").client.isReady()).isFalse();
-    assertThat(findFault("a-gateway-1")).contains("older release");
-  }
-
-  private String findFault(String name) {
-    return cluster.getStatus().nodes().stream()
-        .filter(node -> node.name().equals(name))
-        .map(node -> String.valueOf(node.fault()))
-        .findFirst()
-        .orElseThrow();
+    assertThat(cluster.findFault("a-gateway-1")).contains("older release");
   }
 
   private void startOldCluster(String oldNodePrefix) {

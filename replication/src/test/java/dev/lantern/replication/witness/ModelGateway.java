@@ -4,6 +4,7 @@ import dev.lantern.replication.cluster.GatewayHost;
 import dev.lantern.replication.cluster.GatewayMode;
 import dev.lantern.replication.cluster.GatewayWitnessClient;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.testkit.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,12 @@ final class ModelGateway implements GatewayHost {
   public long getMerchantRequestCount() {
     requestCount += receivesRequests ? requestsPerReport : 0;
     return requestCount;
+  }
+
+  @Override
+  public NodeSettings getSettings() {
+    return cluster.settingsByNode.getOrDefault(
+        process.getNetwork(0).getLocalAddress().node(), NodeSettings.getDefaultInstance());
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.MembershipChange;
+import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.ReplicaRole;
 import dev.lantern.replication.proto.ShardConfiguration;
@@ -54,6 +55,7 @@ final class ModelStore {
     this.client =
         new StoreWitnessClient(
             process, process.getNetwork(0), cluster.topology, this::createReport, this::updateView);
+    client.setSettingsSource(this::getSettings);
     process.schedulePeriodically(
         TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS),
         () -> view.getShardsList().stream().filter(this::isAppointed).forEach(this::leadShard));
@@ -63,6 +65,18 @@ final class ModelStore {
     cluster.checker.recordView(next);
     view = next;
     stallMillisByShard.keySet().removeIf(shard -> !isAppointed(next.getShards(shard)));
+  }
+
+  private NodeSettings getSettings() {
+    NodeSettings settings = cluster.settingsByNode.get(member.getNode());
+    if (settings == null) {
+      return NodeSettings.getDefaultInstance();
+    }
+    NodeSettings.Builder builder = settings.toBuilder();
+    view.getShardsList().stream()
+        .filter(this::isAppointed)
+        .forEach(shard -> builder.putUsageByShard(shard.getShard(), cluster.acquirerUsage));
+    return builder.build();
   }
 
   private boolean isAppointed(ShardConfiguration shard) {

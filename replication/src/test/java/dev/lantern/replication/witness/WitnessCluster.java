@@ -8,7 +8,9 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.cluster.Lease;
+import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.replication.proto.OperatorCommand;
 import dev.lantern.testkit.SimulatedProcess;
@@ -39,6 +41,12 @@ final class WitnessCluster {
 
   /** The nodes whose reports arrive as release 0.1.0 sends them. */
   final Set<String> oldReleaseNodes = new HashSet<>();
+
+  /** What each node runs with. A node without an entry reports no settings. */
+  final Map<String, NodeSettings> settingsByNode = new HashMap<>();
+
+  /** What every shard leader reports. */
+  AcquirerUsage acquirerUsage = AcquirerUsage.getDefaultInstance();
 
   double lossProbability;
   double delayProbability;
@@ -167,6 +175,15 @@ final class WitnessCluster {
 
   ClusterStatus getStatus() {
     return getWitness(getLeader()).findStatus().orElseThrow();
+  }
+
+  /** Returns why {@code name} counts as failed, or an empty string. */
+  String findFault(String name) {
+    return getStatus().nodes().stream()
+        .filter(node -> node.name().equals(name))
+        .map(node -> Objects.requireNonNullElse(node.fault(), ""))
+        .findFirst()
+        .orElseThrow();
   }
 
   long sumTerms() {

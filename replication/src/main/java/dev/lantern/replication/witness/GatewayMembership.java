@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
  * Lists the active site's gateways in the view. A gateway is isolated when it persistently reaches
  * fewer shard leaders than its best peer, so a store that is dead for all drains none of them (E3).
  */
-final class GatewayRoster {
+final class GatewayMembership {
   /** Gateways notice a dead store up to a few probe periods apart. */
   private static final long ISOLATION_CONFIRMATION_MILLIS = 400;
 
@@ -21,7 +21,7 @@ final class GatewayRoster {
   private final AcquirerExclusions acquirerExclusions;
   private final Map<String, Long> isolationStartMillisByGateway = new HashMap<>();
 
-  GatewayRoster(ClusterHealth health) {
+  GatewayMembership(ClusterHealth health) {
     this.health = health;
     this.acquirerExclusions =
         new AcquirerExclusions(gateway ->

@@ -1,0 +1,106 @@
+package dev.lantern.replication.witness;
+
+import dev.lantern.common.runtime.Role;
+import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.SettingsRules;
+import dev.lantern.replication.proto.AcquirerIdentity;
+import dev.lantern.replication.proto.AcquirerUsage;
+import dev.lantern.replication.proto.ClusterAcquirer;
+import dev.lantern.replication.proto.ClusterAcquirer.State;
+import dev.lantern.replication.proto.ClusterSettings;
+import dev.lantern.replication.proto.NodeSettings;
+import dev.lantern.replication.proto.ShardConfiguration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * One decision on which acquirers every gateway and store must have. An acquirer counts only once
+ * all running ones have it, so it can be added node by node.
+ */
+final class AcquirerPolicy {
+  private final List<NodeSettings> nodes;
+  private final Set<String> ledgerAcquirers = new TreeSet<>();
+  private final boolean hasGateway;
+  private boolean isEveryShardExamined = true;
+
+  AcquirerPolicy(List<ShardConfiguration> shards, List<SettingsPolicy.Voter> voters) {
+    this.nodes =
+        voters.stream()
+            .filter(voter -> voter.node().role() != Role.LOG_REPLICA)
+            .map(SettingsPolicy.Voter::settings)
+            .toList();
+    this.hasGateway = voters.stream().anyMatch(voter -> voter.node().role() == Role.GATEWAY);
+    for (ShardConfiguration shard : shards.subList(Topology.SYSTEM_SHARD + 1, shards.size())) {
+      Optional<AcquirerUsage> usage =
+          voters.stream()
+              .filter(voter -> voter.node().name().equals(shard.getLeader().getNode()))
+              .findFirst()
+              .map(leader -> leader.settings().getUsageByShardMap().get(shard.getShard()));
+      usage.ifPresent(found -> ledgerAcquirers.addAll(found.getAcquirersList()));
+      isEveryShardExamined &= usage.isPresent();
+    }
+  }
+
+  void updateAcquirers(ClusterSettings.Builder settings) {
+    Map<String, ClusterAcquirer> entriesByName = new TreeMap<>();
+    settings.getAcquirersList().forEach(it -> entriesByName.put(it.getIdentity().getName(), it));
+    entriesByName.replaceAll((_, entry) -> updateEntry(entry));
+    Set<String> newNames = new TreeSet<>(ledgerAcquirers);
+    nodes.forEach(node -> node.getAcquirersList().forEach(it -> newNames.add(it.getName())));
+    newNames.removeAll(entriesByName.keySet());
+    for (String name : newNames) {
+      findNewIdentity(name)
+          .ifPresent(identity -> entriesByName.put(name, createEntry(identity, State.IN_USE)));
+    }
+    settings.clearAcquirers().addAllAcquirers(entriesByName.values());
+  }
+
+  private Optional<AcquirerIdentity> findNewIdentity(String name) {
+    AcquirerIdentity nameOnly = AcquirerIdentity.newBuilder().setName(name).build();
+    boolean isOnlyInLedger =
+        nodes.stream().noneMatch(it -> SettingsRules.hasAcquirer(it, nameOnly));
+    return isOnlyInLedger ? Optional.of(nameOnly) : findCommonIdentity(name);
+  }
+
+  private ClusterAcquirer updateEntry(ClusterAcquirer entry) {
+    AcquirerIdentity identity = entry.getIdentity();
+    Optional<AcquirerIdentity> common = findCommonIdentity(identity.getName());
+    if (entry.getState() == State.RETIRED) {
+      return common
+          .map(it -> createEntry(it, isUsed(it) ? State.IN_USE : State.IDLE))
+          .orElse(entry);
+    }
+    boolean isOnEveryNode = nodes.stream().allMatch(it -> SettingsRules.hasAcquirer(it, identity));
+    State state = entry.getState();
+    if (isUsed(identity)) {
+      state = State.IN_USE;
+    } else if (isEveryShardExamined) {
+      state = isOnEveryNode ? State.IDLE : State.RETIRED;
+    }
+    return createEntry(isOnEveryNode ? common.orElse(identity) : identity, state);
+  }
+
+  private boolean isUsed(AcquirerIdentity identity) {
+    return ledgerAcquirers.contains(identity.getName())
+        || nodes.stream()
+            .filter(node -> node.getRoutedAcquirersList().contains(identity.getName()))
+            .anyMatch(node -> SettingsRules.hasAcquirer(node, identity));
+  }
+
+  /** The first few nodes of a cluster that is starting do not speak for it. */
+  private Optional<AcquirerIdentity> findCommonIdentity(String name) {
+    List<Optional<AcquirerIdentity>> identities =
+        nodes.stream().map(node -> SettingsRules.findAcquirer(node, name)).distinct().toList();
+    return hasGateway && isEveryShardExamined && identities.size() == 1
+        ? identities.getFirst()
+        : Optional.empty();
+  }
+
+  private static ClusterAcquirer createEntry(AcquirerIdentity identity, State state) {
+    return ClusterAcquirer.newBuilder().setIdentity(identity).setState(state).build();
+  }
+}

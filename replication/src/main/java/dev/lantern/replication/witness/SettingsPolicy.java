@@ -1,0 +1,163 @@
+package dev.lantern.replication.witness;
+
+import dev.lantern.common.runtime.Role;
+import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.proto.ClusterSettings;
+import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.NodeReport;
+import dev.lantern.replication.proto.NodeSettings;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Derives the cluster's settings from those of the running nodes. A value follows the majority
+ * until stored data can depend on it, and is permanent from then on, so that a wrong file that is
+ * rolled out stops the first node and never becomes the cluster's.
+ */
+final class SettingsPolicy {
+  /** Without a majority of the configured nodes, the time that the others get to start. */
+  private static final long START_GRACE_MILLIS = 5_000;
+
+  /** One running node. */
+  record Voter(Topology.Node node, NodeSettings settings) {}
+
+  private record Ballot(long incarnation, NodeSettings settings) {}
+
+  private final Topology topology;
+  private final ClusterHealth health;
+  private final Map<String, Ballot> ballotsByNode = new HashMap<>();
+
+  SettingsPolicy(Topology topology, ClusterHealth health) {
+    this.topology = topology;
+    this.health = health;
+  }
+
+  /** Follows {@link ClusterHealth#recordReport}, and ignores a report that it found outdated. */
+  void recordReport(NodeReport report) {
+    if (report.hasSettings() && health.getNode(report.getNode()).getReport().equals(report)) {
+      ballotsByNode.put(
+          report.getNode(), new Ballot(report.getIncarnation(), report.getSettings()));
+    }
+  }
+
+  /** Changes nothing while the settings of a running node are unknown, as for release 0.1.0. */
+  void updateSettings(ClusterView.Builder next) {
+    List<Voter> voters = new ArrayList<>();
+    for (Topology.Node node : topology.getNodes()) {
+      if (health.getProcessCondition(node.name()) != NodeCondition.FAILED) {
+        Ballot ballot = ballotsByNode.get(node.name());
+        if (ballot == null
+            || ballot.incarnation() != health.getNode(node.name()).getReport().getIncarnation()) {
+          return;
+        }
+        voters.add(new Voter(node, ballot.settings()));
+      }
+    }
+    if (!voters.isEmpty()) {
+      ClusterSettings.Builder settings = next.getSettings().toBuilder();
+      updateGatewayValues(settings, voters, next.getActiveSite());
+      updateWorkerCounts(settings, voters, next.getActiveSite());
+      new AcquirerPolicy(next.getShardsList(), voters).updateAcquirers(settings);
+      next.setSettings(settings);
+    }
+  }
+
+  private void updateGatewayValues(
+      ClusterSettings.Builder settings, List<Voter> voters, String activeSite) {
+    Electorate gateways = createElectorate(voters, role -> role == Role.GATEWAY, activeSite);
+    TreeSet<String> names = new TreeSet<>();
+    gateways
+        .voters()
+        .forEach(voter -> names.addAll(voter.settings().getGatewayValuesMap().keySet()));
+    settings.getPermanentNamesList().forEach(names::remove);
+    for (String name : names) {
+      gateways
+          .electValue(local -> Optional.ofNullable(local.getGatewayValuesMap().get(name)))
+          .ifPresent(value -> settings.putGatewayValues(name, value));
+      String value = settings.getGatewayValuesOrDefault(name, "");
+      List<Voter> users =
+          gateways.voters().stream()
+              .filter(voter -> voter.settings().getActiveNamesList().contains(name))
+              .filter(voter -> value.equals(voter.settings().getGatewayValuesMap().get(name)))
+              .toList();
+      if (gateways.isConfiguredMajority(users) || users.stream().anyMatch(this::hasServed)) {
+        settings.addPermanentNames(name);
+      }
+    }
+  }
+
+  private void updateWorkerCounts(
+      ClusterSettings.Builder settings, List<Voter> voters, String activeSite) {
+    Electorate nodes = createElectorate(voters, role -> role != Role.WITNESS, activeSite);
+    Map<String, Integer> counts = new TreeMap<>();
+    for (Topology.Node node : topology.getNodes()) {
+      String name = node.name();
+      nodes
+          .electValue(local -> Optional.ofNullable(local.getWorkerCountsMap().get(name)))
+          .or(() -> Optional.ofNullable(settings.getWorkerCountsMap().get(name)))
+          .ifPresent(count -> counts.put(name, count));
+    }
+    settings.clearWorkerCounts().putAllWorkerCounts(counts);
+  }
+
+  private boolean hasServed(Voter gateway) {
+    NodeReport report = health.getNode(gateway.node().name()).getReport();
+    return report.getSettingsConflict().isEmpty()
+        && report.getGateway().getMerchantRequestCount() > 0;
+  }
+
+  private Electorate createElectorate(
+      List<Voter> voters, Predicate<Role> roles, String activeSite) {
+    List<Voter> members = voters.stream().filter(voter -> roles.test(voter.node().role())).toList();
+    long lastStartMillis =
+        members.stream()
+            .mapToLong(voter -> health.getNode(voter.node().name()).getFailureMillis())
+            .max()
+            .orElse(0);
+    return new Electorate(
+        members,
+        topology.getNodes().stream().filter(node -> roles.test(node.role())).count(),
+        health.getNowMillis() - lastStartMillis >= START_GRACE_MILLIS,
+        activeSite);
+  }
+
+  private record Electorate(
+      List<Voter> voters, long configuredCount, boolean hasGraceEnded, String activeSite) {
+    /**
+     * Returns the value of more than half of the voters, or of half if they outnumber the rest in
+     * the active site.
+     */
+    <T> Optional<T> electValue(Function<NodeSettings, Optional<T>> reader) {
+      Map<Optional<T>, List<Voter>> votersByValue =
+          voters.stream().collect(Collectors.groupingBy(voter -> reader.apply(voter.settings())));
+      return votersByValue.entrySet().stream()
+          .filter(entry -> isElected(entry.getValue()))
+          .flatMap(entry -> entry.getKey().stream())
+          .findAny();
+    }
+
+    boolean isConfiguredMajority(List<Voter> group) {
+      return 2L * group.size() > configuredCount;
+    }
+
+    private boolean isElected(List<Voter> group) {
+      boolean winsTie = 2 * countActive(group) > countActive(voters);
+      boolean isMajority = 2 * group.size() + (winsTie ? 1 : 0) > voters.size();
+      return isConfiguredMajority(group) || (hasGraceEnded && isMajority);
+    }
+
+    private long countActive(List<Voter> group) {
+      return group.stream()
+          .filter(it -> it.node().location().getLabel().equals(activeSite))
+          .count();
+    }
+  }
+}
