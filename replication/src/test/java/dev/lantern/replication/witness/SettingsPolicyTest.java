@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 final class SettingsPolicyTest {
   private static final String GATEWAY = "a-gateway-1";
@@ -95,21 +94,29 @@ final class SettingsPolicyTest {
     assertThat(cluster.holdsLease("a") || cluster.holdsLease("b")).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {GATEWAY, "b-gateway"})
-  void followsTheMajorityOrTheActiveSiteOfANewCluster(String prefix) {
-    changeSettings(prefix, OTHER_HMAC_KEY);
+  @Test
+  void followsTheMajorityOfANewClusterWhoseFirstGatewayDiffers() {
+    changeSettings(GATEWAY, OTHER_HMAC_KEY);
     cluster.startNodes("witness");
-    cluster.startNodes(prefix);
+    cluster.startNodes(GATEWAY);
     cluster.runFor(8_000);
 
     cluster.findNodes("").stream()
         .filter(node -> !cluster.isRunning(node))
         .forEach(cluster::startNodes);
-    cluster.runFor(8_000);
+    cluster.runFor(2_000);
 
-    assertThat(listGateways().stream().filter(node -> !cluster.findFault(node).isEmpty()))
-        .containsExactlyElementsOf(cluster.findNodes(prefix));
+    assertThat(listFailedGateways()).containsExactly(GATEWAY);
+  }
+
+  @Test
+  void followsTheActiveSiteOfANewClusterWhoseSitesDiffer() {
+    changeSettings("b-gateway", OTHER_HMAC_KEY);
+
+    startCluster();
+    cluster.runFor(5_000);
+
+    assertThat(listFailedGateways()).containsExactly("b-gateway-1", "b-gateway-2");
   }
 
   @Test
@@ -233,6 +240,10 @@ final class SettingsPolicyTest {
 
   private void assertNoFault() {
     assertThat(cluster.getStatus().nodes()).allMatch(node -> node.fault() == null);
+  }
+
+  private List<String> listFailedGateways() {
+    return listGateways().stream().filter(node -> !cluster.findFault(node).isEmpty()).toList();
   }
 
   private List<String> listGateways() {
