@@ -1,5 +1,6 @@
 package dev.lantern.simulation;
 
+import static dev.lantern.simulation.RecoveryScenarios.countMostCallsInASecond;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.AUTHORIZE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REVERSE;
@@ -61,7 +62,27 @@ class ResolutionTest {
   }
 
   @Test
-  void needsNoInquiryWhenOnlyTheDatabaseIsCut() {
+void voidsNoApprovalForItsAgeAfterSeveralTakeovers() {
+SettlementFixture fixture = new SettlementFixture(AcquirerContract.F, 1);
+for (Location site : List.of(Location.A, Location.B, Location.A, Location.B)) {
+fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+IntStream.range(0, 3_300).forEach(_ -> fixture.submitPayment());
+fixture.runFor(Duration.ofSeconds(1));
+fixture.applyToSite(site, Machine::kill);
+fixture.runFor(Duration.ofSeconds(2));
+fixture.acquirer.setMode(Mode.NORMAL);
+fixture.runFor(Duration.ofSeconds(5));
+assertThat(fixture.cluster.getView().getActiveSite()).isEqualTo(site.getOtherSite().getLabel());
+fixture.applyToSite(site, Machine::start);
+fixture.runFor(Duration.ofSeconds(20));
+}
+
+fixture.waitUntilResolved(FINAL_ANSWER_TIMEOUT);
+
+assertThat(fixture.readOutcomes()).containsOnly(Outcome.APPROVED, Outcome.DECLINED);
+}
+
+@Test void needsNoInquiryWhenOnlyTheDatabaseIsCut() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
     fixture.startPayments(1_000);
     fixture.cluster.getNetwork().addCut((from, to) -> isStoreOfA(from) || isStoreOfA(to));
@@ -221,13 +242,4 @@ class ResolutionTest {
     return fixture.acquirer.getTransactions().stream().filter(ModelTransaction::isLive).toList();
   }
 
-  private static long countMostCallsInASecond(List<SentCall> calls) {
-    return IntStream.range(0, calls.size())
-        .mapToLong(first ->
-            calls.subList(first, calls.size()).stream()
-                .takeWhile(call -> call.timeMs() < calls.get(first).timeMs() + 1_000)
-                .count())
-        .max()
-        .orElse(0);
-  }
 }
