@@ -1,9 +1,9 @@
 package dev.lantern.simulation;
 
-import static dev.lantern.simulation.RecoveryScenarios.countMostCallsInASecond;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.AUTHORIZE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REVERSE;
+import static dev.lantern.simulation.RecoveryScenarios.countMostCallsInASecond;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.config.AcquirerProfile.Recovery;
@@ -16,7 +16,6 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.settlement.CutoffSchedule;
 import dev.lantern.payments.settlement.proto.BatchStatus;
-import dev.lantern.simulation.SettlementFixture.SentCall;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import dev.lantern.simulation.machine.Machine;
@@ -62,27 +61,29 @@ class ResolutionTest {
   }
 
   @Test
-void voidsNoApprovalForItsAgeAfterSeveralTakeovers() {
-SettlementFixture fixture = new SettlementFixture(AcquirerContract.F, 1);
-for (Location site : List.of(Location.A, Location.B, Location.A, Location.B)) {
-fixture.acquirer.setMode(Mode.DROP_RESPONSES);
-IntStream.range(0, 3_300).forEach(_ -> fixture.submitPayment());
-fixture.runFor(Duration.ofSeconds(1));
-fixture.applyToSite(site, Machine::kill);
-fixture.runFor(Duration.ofSeconds(2));
-fixture.acquirer.setMode(Mode.NORMAL);
-fixture.runFor(Duration.ofSeconds(5));
-assertThat(fixture.cluster.getView().getActiveSite()).isEqualTo(site.getOtherSite().getLabel());
-fixture.applyToSite(site, Machine::start);
-fixture.runFor(Duration.ofSeconds(20));
-}
+  void voidsNoApprovalForItsAgeAfterSeveralTakeovers() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.F, 1);
+    for (Location site : List.of(Location.A, Location.B, Location.A, Location.B)) {
+      fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+      IntStream.range(0, 3_300).forEach(_ -> fixture.submitPayment());
+      fixture.runFor(Duration.ofSeconds(1));
+      fixture.applyToSite(site, Machine::kill);
+      fixture.runFor(Duration.ofSeconds(2));
+      fixture.acquirer.setMode(Mode.NORMAL);
+      fixture.runFor(Duration.ofSeconds(5));
+      assertThat(fixture.cluster.getView().getActiveSite())
+          .isEqualTo(site.getOtherSite().getLabel());
+      fixture.applyToSite(site, Machine::start);
+      fixture.runFor(Duration.ofSeconds(20));
+    }
 
-fixture.waitUntilResolved(FINAL_ANSWER_TIMEOUT);
+    fixture.waitUntilResolved(FINAL_ANSWER_TIMEOUT);
 
-assertThat(fixture.readOutcomes()).containsOnly(Outcome.APPROVED, Outcome.DECLINED);
-}
+    assertThat(fixture.readOutcomes()).containsOnly(Outcome.APPROVED, Outcome.DECLINED);
+  }
 
-@Test void needsNoInquiryWhenOnlyTheDatabaseIsCut() {
+  @Test
+  void needsNoInquiryWhenOnlyTheDatabaseIsCut() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
     fixture.startPayments(1_000);
     fixture.cluster.getNetwork().addCut((from, to) -> isStoreOfA(from) || isStoreOfA(to));
@@ -241,5 +242,4 @@ assertThat(fixture.readOutcomes()).containsOnly(Outcome.APPROVED, Outcome.DECLIN
   private static List<ModelTransaction> findLive(SettlementFixture fixture) {
     return fixture.acquirer.getTransactions().stream().filter(ModelTransaction::isLive).toList();
   }
-
 }
