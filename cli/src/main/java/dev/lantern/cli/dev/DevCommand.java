@@ -19,6 +19,7 @@ import picocli.CommandLine.Option;
     subcommands = {
       FaultCommand.class,
       SoakCommand.class,
+      CutoffCommand.class,
       AcquirerLogCommand.class,
       InitAcquirersCommand.class,
       AcquirersCommand.class,

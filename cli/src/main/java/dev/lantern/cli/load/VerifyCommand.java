@@ -4,10 +4,12 @@ import dev.lantern.common.Json;
 import dev.lantern.common.OperationException;
 import dev.lantern.sandbox.history.FaultLog;
 import dev.lantern.sandbox.history.FaultRecord;
+import dev.lantern.sandbox.verify.RecordSource;
 import dev.lantern.sandbox.verify.RecordSources;
 import dev.lantern.sandbox.verify.VerificationInputs;
 import dev.lantern.sandbox.verify.VerificationReport;
 import dev.lantern.sandbox.verify.Verifier;
+import dev.lantern.sandbox.verify.proto.ExceptionRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,6 +56,12 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "The output of 'lantern dev acquirer-log'.")
   private @Nullable Path acquirerLogFile;
 
+  @Option(
+      names = "--exceptions",
+      paramLabel = "FILE",
+      description = "The output of 'lantern settlement exceptions --all'.")
+  private @Nullable Path exceptionsFile;
+
   @Option(names = "--faults", paramLabel = "FILE", description = "A sandbox's faults.jsonl.")
   private @Nullable Path faultLogFile;
 
@@ -77,6 +85,7 @@ public final class VerifyCommand implements Callable<Integer> {
                 ledgerFile != null
                     ? RecordSources.fromLedgerFile(ledgerFile)
                     : RecordSources.fromLedgerExport(requireDirectory("--ledger")),
+                findExceptions(),
                 readFaults(),
                 !isBeforeSettlement));
     var output = spec.commandLine().getOut();
@@ -95,6 +104,16 @@ public final class VerifyCommand implements Callable<Integer> {
       throw new OperationException(directory + " holds no history; run 'lantern load' first");
     }
     return files;
+  }
+
+  /** Without exceptions nothing is excused. A saved ledger suggests that the sandbox is down. */
+  private RecordSource<ExceptionRecord> findExceptions() {
+    if (exceptionsFile != null) {
+      return RecordSources.fromExceptionsFile(exceptionsFile);
+    }
+    return directory == null || ledgerFile != null
+        ? _ -> {}
+        : RecordSources.fromExceptions(directory);
   }
 
   private List<FaultRecord> readFaults() throws IOException {

@@ -8,6 +8,7 @@ package dev.lantern.sandbox.acquirer;
  *     transaction which was reversed or settled
  * @param originalTransactionId the authorization that a capture or a refund names
  * @param approved false also for a request that was deduplicated or blocked
+ * @param fault {@code rejected} or {@code server_error} if a fault prevented processing, or empty
  * @param respondedAtMs 0 if no response was sent
  */
 public record AcquirerEvent(
@@ -22,6 +23,7 @@ public record AcquirerEvent(
     boolean authorizationOnly,
     boolean matched,
     boolean rateLimited,
+    String fault,
     long batchId,
     long receivedAtMs,
     long respondedAtMs) {

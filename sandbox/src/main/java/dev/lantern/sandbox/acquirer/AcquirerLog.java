@@ -35,6 +35,7 @@ public final class AcquirerLog {
   private static AcquirerEvent toEvent(AcquirerModel model, RowFile rows, Row row) {
     Type type = row.getType();
     boolean isOperation = type == Type.AUTHORIZATION || type == Type.CAPTURE || type == Type.REFUND;
+    String fault = row.hasFlag(Flag.REJECTED) ? "rejected" : "server_error";
     long originalId = rows.toTransactionId(row.getOriginalIndex());
     return new AcquirerEvent(
         type,
@@ -48,6 +49,7 @@ public final class AcquirerLog {
         row.hasFlag(Flag.AUTHORIZATION_ONLY),
         row.hasFlag(Flag.MATCHED),
         row.hasFlag(Flag.RATE_LIMITED),
+        row.isUnprocessed() ? fault : "",
         isOperation ? 0 : row.getBatchId(),
         row.getReceivedAtMs(),
         row.getRespondedAtMs());

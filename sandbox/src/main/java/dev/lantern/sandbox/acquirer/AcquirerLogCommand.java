@@ -71,6 +71,9 @@ public final class AcquirerLogCommand implements Runnable {
       case SETTLED, REFUND_SETTLED, BATCH_CLOSED ->
           json.writeStringProperty("batch_id", Long.toUnsignedString(event.batchId()));
     }
+    if (!event.fault().isEmpty()) {
+      json.writeStringProperty("fault", event.fault());
+    }
     json.writeNumberProperty("received_at_ms", event.receivedAtMs());
     json.writeEndObject();
     json.writeRaw('\n');

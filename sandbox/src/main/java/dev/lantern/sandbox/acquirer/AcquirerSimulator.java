@@ -90,10 +90,6 @@ final class AcquirerSimulator implements AutoCloseable {
     });
   }
 
-  boolean hasVariedCodes() {
-    return faults.contains(SimulatorMode.VARIED_CODES);
-  }
-
   /** Returns when {@code mode} is in force, with the parameters in {@code request}. */
   void applyMode(SimulatorMode mode, ModeRequest request) {
     switch (mode) {
@@ -114,7 +110,7 @@ final class AcquirerSimulator implements AutoCloseable {
         callFaults.addRule(mode, request);
         faults.remove(SimulatorMode.DOWN);
       }
-      case DROP_RESPONSES, DROP_ALL_RESPONSES, DUPLICATE_REQUESTS, VARIED_CODES -> {
+      case DROP_RESPONSES, DROP_ALL_RESPONSES, DUPLICATE_REQUESTS -> {
         faults.add(mode);
         faults.remove(SimulatorMode.DOWN);
       }
@@ -152,7 +148,7 @@ final class AcquirerSimulator implements AutoCloseable {
     Effect effect = callFaults.drawEffect(request.call());
     AcquirerResult result = AcquirerResult.getDefaultInstance();
     if (request.isRecovery()) {
-      result = recovery.processRecovery(request, effect.preventsProcessing(), nowMs);
+      result = recovery.processRecovery(request, effect, nowMs);
     } else if (!effect.preventsProcessing()) {
       result = batches.processBatchCall(request.call(), nowMs);
     }

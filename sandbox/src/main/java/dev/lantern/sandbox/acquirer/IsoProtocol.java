@@ -107,8 +107,7 @@ final class IsoProtocol {
   }
 
   /** Adds the fields of {@code result} to {@code response}. */
-  static IsoMessage encodeResult(
-      Request request, AcquirerResult result, IsoMessage response, boolean hasVariedCodes) {
+  static IsoMessage encodeResult(Request request, AcquirerResult result, IsoMessage response) {
     Status status = result.getStatus();
     String code;
     if (status == Status.UNKNOWN) {
@@ -120,15 +119,15 @@ final class IsoProtocol {
       response.setField(IsoField.DOCUMENT, new String(document, US_ASCII));
       code = status == Status.TOTALS_MISMATCH ? "95" : IsoCodes.SUCCESS;
     } else {
-      code = encodeDecision(request, result, response, hasVariedCodes);
+      code = encodeDecision(request, result, response);
     }
     return response.setField(IsoField.RESPONSE_CODE, code);
   }
 
   /** Adds the fields of an approval to {@code response}, and returns the response code. */
   private static String encodeDecision(
-      Request request, AcquirerResult result, IsoMessage response, boolean hasVariedCodes) {
-    boolean isVaried = hasVariedCodes && request.call().hasAuthorize();
+      Request request, AcquirerResult result, IsoMessage response) {
+    boolean isAuthorization = request.call().hasAuthorize();
     if (result.getStatus() == Status.APPROVED) {
       response.setNumber(IsoField.TRANSACTION_ID, result.getTransactionId());
       response.setField(
@@ -137,11 +136,11 @@ final class IsoProtocol {
         response.setNumber(IsoField.AMOUNT, result.getTransactions(0).getAmount());
         return PARTIAL_APPROVAL;
       }
-      return isVaried ? drawCode(APPROVAL_CODES) : IsoCodes.SUCCESS;
+      return isAuthorization ? drawCode(APPROVAL_CODES) : IsoCodes.SUCCESS;
     }
     return switch (result.getStatus()) {
       case DECLINED ->
-          isVaried && !Issuer.isTestCard(request.call().getAuthorize().getCardNumber())
+          isAuthorization && !Issuer.isTestCard(request.call().getAuthorize().getCardNumber())
               ? drawCode(ISSUER_DECLINE_CODES)
               : DECLINE_CODES.getOrDefault(result.getDeclineReason(), "05");
       case REJECTED -> request.call().hasAuthorize() ? "30" : drawCode(FOLLOW_UP_REJECTION_CODES);

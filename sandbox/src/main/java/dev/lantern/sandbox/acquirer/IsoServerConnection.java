@@ -56,10 +56,7 @@ final class IsoServerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         request,
         session,
         result -> {
-          byte[] frame =
-              IsoProtocol.encodeResult(
-                      request, result, startResponse(message), simulator.hasVariedCodes())
-                  .encode();
+          byte[] frame = IsoProtocol.encodeResult(request, result, startResponse(message)).encode();
           return () -> writeFrame(frame);
         });
   }

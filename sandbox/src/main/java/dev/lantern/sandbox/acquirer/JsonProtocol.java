@@ -52,9 +52,7 @@ final class JsonProtocol {
         json.writeNumberProperty("transaction_id", result.getTransactionId());
         json.writeStringProperty(
             "approval_code", AcquirerReferences.formatApprovalCode(result.getApprovalCode()));
-        if (request.isOperation() && result.getTransactionsCount() > 0) {
-          json.writeNumberProperty("approved_amount", result.getTransactions(0).getAmount());
-        }
+
       } else if (result.getStatus() == Status.DECLINED) {
         json.writeStringProperty(
             "decline_reason", EnumLabels.DECLINE_REASONS.getLabel(result.getDeclineReason()));

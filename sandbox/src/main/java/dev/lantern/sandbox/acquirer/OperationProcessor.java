@@ -1,5 +1,6 @@
 package dev.lantern.sandbox.acquirer;
 
+import dev.lantern.common.config.AcquirerProfile.Protocol;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
@@ -59,10 +60,13 @@ final class OperationProcessor {
                   newRow.setFlag(Flag.AUTHORIZATION_ONLY);
                 }
                 if (effect.preventsProcessing()) {
-                  newRow.setFlag(Flag.UNPROCESSED);
+                  newRow.setFault(effect);
+                  linkOriginal(request.call().getRefund().getChargeTransactionId(), newRow);
                 } else if (firstCopy == null) {
                   decideOperation(request, earlierRows, newRow);
-                  if (effect == CallFaults.Effect.PARTIAL_APPROVAL && operation.getAmount() > 1) {
+                  if (effect == CallFaults.Effect.PARTIAL_APPROVAL
+                      && model.getProtocol() == Protocol.ISO_8583
+                      && operation.getAmount() > 1) {
                     newRow.setFlag(Flag.PARTIAL);
                   }
                 } else {

@@ -25,8 +25,9 @@ final class RecoveryProcessor {
     this.reversalWindow = new RateWindow(recovery.reversalsPerSecond());
   }
 
-  /** Handles an inquiry or a reversal. If {@code isRefused}, it is only recorded. */
-  AcquirerResult processRecovery(Request request, boolean isRefused, long nowMs) {
+  /** Handles an inquiry or a reversal. If {@code effect} prevents that, it is only recorded. */
+  AcquirerResult processRecovery(Request request, CallFaults.Effect effect, long nowMs) {
+    boolean isRefused = effect.preventsProcessing();
     boolean isInquiry = request.call().hasInquire();
     Type type = isInquiry ? Type.INQUIRY : Type.REVERSAL;
     long reference =
@@ -39,7 +40,7 @@ final class RecoveryProcessor {
         return createResult(Status.RATE_LIMITED);
       }
       if (isInquiry || isRefused) {
-        store.appendRow(type, reference, nowMs, row -> {});
+        store.appendRow(type, reference, nowMs, row -> row.setFault(effect));
         return isRefused ? createResult(Status.REJECTED) : answerInquiry(reference, nowMs);
       }
       return createResult(processReversal(request, reference, nowMs));

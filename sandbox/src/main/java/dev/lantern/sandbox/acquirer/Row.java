@@ -46,8 +46,10 @@ final class Row {
     RATE_LIMITED,
     /** A reversal that makes the acquirer decline its original. */
     BLOCKING,
-    /** A request that a fault kept from being processed. */
-    UNPROCESSED,
+    /** A request that a fault rejected. */
+    REJECTED,
+    /** A request that a server error kept from being processed. */
+    SERVER_ERROR,
     /** Approved for {@link #getApprovedAmount}, which is less than the request's amount. */
     PARTIAL
   }
@@ -92,6 +94,17 @@ final class Row {
   void setFlag(Flag flag) {
     int flags = segment.getShort(offset + FLAGS) | (1 << flag.ordinal());
     segment.putShort(offset + FLAGS, (short) flags);
+  }
+
+  boolean isUnprocessed() {
+    return hasFlag(Flag.REJECTED) || hasFlag(Flag.SERVER_ERROR);
+  }
+
+  /** Records whether {@code effect} prevented the processing of the request. */
+  void setFault(CallFaults.Effect effect) {
+    if (effect.preventsProcessing()) {
+      setFlag(effect == CallFaults.Effect.REJECTION ? Flag.REJECTED : Flag.SERVER_ERROR);
+    }
   }
 
   /** Returns true for an approved authorization or refund that has not been reversed. */

@@ -108,7 +108,7 @@ final class RowStore {
   private static boolean isIndexed(Row row) {
     return switch (row.getType()) {
       case AUTHORIZATION, CAPTURE, REFUND ->
-          !row.hasFlag(Flag.DEDUPLICATED) && !row.hasFlag(Flag.UNPROCESSED);
+          !row.hasFlag(Flag.DEDUPLICATED) && !row.isUnprocessed();
       case REVERSAL -> row.hasFlag(Flag.BLOCKING);
       case INQUIRY, SETTLED, REFUND_SETTLED, BATCH_CLOSED -> false;
     };

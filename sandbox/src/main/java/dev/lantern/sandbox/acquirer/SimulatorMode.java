@@ -19,10 +19,9 @@ enum SimulatorMode {
   REJECT,
   /** Answers a share of the calls with 5xx, 91 or 96. Half of them take effect nevertheless. */
   SERVER_ERROR,
-  /** Approves a share of the authorizations for half of their amount. */
+  /** Approves a share of the authorizations for half of their amount. ISO 8583 only. */
   PARTIAL_APPROVAL,
-  /** Answers ISO 8583 authorizations with every approval and decline code that issuers use. */
-  VARIED_CODES,
+
   /** Closes all connections, and each new one. Any other fault ends this one. */
   DOWN,
   NORMAL,

@@ -60,6 +60,14 @@ public enum Check {
       "An approved refund settles exactly once, and no other refund does",
       "settled refunds",
       "no refund was settled"),
+  ACCEPTED_REFUND_PAID(
+      "An accepted refund is paid unless its acquirer refuses it",
+      "decided refunds",
+      "the ledger has no decided refund"),
+  STRAY_HAS_EXCEPTION(
+      "A stray that its acquirer refused to void has an exception",
+      "strays that were not voided",
+      "every stray was voided"),
   RESPONSES_VALID(
       "Every response follows the API contract and agrees with the ledger",
       "responses",

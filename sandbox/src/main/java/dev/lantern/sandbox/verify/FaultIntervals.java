@@ -31,6 +31,7 @@ final class FaultIntervals {
   }
 
   private final List<Interval> intervals = new ArrayList<>();
+  private final List<Interval> acquirerFaults;
 
   FaultIntervals(List<FaultRecord> faults) {
     for (int index = 0; index < faults.size(); index++) {
@@ -44,6 +45,7 @@ final class FaultIntervals {
                 .orElse(new Interval(fault, Long.MAX_VALUE, Long.MAX_VALUE)));
       }
     }
+    acquirerFaults = getIntervals("acquirer", "cut-acquirers");
   }
 
   List<Interval> getIntervals(String... faultNames) {
@@ -73,6 +75,11 @@ final class FaultIntervals {
             List.of(acquirer, "all").contains(interval.getTarget())
                 && getArgument(interval.fault(), 1).equals("duplicate-requests")
                 && interval.overlaps(timeMs, timeMs));
+  }
+
+  /** Returns whether a fault of an acquirer or of its links overlaps this period. */
+  boolean hasAcquirerFault(long fromMs, long toMs) {
+    return acquirerFaults.stream().anyMatch(interval -> interval.overlaps(fromMs, toMs));
   }
 
   /** Returns whether the nodes' wall clocks were left alone, so that ledger times compare. */

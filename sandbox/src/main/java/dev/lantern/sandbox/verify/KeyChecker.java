@@ -32,10 +32,12 @@ final class KeyChecker {
   private final boolean isSettled;
   private final long lastSiteLossMs;
   private final boolean areClocksCorrect;
+  private final FaultIntervals faults;
   private final LongAccumulator longestPendingMs = new LongAccumulator(Math::max, 0);
 
   KeyChecker(FaultIntervals faults, boolean isSettled, Findings findings) {
     this.findings = findings;
+    this.faults = faults;
     lifecycle = new LifecycleChecker(findings);
     this.isSettled = isSettled;
     lastSiteLossMs = faults.getLastSiteLossMs();
@@ -69,14 +71,23 @@ final class KeyChecker {
     checkRetries(key, exchanges);
     checkAgainstLedger(key, exchanges, payment);
     checkPendingTime(key, exchanges, payment);
+    // A capture or refund waits for as long as its acquirer cannot take it.
     followUpsByKey.forEach((followUpKey, followUp) -> {
       String description = "key " + followUpKey + ", a follow-up to " + key + ",";
       checkRetries(description, followUp);
-      checkPendingTime(description, followUp, null);
+      if (followUp.stream()
+          .noneMatch(exchange ->
+              faults.hasAcquirerFault(
+                  exchange.getSubmittedAtUs() / 1000, exchange.getReceivedAtUs() / 1000))) {
+        checkPendingTime(description, followUp, null);
+      }
     });
     if (payment != null) {
-      payment
-          .getRefundsList()
+      payment.getRefundsList().stream()
+          .filter(refund ->
+              !faults.hasAcquirerFault(
+                  refund.getCreatedAtMs(),
+                  refund.getOutcome().equals("pending") ? Long.MAX_VALUE : refund.getDecidedAtMs()))
           .forEach(refund -> checkPendingTime(refund.getId(), List.of(), refund));
       lifecycle.checkPayment(payment, followUpsByKey.values());
     }

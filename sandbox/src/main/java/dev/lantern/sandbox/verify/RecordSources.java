@@ -6,6 +6,7 @@ import dev.lantern.sandbox.history.HistoryReader;
 import dev.lantern.sandbox.history.JsonLines;
 import dev.lantern.sandbox.history.proto.Exchange;
 import dev.lantern.sandbox.verify.proto.AcquirerRecord;
+import dev.lantern.sandbox.verify.proto.ExceptionRecord;
 import dev.lantern.sandbox.verify.proto.LedgerPayment;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,6 +33,21 @@ public final class RecordSources {
   /** Reads the saved output of {@code lantern dev acquirer-log}. */
   public static RecordSource<AcquirerRecord> fromAcquirerLogFile(Path file) {
     return consumer -> JsonLines.readMessages(file, AcquirerRecord.getDefaultInstance(), consumer);
+  }
+
+  /** Reads the saved output of {@code lantern settlement exceptions --all}. */
+  public static RecordSource<ExceptionRecord> fromExceptionsFile(Path file) {
+    return consumer -> JsonLines.readMessages(file, ExceptionRecord.getDefaultInstance(), consumer);
+  }
+
+  /** Runs {@code lantern settlement exceptions --all} against the sandbox in {@code directory}. */
+  public static RecordSource<ExceptionRecord> fromExceptions(Path directory) {
+    return fromCommand(
+        ExceptionRecord.getDefaultInstance(),
+        "settlement",
+        "exceptions",
+        "--all",
+        "--dir=" + directory);
   }
 
   /** Runs {@code lantern ledger export} against the sandbox in {@code directory}. */

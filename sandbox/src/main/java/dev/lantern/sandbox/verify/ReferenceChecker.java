@@ -5,6 +5,7 @@ import static dev.lantern.sandbox.verify.Check.NO_SECOND_ATTEMPT;
 import static dev.lantern.sandbox.verify.Check.ONE_CHARGE_PER_KEY;
 import static dev.lantern.sandbox.verify.Check.REFUND_SETTLED_ONCE;
 import static dev.lantern.sandbox.verify.Check.STRAY_AUTHORIZATION_VOIDED;
+import static dev.lantern.sandbox.verify.Check.STRAY_HAS_EXCEPTION;
 
 import dev.lantern.sandbox.verify.proto.AcquirerRecord;
 import dev.lantern.sandbox.verify.proto.LedgerPayment;
@@ -49,6 +50,23 @@ final class ReferenceChecker {
           && entry.getTransactionId().equals(record.getTransactionId());
     }
 
+    boolean isReversed(AcquirerRecord attempt) {
+      // An acquirer matches no reversal after its cutoff.
+      return selectEvents("reversal").stream()
+          .anyMatch(reversal ->
+              reversal.getMatched()
+                  && reversal.getAcquirer().equals(attempt.getAcquirer())
+                  && reversal.getTransactionId().equals(attempt.getTransactionId()));
+    }
+
+    /** Returns whether the acquirer refused a call that a void needs. */
+    boolean hasRefusedRecovery() {
+      return records.stream()
+          .anyMatch(record ->
+              !record.getFault().isEmpty()
+                  && List.of("inquiry", "reversal").contains(record.getEvent()));
+    }
+
     String describe() {
       return entry == null
           ? "reference " + reference + " (not in the ledger)"
@@ -57,10 +75,19 @@ final class ReferenceChecker {
   }
 
   private final FaultIntervals faults;
+  private final ExceptionIndex exceptions;
+  private final RefundChecker refunds;
   private final boolean isSettled;
   private final Findings findings;
 
-  ReferenceChecker(FaultIntervals faults, boolean isSettled, Findings findings) {
+  ReferenceChecker(
+      FaultIntervals faults,
+      ExceptionIndex exceptions,
+      RefundChecker refunds,
+      boolean isSettled,
+      Findings findings) {
+    this.exceptions = exceptions;
+    this.refunds = refunds;
     this.faults = faults;
     this.isSettled = isSettled;
     this.findings = findings;
@@ -81,15 +108,29 @@ final class ReferenceChecker {
   private void checkSubject(Subject subject) {
     List<AcquirerRecord> attempts = subject.selectEvents(subject.kind().attemptEvent);
     List<AcquirerRecord> settledItems = subject.selectEvents(subject.kind().settledEvent);
-    checkAttempts(subject, attempts);
-    checkSettledItems(subject, settledItems);
     LedgerPayment entry = subject.entry();
+    if (entry == null && !attempts.isEmpty() && attempts.stream().allMatch(this::isRefundOfStray)) {
+      attempts.stream()
+          .filter(attempt -> attempt.getApproved() && !subject.isReversed(attempt))
+          .forEach(refunds::addStrayRefund);
+      return;
+    }
+    checkAttempts(subject, attempts);
+    if (entry != null && entry.getIsRefund() && entry.getOutcome().equals("pending")) {
+      // The acquirer may have paid a refund whose answer the ledger still awaits.
+      return;
+    }
+    checkSettledItems(subject, settledItems);
     if (entry != null && entry.getOutcome().equals("approved")) {
       checkApproval(subject, entry, attempts, settledItems);
     }
     if (isSettled) {
       checkStrays(subject, attempts);
     }
+  }
+
+  private boolean isRefundOfStray(AcquirerRecord attempt) {
+    return exceptions.isStrayCharge(attempt.getAcquirer(), attempt.getOriginalTransactionId());
   }
 
   private void checkAttempts(Subject subject, List<AcquirerRecord> attempts) {
@@ -120,12 +161,12 @@ final class ReferenceChecker {
   private void checkSettledItems(Subject subject, List<AcquirerRecord> settledItems) {
     Check check = subject.kind().nothingElseSettled;
     findings.addCases(check, settledItems.size());
-    if (settledItems.size() > 1) {
+    if (settledItems.stream().filter(item -> !isReportedStray(subject, item)).count() > 1) {
       findings.addViolation(
           check, subject.describe() + " settled " + settledItems.size() + " times");
     }
     for (AcquirerRecord item : settledItems) {
-      if (!subject.isLedgerApproval(item)) {
+      if (!subject.isLedgerApproval(item) && !isReportedStray(subject, item)) {
         findings.addViolation(check, subject.describe() + " has a stray " + describeRecord(item));
       }
     }
@@ -141,7 +182,8 @@ final class ReferenceChecker {
         .noneMatch(record -> record.getApproved() && subject.isLedgerApproval(record))) {
       findings.addViolation(check, subject.describe() + " was not approved by its acquirer");
     }
-    if (!isSettled) {
+    // A pending capture settles with a later batch, or has settled unknown to the ledger.
+    if (!isSettled || entry.getStatus().equals("processing")) {
       return;
     }
     findings.addCases(check, subject.kind() == Kind.PAYMENT ? 1 : 0);
@@ -169,17 +211,26 @@ final class ReferenceChecker {
         continue;
       }
       findings.addCases(STRAY_AUTHORIZATION_VOIDED, 1);
-      // An acquirer matches no reversal after its cutoff.
-      if (subject.selectEvents("reversal").stream()
-          .noneMatch(reversal ->
-              reversal.getMatched()
-                  && reversal.getAcquirer().equals(attempt.getAcquirer())
-                  && reversal.getTransactionId().equals(attempt.getTransactionId()))) {
+      if (subject.isReversed(attempt)) {
+        continue;
+      }
+      findings.addCases(STRAY_HAS_EXCEPTION, subject.hasRefusedRecovery() ? 1 : 0);
+      if (!subject.hasRefusedRecovery() || !hasException(attempt)) {
         findings.addViolation(
-            STRAY_AUTHORIZATION_VOIDED,
+            subject.hasRefusedRecovery() ? STRAY_HAS_EXCEPTION : STRAY_AUTHORIZATION_VOIDED,
             subject.describe() + " has an open " + describeRecord(attempt));
       }
     }
+  }
+
+  /** Only the acquirer's own refusal excuses a stray that settled, and only with an exception. */
+  private boolean isReportedStray(Subject subject, AcquirerRecord item) {
+    return !subject.isLedgerApproval(item) && subject.hasRefusedRecovery() && hasException(item);
+  }
+
+  private boolean hasException(AcquirerRecord record) {
+    return exceptions.hasOpenException(record)
+        || exceptions.isStrayCharge(record.getAcquirer(), record.getTransactionId());
   }
 
   private static String describeRecord(AcquirerRecord record) {

@@ -4,13 +4,15 @@ import dev.lantern.sandbox.history.FaultLog;
 import dev.lantern.sandbox.history.FaultRecord;
 import dev.lantern.sandbox.history.proto.Exchange;
 import dev.lantern.sandbox.verify.proto.AcquirerRecord;
+import dev.lantern.sandbox.verify.proto.ExceptionRecord;
 import dev.lantern.sandbox.verify.proto.LedgerPayment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
 /**
- * The three independent records of a run, and its faults. See {@link RecordSources}.
+ * The three independent records of a run, its settlement exceptions and its faults. See {@link
+ * RecordSources}.
  *
  * @param isSettled whether {@code settlement close} has returned since the last payment
  */
@@ -18,6 +20,7 @@ public record VerificationInputs(
     RecordSource<Exchange> history,
     RecordSource<AcquirerRecord> acquirerRecords,
     RecordSource<LedgerPayment> ledger,
+    RecordSource<ExceptionRecord> exceptions,
     List<FaultRecord> faults,
     boolean isSettled) {
 
@@ -28,6 +31,7 @@ public record VerificationInputs(
         RecordSources.fromHistoryFiles(historyFiles),
         RecordSources.fromAcquirerLog(directory),
         RecordSources.fromLedgerExport(directory),
+        RecordSources.fromExceptions(directory),
         FaultLog.read(directory.resolve(FaultLog.FILE_NAME)),
         isSettled);
   }

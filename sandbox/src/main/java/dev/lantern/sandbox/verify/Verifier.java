@@ -52,6 +52,8 @@ public final class Verifier {
     FaultIntervals faults = new FaultIntervals(inputs.faults());
     FencingChecker fencing = new FencingChecker(faults, findings);
     OutageChecker outages = new OutageChecker(faults, findings);
+    RefundChecker refunds = new RefundChecker(findings);
+    ExceptionIndex exceptions = new ExceptionIndex();
     var history =
         new PartitionedSpool<>(
             directory.resolve("history"), Exchange.parser(), Verifier::getPaymentKey);
@@ -82,30 +84,40 @@ public final class Verifier {
                   inputs.ledger(),
                   List.of(
                       ledgerByKey::addRecord,
+                      refunds::addPayment,
                       payment -> listEntries(payment).forEach(ledgerByReference::addRecord))),
-              createReadTask(inputs.acquirerRecords(), List.of(acquirerRecords::addRecord))));
+              createReadTask(
+                  inputs.acquirerRecords(),
+                  List.of(acquirerRecords::addRecord, refunds::addAcquirerRecord)),
+              createReadTask(inputs.exceptions(), List.of(exceptions::addException))));
     }
     KeyChecker keys = new KeyChecker(faults, inputs.isSettled(), findings);
-    ReferenceChecker references = new ReferenceChecker(faults, inputs.isSettled(), findings);
+    ReferenceChecker references =
+        new ReferenceChecker(faults, exceptions, refunds, inputs.isSettled(), findings);
     runTasks(executor, createJoinTasks(history, ledgerByKey, keys::checkKey));
     runTasks(
         executor, createJoinTasks(acquirerRecords, ledgerByReference, references::checkReference));
     fencing.finish();
     outages.finish();
     keys.finish();
+    refunds.finish();
     return findings.createReport();
   }
 
-  /** Returns the payment and its refunds, each of which has a reference of its own. */
+  /** Returns the payment and its refunds' attempts, each of which has a reference of its own. */
   private static List<LedgerPayment> listEntries(LedgerPayment payment) {
     List<LedgerPayment> entries = new ArrayList<>(List.of(payment));
     for (LedgerPayment refund : payment.getRefundsList()) {
-      entries.add(
+      LedgerPayment.Builder attempt =
           refund.toBuilder()
               .setAcquirer(payment.getAcquirer())
               .setCurrency(payment.getCurrency())
-              .setIsRefund(true)
-              .build());
+              .setIsRefund(true);
+      entries.add(attempt.build());
+      refund.getFailedReferencesList().stream()
+          .filter(reference -> !reference.equals(refund.getReference()))
+          .forEach(reference ->
+              entries.add(attempt.setReference(reference).setOutcome("failed").build()));
     }
     return entries;
   }

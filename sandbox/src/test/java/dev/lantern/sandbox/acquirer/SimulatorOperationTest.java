@@ -249,7 +249,7 @@ final class SimulatorOperationTest extends SharedFixtureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a", "b"})
+  @ValueSource(strings = {"a", "e"})
   void listsTheAmountOfAPartialApproval(String acquirer) {
     fixture.setMode(acquirer, "partial-approval");
     AcquirerOperation sale = createOperation();

@@ -6,6 +6,7 @@ import dev.lantern.sandbox.history.proto.Exchange;
 import dev.lantern.sandbox.history.proto.Operation;
 import dev.lantern.sandbox.history.proto.Result;
 import dev.lantern.sandbox.verify.proto.AcquirerRecord;
+import dev.lantern.sandbox.verify.proto.ExceptionRecord;
 import dev.lantern.sandbox.verify.proto.LedgerPayment;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +22,7 @@ final class RunRecords {
   final List<Exchange.Builder> history = new ArrayList<>();
   final List<LedgerPayment.Builder> ledger = new ArrayList<>();
   final List<AcquirerRecord.Builder> acquirerLog = new ArrayList<>();
+  final List<ExceptionRecord.Builder> exceptions = new ArrayList<>();
   final List<FaultRecord> faults = new ArrayList<>();
   boolean isSettled = true;
 
@@ -53,6 +55,19 @@ final class RunRecords {
     addFollowUp("capture", Operation.CAPTURE, 700, Result.APPROVED);
     addFollowUp("cancel", Operation.CANCEL, 0, Result.REJECTED);
     addRefund("refund", 400);
+
+    addLedgerPayment("unvoidable", Result.FAILED, 2);
+    addAcquirerRecord("authorization", "unvoidable").setApproved(true);
+    addAcquirerRecord("reversal", "unvoidable").setFault("rejected");
+    addAcquirerRecord("settled", "unvoidable");
+    addStrayRefund("compensation");
+    exceptions.add(ExceptionRecord.newBuilder().setAcquirer("e").setKind("stray_charge"));
+    exceptions.getLast().getTransactionBuilder().setTransactionId("txn_unvoidable");
+  }
+
+  /** Adds an automatic refund of the stray with key {@code unvoidable}. */
+  void addStrayRefund(String key) {
+    addAcquirerRecord("refund", key).setApproved(true).setOriginalTransactionId("txn_unvoidable");
   }
 
   /** Adds an exchange about the payment with key {@code manual}. */
@@ -160,6 +175,7 @@ final class RunRecords {
         consumer -> history.forEach(row -> consumer.accept(row.build())),
         consumer -> acquirerLog.forEach(row -> consumer.accept(row.build())),
         consumer -> ledger.forEach(row -> consumer.accept(row.build())),
+        consumer -> exceptions.forEach(row -> consumer.accept(row.build())),
         faults,
         isSettled);
   }

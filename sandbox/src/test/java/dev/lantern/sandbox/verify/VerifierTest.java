@@ -1,5 +1,6 @@
 package dev.lantern.sandbox.verify;
 
+import static dev.lantern.sandbox.verify.Check.ACCEPTED_REFUND_PAID;
 import static dev.lantern.sandbox.verify.Check.APPROVAL_IN_LEDGER;
 import static dev.lantern.sandbox.verify.Check.APPROVAL_SETTLED_ONCE;
 import static dev.lantern.sandbox.verify.Check.APPROVAL_SURVIVES_SITE_LOSS;
@@ -16,6 +17,7 @@ import static dev.lantern.sandbox.verify.Check.REFUSED_AT_MOST_30_SECONDS;
 import static dev.lantern.sandbox.verify.Check.RESPONSES_VALID;
 import static dev.lantern.sandbox.verify.Check.RETRY_RETURNS_ORIGINAL;
 import static dev.lantern.sandbox.verify.Check.STRAY_AUTHORIZATION_VOIDED;
+import static dev.lantern.sandbox.verify.Check.STRAY_HAS_EXCEPTION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,7 +61,66 @@ class VerifierTest {
             STRAY_AUTHORIZATION_VOIDED,
             FENCED_WITHIN_3_SECONDS,
             REFUSED_AT_MOST_30_SECONDS,
-            REFUND_SETTLED_ONCE);
+            REFUND_SETTLED_ONCE,
+            STRAY_HAS_EXCEPTION);
+  }
+
+  @Test
+  void detectsRefusedVoidWithoutAnException() throws Exception {
+    records.exceptions.clear();
+    records.acquirerLog.remove(records.findAcquirerRecord("refund", "compensation"));
+    assertFailures(ONE_CHARGE_PER_KEY, STRAY_HAS_EXCEPTION);
+  }
+
+  @Test
+  void acceptsNoExceptionForAStrayThatTheAcquirerWouldHaveVoided() throws Exception {
+    records.acquirerLog.remove(records.findAcquirerRecord("reversal", "unvoidable"));
+    assertFailures(ONE_CHARGE_PER_KEY, STRAY_AUTHORIZATION_VOIDED);
+  }
+
+  @Test
+  void detectsStrayThatWasRefundedTwice() throws Exception {
+    records.addStrayRefund("second");
+    assertFailures(REFUND_SETTLED_ONCE);
+  }
+
+  @Test
+  void acceptsAFailedRefundOnlyAfterARefusal() throws Exception {
+    records
+        .findLedgerPayment("manual")
+        .addRefundsBuilder()
+        .setOutcome("failed")
+        .setReference("ref_failed")
+        .setAmount(1000);
+    var attempt =
+        records.addAcquirerRecord("refund", "failed").setOriginalTransactionId("txn_manual");
+    attempt.setFault("server_error");
+    assertFailures(ACCEPTED_REFUND_PAID);
+    attempt.setFault("rejected");
+    assertFailures();
+  }
+
+  @Test
+  void detectsSettlementOfAnEarlierRefundAttempt() throws Exception {
+    records.findLedgerPayment("manual").getRefundsBuilder(0).addFailedReferences("ref_first");
+    records.addAcquirerRecord("refund", "first").setAmount(400).setApproved(true);
+    var reversal = records.addAcquirerRecord("reversal", "first").setMatched(true);
+    assertFailures();
+    reversal.setEvent("refund_settled");
+    assertFailures(STRAY_AUTHORIZATION_VOIDED, REFUND_SETTLED_ONCE);
+  }
+
+  @Test
+  void acceptsAPendingRefundOnlyDuringAnAcquirerFault() throws Exception {
+    records
+        .findLedgerPayment("manual")
+        .addRefundsBuilder()
+        .setOutcome("pending")
+        .setReference("ref_pending")
+        .setCreatedAtMs(30_000);
+    assertFailures(PENDING_AT_MOST_10_MINUTES);
+    records.addFault(29_000, "acquirer", "e", "down");
+    assertFailures();
   }
 
   @Test
