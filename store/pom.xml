@@ -27,4 +27,48 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- UnreadableSectorTest needs a library that fails reads, and is skipped without a compiler. -->
+    <profile>
+      <id>unreadable-sector</id>
+      <activation>
+        <file>
+          <exists>/usr/bin/cc</exists>
+        </file>
+      </activation>
+      <properties>
+        <sector.library>${project.build.directory}/unreadable_sector.so</sector.library>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <version>3.6.4</version>
+            <executions>
+              <execution>
+                <phase>process-test-classes</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <executable>cc</executable>
+                  <commandlineArgs>-shared -fPIC -O2 -o "${sector.library}" src/test/c/unreadable_sector.c -ldl</commandlineArgs>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <environmentVariables>
+                <LD_PRELOAD>${sector.library}</LD_PRELOAD>
+              </environmentVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

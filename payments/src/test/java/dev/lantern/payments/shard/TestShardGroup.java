@@ -9,17 +9,16 @@ import dev.lantern.payments.merchants.SystemShard;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.Member;
-import dev.lantern.replication.proto.MemoryCheckpoint;
 import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.shard.Leadership;
 import dev.lantern.replication.shard.StateMachine;
+import dev.lantern.replication.storage.MemoryDisk;
 import dev.lantern.replication.storage.MemoryShardStorage;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
 
 /** The replicas of one shard, on an ideal journal whose commits and terms a test drives. */
 final class TestShardGroup {
@@ -122,8 +121,7 @@ final class TestShardGroup {
 
   private final class Replica {
     private final String store;
-    private final AtomicReference<MemoryCheckpoint> disk =
-        new AtomicReference<>(MemoryCheckpoint.getDefaultInstance());
+    private final MemoryDisk disk = new MemoryDisk();
     private ShardStorage storage;
     private StateMachine machine;
     private TestSettlement settlement;

@@ -4,6 +4,7 @@ import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.LogPosition;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Feeds committed entries to the state machine, in order and once. */
 final class Applier {
@@ -44,13 +45,24 @@ final class Applier {
     onApplied = listener;
   }
 
+  /** Applies nothing during {@link StateMachine#replaceState}, then continues from its result. */
+  void replaceState(Consumer<Runnable> replacement, Runnable onReplaced) {
+    suspend();
+    stateMachine.replaceState(
+        replacement,
+        () -> {
+          adoptCheckpoint();
+          onReplaced.run();
+        });
+  }
+
   /** Stops applying, because the state machine is being replaced or closed. */
   void suspend() {
     isSuspended = true;
   }
 
   /** Continues from the checkpoint of a state machine that was just opened or installed. */
-  void adoptCheckpoint() {
+  private void adoptCheckpoint() {
     LogPosition checkpoint = stateMachine.getCheckpointPosition();
     appliedIndex = checkpoint.getIndex();
     isSuspended = false;

@@ -38,26 +38,33 @@ final class Follower {
     silentTicks = Math.min(silentTicks + 1, ReplicationSettings.FAILURE_TIMEOUT_TICKS);
   }
 
-  void handleAppend(String leaderNode, Append append) {
+  /** Returns whether the log accepted the append. */
+  boolean handleAppend(String leaderNode, Append append) {
     silentTicks = 0;
     if (append.getRound() >= newestRound) {
       newestRound = append.getRound();
       base = append.hasBase() ? append.getBase() : null;
     }
     if (applier != null && applier.isSuspended()) {
-      return;
+      // The log accepts nothing during an installation, but the leader must keep its journal.
+      sendResult(leaderNode, createResult(append));
+      return false;
     }
     boolean needsSnapshot = applier != null && applier.needsSnapshot();
     EntryRange range = append.getRange();
     if (needsSnapshot
         || !prepareLogReplica(append)
         || !context.replicatedLog().acceptRange(range)) {
+      if (applier != null && append.hasBase() && context.log().containsPosition(append.getBase())) {
+        // The base is committed and retained, so the leader can stream from there.
+        context.replicatedLog().advanceCommitIndex(append.getBase().getIndex());
+      }
       sendResult(
           leaderNode,
           createResult(append)
               .setRejection(context.replicatedLog().getSummary())
               .setNeedsSnapshot(needsSnapshot));
-      return;
+      return false;
     }
     ShardLog log = context.log();
     log.raisePromise(term, append.getVersion());
@@ -71,6 +78,7 @@ final class Follower {
       durableVersion = Math.max(durableVersion, append.getVersion());
       sendResult(leaderNode, createResult(append));
     });
+    return true;
   }
 
   /** Makes a log replica start at the base (R4), or returns false if it starts after it. */
@@ -94,7 +102,8 @@ final class Follower {
         .setStreamId(append.getStreamId())
         .setDurableIndex(durableIndex)
         .setDurableVersion(durableVersion)
-        .setIsRebuilding(context.loop().snapshotActivity().isActive());
+        .setIsRebuilding(context.loop().snapshotActivity().isActive())
+        .setRebuildProgressCount(context.loop().snapshotActivity().getProgressCount());
   }
 
   private void sendResult(String leaderNode, AppendResult.Builder result) {

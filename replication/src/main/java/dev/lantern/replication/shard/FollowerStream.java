@@ -7,6 +7,8 @@ import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.ShardMessage;
+import dev.lantern.replication.proto.SnapshotMessage;
+import dev.lantern.replication.proto.SnapshotNeeded;
 import dev.lantern.replication.proto.SnapshotResult;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -19,8 +21,11 @@ final class FollowerStream {
   /** Allows 30 MB/s a shard at a 60 ms round trip, and bounds what a hung follower buffers. */
   private static final long MAX_IN_FLIGHT_BYTES = 2L << 20;
 
-  /** A transfer cannot be resumed, so it outlasts a far longer silence than a member may. */
-  private static final int SNAPSHOT_TIMEOUT_TICKS = 200;
+  /**
+   * A transfer of rows cannot be resumed, and release 0.1.0 is silent while it installs one, so it
+   * outlasts a far longer silence than a member may.
+   */
+  private static final int SNAPSHOT_TIMEOUT_TICKS = 2400;
 
   private record InFlightRange(long previousIndex, long lastIndex, long byteCount) {}
 
@@ -43,6 +48,9 @@ final class FollowerStream {
   private boolean isClosed;
   private int silentTicks;
   private @Nullable SnapshotSender snapshot;
+  private boolean isAwaitingSnapshot;
+  private boolean isUrgent;
+  private long rebuildProgressCount;
 
   private @Nullable Member member;
   private long durableIndex;
@@ -107,7 +115,7 @@ final class FollowerStream {
 
   /** Returns a number that changes whenever the follower stores more of the log or a snapshot. */
   long getProgress() {
-    return durableIndex + (snapshot == null ? 0 : snapshot.getSequence());
+    return durableIndex + rebuildProgressCount + (snapshot == null ? 0 : snapshot.getSequence());
   }
 
   /** Returns the index after which the leader must keep its log for this follower. */
@@ -135,6 +143,7 @@ final class FollowerStream {
 
   /** {@code isUrgent} tells that commits wait for a new member. */
   void handleTick(boolean isUrgent) {
+    this.isUrgent = isUrgent;
     silentTicks = Math.min(silentTicks + 1, SNAPSHOT_TIMEOUT_TICKS);
     if (silentTicks == SNAPSHOT_TIMEOUT_TICKS) {
       closeSnapshot();
@@ -150,7 +159,7 @@ final class FollowerStream {
       timedRound = round;
       timedRoundStartNanos = context.loop().scheduler().getMonotonicNanos();
     }
-    boolean isStreaming = !isSilent() && snapshot == null;
+    boolean isStreaming = !isSilent() && snapshot == null && !isAwaitingSnapshot;
     if (!isStreaming || nextIndex <= context.log().getStart().getIndex()) {
       // Probe with the end of the log; the rejection tells where the follower is.
       moveTo(context.log().getLastIndex() + 1);
@@ -162,8 +171,10 @@ final class FollowerStream {
     }
   }
 
-  void handleAppendResult(Member sender, AppendResult result) {
+  /** {@code isFormatCurrent} tells that the follower can copy a snapshot's files by itself. */
+  void handleAppendResult(Member sender, AppendResult result, boolean isFormatCurrent) {
     silentTicks = 0;
+    rebuildProgressCount = isAwaitingSnapshot ? result.getRebuildProgressCount() : 0;
     isRebuilding = result.getIsRebuilding();
     if (!sender.equals(member)) {
       member = sender;
@@ -188,13 +199,18 @@ final class FollowerStream {
       inFlightBytes -= inFlightRanges.removeFirst().byteCount();
     }
     if (result.hasRejection() && result.getStreamId() == streamId && snapshot == null) {
-      handleRejection(result);
+      handleRejection(result, isFormatCurrent);
+    } else if (!result.hasRejection() && durableIndex >= nextIndex - 1) {
+      // The snapshot ended where this log does, so the follower accepted a probe.
+      isAwaitingSnapshot = false;
     }
     sendEntries();
   }
 
   void handleSnapshotResult(SnapshotResult result) {
     if (snapshot != null && snapshot.handleResult(result)) {
+      // The last heartbeat may precede a long installation.
+      silentTicks = 0;
       restartStream(snapshot.getPosition().getIndex());
       closeSnapshot();
     }
@@ -204,7 +220,7 @@ final class FollowerStream {
     return silentTicks >= ReplicationSettings.FAILURE_TIMEOUT_TICKS;
   }
 
-  private void handleRejection(AppendResult result) {
+  private void handleRejection(AppendResult result, boolean isFormatCurrent) {
     long agreedIndex = context.replicatedLog().findAgreedIndex(result.getRejection());
     boolean isLogReplica = context.isLogReplica(node);
     if (isLogReplica) {
@@ -212,12 +228,20 @@ final class FollowerStream {
     }
     if (agreedIndex >= context.log().getStart().getIndex() && !result.getNeedsSnapshot()) {
       restartStream(agreedIndex);
+    } else if (!isLogReplica && isFormatCurrent) {
+      isAwaitingSnapshot = true;
+      SnapshotNeeded.Builder needed =
+          SnapshotNeeded.newBuilder()
+              .setStartIndex(context.log().getStart().getIndex())
+              .setIsUrgent(isUrgent);
+      context.sendSnapshotMessage(node, SnapshotMessage.newBuilder().setNeeded(needed));
     } else if (!isLogReplica) {
       snapshot = new SnapshotSender(context, node, stateMachine.openSnapshot());
     }
   }
 
   private void restartStream(long agreedIndex) {
+    isAwaitingSnapshot = false;
     streamId++;
     moveTo(agreedIndex + 1);
   }
@@ -255,6 +279,7 @@ final class FollowerStream {
     return !isClosed
         && !isReading
         && snapshot == null
+        && !isAwaitingSnapshot
         && inFlightBytes < MAX_IN_FLIGHT_BYTES
         && nextIndex > context.log().getStart().getIndex()
         && nextIndex <= offeredIndex;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.rpc.RequestHandler;
 import dev.lantern.common.runtime.Cancellable;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.AppendResult;
 import dev.lantern.replication.proto.ClusterView;
@@ -137,7 +138,7 @@ final class Leader implements Leadership {
     FollowerStream stream = followers.findStream(sender.getNode());
     if (stream != null) {
       progress.recordResponse(sender.getNode());
-      stream.handleAppendResult(sender, result);
+      stream.handleAppendResult(sender, result, ClusterFormat.isCurrent(view));
       handleAcknowledgement();
     }
   }

@@ -4,7 +4,9 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.Member;
+import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.ShardMessage;
+import dev.lantern.replication.proto.SnapshotMessage;
 
 /** What the parts of one shard replica share. */
 record ShardContext(int shard, LoopContext loop, ShardLog log, ReplicatedLog replicatedLog) {
@@ -18,6 +20,15 @@ record ShardContext(int shard, LoopContext loop, ShardLog log, ReplicatedLog rep
 
   boolean isLogReplica(String node) {
     return loop.topology().getNode(node).role() == Role.LOG_REPLICA;
+  }
+
+  void sendSnapshotMessage(String node, SnapshotMessage.Builder message) {
+    sendMessage(node, ShardMessage.newBuilder().setSnapshot(message));
+  }
+
+  /** Returns whether the log holds the base of {@code configuration}, if that has one (R4). */
+  boolean holdsBase(ShardConfiguration configuration) {
+    return configuration.hasBase() && replicatedLog.includesPosition(configuration.getBase());
   }
 
   /** Sends {@code message} to the shard's replica on {@code node}, in the promised term. */

@@ -8,6 +8,7 @@ import dev.lantern.replication.proto.ReplicaRole;
 import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.ShardMessage;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ final class ShardReplica {
   /** Both are null on a log replica. */
   private final @Nullable Applier applier;
 
-  private final @Nullable SnapshotReceiver snapshotReceiver;
+  private final @Nullable SnapshotTransfers snapshots;
 
   private ClusterView view = ClusterView.getDefaultInstance();
   private ShardConfiguration configuration = ShardConfiguration.getDefaultInstance();
@@ -44,7 +45,7 @@ final class ShardReplica {
     this.log = log;
     this.applier = stateMachine == null ? null : new Applier(log, stateMachine);
     this.context = new ShardContext(shard, loop, log, new ReplicatedLog(shard, log, applier));
-    this.snapshotReceiver = applier == null ? null : new SnapshotReceiver(context, applier);
+    this.snapshots = applier == null ? null : new SnapshotTransfers(context, applier);
     this.fetcher = new Fetcher(context);
     this.fetchServer = new FetchServer(context);
     this.tailCopier = new TailCopier(context, fetcher);
@@ -55,6 +56,9 @@ final class ShardReplica {
     view = newView;
     configuration = newView.getShards(context.shard());
     promiseTerm(configuration.getTerm());
+    if (snapshots != null) {
+      snapshots.updateView(newView);
+    }
     if (leader != null) {
       leader.updateView(newView);
     } else if (election != null) {
@@ -74,6 +78,11 @@ final class ShardReplica {
       case FETCH -> fetchServer.handleRequest(senderNode, message.getFetch());
       case FETCH_STATUS -> fetcher.handleStatus(message.getFetchStatus());
       case FETCH_RESULT -> fetcher.handleResult(message.getFetchResult());
+      case SNAPSHOT -> {
+        if (snapshots != null) {
+          snapshots.handleMessage(message);
+        }
+      }
       default -> {
         if (message.getTerm() == log.getPromisedTerm()) {
           handleCurrentTermMessage(senderNode, message);
@@ -97,6 +106,9 @@ final class ShardReplica {
       tailCopier.handleTick(configuration, canApply && follower.isLeaderSilent());
       startElectionIfAppointed();
     }
+    if (snapshots != null) {
+      snapshots.handleTick(configuration, isExcluded());
+    }
     log.trimThrough(getTrimIndex());
   }
 
@@ -113,16 +125,18 @@ final class ShardReplica {
     } else if (isAppointed()) {
       role = ReplicaRole.REPLICA_ROLE_FAILED_CANDIDATE;
     }
-    return ReplicaReport.newBuilder()
+    ReplicaReport.Builder report = ReplicaReport.newBuilder();
+    if (snapshots != null) {
+      snapshots.createProgress().ifPresent(report::setRebuild);
+    }
+    return report
         .setShard(context.shard())
         .setTerm(log.getPromisedTerm())
         .setRole(role)
         .setStartIndex(log.getStart().getIndex())
         .setLast(log.getLast())
         .setCommitIndex(context.replicatedLog().getCommitIndex())
-        .setHoldsBase(
-            configuration.hasBase()
-                && context.replicatedLog().includesPosition(configuration.getBase()))
+        .setHoldsBase(context.holdsBase(configuration))
         .setStallMillis(stallTicks * ReplicationSettings.TICK_MILLIS)
         .setReachesLogReplica(leader != null && leader.getProgress().reachesLogReplica())
         .setJournalBytes(log.getByteCount())
@@ -136,8 +150,8 @@ final class ShardReplica {
    */
   boolean isObsolete() {
     String node = context.getSelf().getNode();
-    return snapshotReceiver != null
-        && !snapshotReceiver.isBusy()
+    return snapshots != null
+        && !snapshots.isBusy()
         && isExcluded()
         && !configuration.hasBase()
         && !configuration.getReplicasList().contains(node)
@@ -154,6 +168,9 @@ final class ShardReplica {
 
   void close(boolean deleteData) {
     abandonTerm();
+    if (snapshots != null) {
+      snapshots.close();
+    }
     if (applier != null) {
       applier.suspend();
       applier.getStateMachine().close(deleteData);
@@ -165,15 +182,17 @@ final class ShardReplica {
 
   private void handleCurrentTermMessage(String senderNode, ShardMessage message) {
     if (message.hasAppend()) {
-      follower.handleAppend(senderNode, message.getAppend());
+      if (follower.handleAppend(senderNode, message.getAppend()) && snapshots != null) {
+        snapshots.handleAcceptedRange(message.getAppend().getRange());
+      }
     } else if (message.hasAppendResult() && leader != null) {
       leader.handleAppendResult(message.getSender(), message.getAppendResult());
     } else if (message.hasSeal()) {
       sealLog(senderNode);
     } else if (message.hasSealResult() && election != null) {
       election.handleSealResult(message.getSender(), message.getSealResult());
-    } else if (message.hasSnapshotChunk() && snapshotReceiver != null) {
-      snapshotReceiver.handleChunk(senderNode, message.getSnapshotChunk());
+    } else if (message.hasSnapshotChunk() && snapshots != null) {
+      snapshots.handleChunk(senderNode, message.getSnapshotChunk());
     } else if (message.hasSnapshotResult() && leader != null) {
       leader.handleSnapshotResult(message.getSender(), message.getSnapshotResult());
     }
@@ -210,8 +229,8 @@ final class ShardReplica {
       leader.stop();
       leader = null;
     }
-    if (snapshotReceiver != null) {
-      snapshotReceiver.abortTransfer();
+    if (snapshots != null) {
+      snapshots.abandonTerm();
     }
   }
 
@@ -229,6 +248,7 @@ final class ShardReplica {
       return;
     }
     fetcher.cancelRequest();
+    Objects.requireNonNull(snapshots).stopReceiving();
     election =
         new Election(
             context,
@@ -265,7 +285,7 @@ final class ShardReplica {
     if (view.getShardsCount() == 0 || applier.isSuspended()) {
       return 0;
     }
-    long index = applier.getStateMachine().getCheckpointPosition().getIndex();
+    long index = Objects.requireNonNull(snapshots).getRetainedIndex();
     if (configuration.hasBase()) {
       index = Math.min(index, configuration.getBase().getIndex());
     }

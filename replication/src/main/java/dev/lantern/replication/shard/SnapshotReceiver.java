@@ -7,7 +7,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Receives snapshots. The old state and log stay intact until one is complete (R4). */
+/**
+ * Receives a snapshot as rows from the leader, while the cluster's format is not current. The old
+ * state and log stay intact until it is complete (R4).
+ */
 final class SnapshotReceiver {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
 
@@ -17,14 +20,16 @@ final class SnapshotReceiver {
   private long transferId;
   private long nextSequence;
   private boolean isWriting;
+  private boolean isAbortPending;
 
   SnapshotReceiver(ShardContext context, Applier applier) {
     this.context = context;
     this.applier = applier;
   }
 
-  /** Abandons a partial transfer, unless a write is outstanding. */
+  /** Abandons a partial transfer, after any outstanding write. */
   void abortTransfer() {
+    isAbortPending = writer != null && isWriting;
     if (writer != null && !isWriting) {
       writer.abortInstall();
       writer = null;
@@ -32,11 +37,11 @@ final class SnapshotReceiver {
   }
 
   boolean isBusy() {
-    return isWriting;
+    return isWriting || applier.isSuspended();
   }
 
   void handleChunk(String leaderNode, SnapshotChunk chunk) {
-    if (isWriting) {
+    if (isBusy()) {
       return;
     }
     if (chunk.getPosition().getIndex() <= applier.getAppliedIndex()) {
@@ -63,7 +68,11 @@ final class SnapshotReceiver {
           () -> {
             isWriting = false;
             nextSequence++;
-            sendResult(leaderNode, chunk, false);
+            if (isAbortPending) {
+              abortTransfer();
+            } else {
+              sendResult(leaderNode, chunk, false);
+            }
           });
     }
   }
@@ -71,15 +80,17 @@ final class SnapshotReceiver {
   private void installSnapshot(SnapshotWriter completeWriter, Runnable onInstalled) {
     isWriting = true;
     writer = null;
-    applier.suspend();
-    completeWriter.finishInstall(() -> {
-      isWriting = false;
-      applier.adoptCheckpoint();
-      LOG.info(
-          "Installed a snapshot: shard={} index={}", context.shard(), applier.getAppliedIndex());
-      context.replicatedLog().advanceCommitIndex(applier.getAppliedIndex());
-      onInstalled.run();
-    });
+    applier.replaceState(
+        completeWriter::finishInstall,
+        () -> {
+          isWriting = false;
+          LOG.info(
+              "Installed a snapshot: shard={} index={}",
+              context.shard(),
+              applier.getAppliedIndex());
+          context.replicatedLog().advanceCommitIndex(applier.getAppliedIndex());
+          onInstalled.run();
+        });
   }
 
   private void sendResult(String leaderNode, SnapshotChunk chunk, boolean isFinished) {

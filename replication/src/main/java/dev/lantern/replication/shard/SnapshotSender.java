@@ -11,7 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends one snapshot, with one chunk outstanding at a time.
+ * Sends one snapshot as rows, with one chunk outstanding at a time. Release 0.1.0 knows no other
+ * transfer, so a leader uses this one while the cluster's format is not current.
  *
  * <p>After each chunk it pauses in proportion to the time that the two stores spent on it. A
  * rebuild thus slows down when either is busy, and leaves both enough for live traffic.

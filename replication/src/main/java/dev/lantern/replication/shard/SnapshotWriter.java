@@ -8,8 +8,8 @@ public interface SnapshotWriter {
   void writeChunk(ByteString chunk, Runnable onWritten);
 
   /**
-   * Replaces the state atomically and durably. No entry is applied until {@code onInstalled} runs;
-   * by then the checkpoint position is the snapshot's.
+   * Replaces the stored state atomically and durably, so that the checkpoint position is the
+   * snapshot's. With an open state machine, it is called within {@link StateMachine#replaceState}.
    */
   void finishInstall(Runnable onInstalled);
 

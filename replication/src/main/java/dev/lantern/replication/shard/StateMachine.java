@@ -3,6 +3,7 @@ package dev.lantern.replication.shard;
 import com.google.protobuf.ByteString;
 import dev.lantern.replication.proto.LogPosition;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The state that one store derives from one shard's journal. Called on the shard's loop only. */
 public interface StateMachine {
@@ -25,7 +26,16 @@ public interface StateMachine {
   /** Stops serving. Proposals that were not applied may still commit under the next leader. */
   void stopLeading();
 
-  /** Captures the state at a position not before the checkpoint position. */
+  /** Returns the checkpoints as files, which is how one store rebuilds another. */
+  SnapshotFiles getSnapshotFiles();
+
+  /**
+   * Closes the state, runs {@code replacement} to change what is stored, and loads the result. No
+   * entry is applied until {@code onReplaced} runs.
+   */
+  void replaceState(Consumer<Runnable> replacement, Runnable onReplaced);
+
+  /** Captures the state as rows, at a position not before the checkpoint position. */
   SnapshotReader openSnapshot();
 
   /** Starts to receive a snapshot. The current state stays intact until the writer finishes. */

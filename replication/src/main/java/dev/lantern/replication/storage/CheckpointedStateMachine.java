@@ -5,11 +5,13 @@ import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.shard.Leadership;
+import dev.lantern.replication.shard.SnapshotFiles;
 import dev.lantern.replication.shard.SnapshotReader;
 import dev.lantern.replication.shard.SnapshotWriter;
 import dev.lantern.replication.shard.StateMachine;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -103,7 +105,25 @@ public final class CheckpointedStateMachine implements StateMachine {
 
   @Override
   public SnapshotWriter beginSnapshotInstall(LogPosition position) {
-    return new ReloadingWriter(storage.beginSnapshotInstall(position));
+    return storage.beginSnapshotInstall(position);
+  }
+
+  @Override
+  public SnapshotFiles getSnapshotFiles() {
+    return storage.getSnapshotFiles();
+  }
+
+  @Override
+  public void replaceState(Consumer<Runnable> replacement, Runnable onReplaced) {
+    checkpointTimer.cancel();
+    state.close();
+    replacement.accept(() -> {
+      state = stateLoader.apply(storage.readCheckpointImage());
+      appliedPosition = storage.getCheckpointPosition();
+      isStorageBusy = false;
+      startCheckpoint();
+      onReplaced.run();
+    });
   }
 
   @Override
@@ -122,37 +142,6 @@ public final class CheckpointedStateMachine implements StateMachine {
     if (!isStorageBusy && !appliedPosition.equals(storage.getCheckpointPosition())) {
       isStorageBusy = true;
       storage.startCheckpoint(appliedPosition, state.captureImage(), () -> isStorageBusy = false);
-    }
-  }
-
-  private final class ReloadingWriter implements SnapshotWriter {
-    private final SnapshotWriter writer;
-
-    private ReloadingWriter(SnapshotWriter writer) {
-      this.writer = writer;
-    }
-
-    @Override
-    public void writeChunk(ByteString chunk, Runnable onWritten) {
-      writer.writeChunk(chunk, onWritten);
-    }
-
-    @Override
-    public void finishInstall(Runnable onInstalled) {
-      checkpointTimer.cancel();
-      state.close();
-      writer.finishInstall(() -> {
-        state = stateLoader.apply(storage.readCheckpointImage());
-        appliedPosition = storage.getCheckpointPosition();
-        isStorageBusy = false;
-        startCheckpoint();
-        onInstalled.run();
-      });
-    }
-
-    @Override
-    public void abortInstall() {
-      writer.abortInstall();
     }
   }
 }

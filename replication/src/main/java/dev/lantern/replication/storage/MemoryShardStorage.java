@@ -6,16 +6,17 @@ import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.MemoryCheckpoint;
+import dev.lantern.replication.shard.SnapshotFiles;
 import dev.lantern.replication.shard.SnapshotReader;
 import dev.lantern.replication.shard.SnapshotWriter;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -26,20 +27,24 @@ public final class MemoryShardStorage implements ShardStorage {
   private static final int CHUNK_BYTES = 16 * 1024;
 
   private final Scheduler scheduler;
-  private final AtomicReference<MemoryCheckpoint> disk;
+  private final MemoryDisk disk;
   private final NavigableMap<Long, byte[]> records = new TreeMap<>();
   private final Map<Long, Long> index = new HashMap<>();
   private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private long busyUntilNanos;
   private long generation;
+  private boolean isClosed;
 
   /** Creates an empty storage that no later instance can reopen. */
   public MemoryShardStorage(Scheduler scheduler) {
-    this(scheduler, new AtomicReference<>(MemoryCheckpoint.getDefaultInstance()));
+    this(scheduler, new MemoryDisk());
   }
 
   /** Opens the checkpoint in {@code disk}, which outlives the simulated process. */
-  public MemoryShardStorage(Scheduler scheduler, AtomicReference<MemoryCheckpoint> disk) {
+  public MemoryShardStorage(Scheduler scheduler, MemoryDisk disk) {
     this.scheduler = scheduler;
+    this.busyUntilNanos = scheduler.getMonotonicNanos();
     this.disk = disk;
     loadCheckpoint();
   }
@@ -128,10 +133,20 @@ public final class MemoryShardStorage implements ShardStorage {
         checkpoint
             .addKeys(UnsafeByteOperations.unsafeWrap(key))
             .addValues(UnsafeByteOperations.unsafeWrap(value)));
-    scheduleWrite(() -> {
-      disk.set(checkpoint.setImage(image.get()).build());
-      onDurable.run();
-    });
+    long startGeneration = generation;
+    scheduleTask(
+        WRITE_DELAY_NANOS,
+        () -> {
+          if (generation == startGeneration) {
+            disk.setCheckpoint(checkpoint.setImage(image.get()).build());
+            onDurable.run();
+          }
+        });
+  }
+
+  @Override
+  public SnapshotFiles getSnapshotFiles() {
+    return new MemorySnapshotFiles(this, disk);
   }
 
   @Override
@@ -146,25 +161,42 @@ public final class MemoryShardStorage implements ShardStorage {
 
   @Override
   public void close(boolean deleteData) {
-    generation++;
+    isClosed = true;
     if (deleteData) {
-      disk.set(MemoryCheckpoint.getDefaultInstance());
+      disk.setCheckpoint(MemoryCheckpoint.getDefaultInstance());
+      disk.deleteImport();
     }
   }
 
-  private MemoryCheckpoint getCheckpoint() {
-    return Objects.requireNonNull(disk.get());
-  }
-
-  private void scheduleWrite(Runnable write) {
-    long startGeneration = generation;
+  /** Runs {@code task} once it and all earlier ones have taken their time, as one thread would. */
+  void scheduleTask(long durationNanos, Runnable task) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    long delayNanos = Math.max(0, busyUntilNanos - nowNanos) + durationNanos;
+    busyUntilNanos = nowNanos + delayNanos;
+    tasks.add(task);
     scheduler.schedule(
-        WRITE_DELAY_NANOS,
+        delayNanos,
         () -> {
-          if (generation == startGeneration) {
-            write.run();
+          if (!isClosed) {
+            tasks.remove().run();
           }
         });
+  }
+
+  /** Replaces the state, including a checkpoint in progress. */
+  void installCheckpoint(MemoryCheckpoint checkpoint, Runnable onInstalled) {
+    generation++;
+    scheduleTask(
+        disk.getTimes().getInstallNanos(checkpoint.getSerializedSize()),
+        () -> {
+          disk.setCheckpoint(checkpoint);
+          loadCheckpoint();
+          onInstalled.run();
+        });
+  }
+
+  private MemoryCheckpoint getCheckpoint() {
+    return disk.getCheckpoint();
   }
 
   private void loadCheckpoint() {
@@ -199,7 +231,7 @@ public final class MemoryShardStorage implements ShardStorage {
     public void readChunk(Consumer<ByteString> onChunk) {
       ByteString chunk = remainder.substring(0, Math.min(CHUNK_BYTES, remainder.size()));
       remainder = remainder.substring(chunk.size());
-      scheduler.execute(() -> onChunk.accept(chunk));
+      scheduleTask(disk.getTimes().getTransferNanos(chunk.size()), () -> onChunk.accept(chunk));
     }
 
     @Override
@@ -214,17 +246,13 @@ public final class MemoryShardStorage implements ShardStorage {
     @Override
     public void writeChunk(ByteString chunk, Runnable onWritten) {
       received = received.concat(chunk);
-      scheduler.execute(onWritten);
+      scheduleTask(disk.getTimes().getTransferNanos(chunk.size()), onWritten);
     }
 
     @Override
     public void finishInstall(Runnable onInstalled) {
-      generation++;
-      scheduleWrite(() -> {
-        disk.set(MessageTypes.parseMessage(MemoryCheckpoint.getDefaultInstance(), received));
-        loadCheckpoint();
-        onInstalled.run();
-      });
+      installCheckpoint(
+          MessageTypes.parseMessage(MemoryCheckpoint.getDefaultInstance(), received), onInstalled);
     }
 
     @Override

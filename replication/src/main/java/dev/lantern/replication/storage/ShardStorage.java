@@ -2,6 +2,7 @@ package dev.lantern.replication.storage;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.shard.SnapshotFiles;
 import dev.lantern.replication.shard.SnapshotReader;
 import dev.lantern.replication.shard.SnapshotWriter;
 import java.util.function.Supplier;
@@ -78,7 +79,10 @@ public interface ShardStorage {
    */
   void startCheckpoint(LogPosition position, Supplier<ByteString> image, Runnable onDurable);
 
-  /** Captures the last completed checkpoint, image included. */
+  /** Returns the checkpoints as files. Installing them replaces a checkpoint in progress too. */
+  SnapshotFiles getSnapshotFiles();
+
+  /** Captures the last completed checkpoint as rows, image included. */
   SnapshotReader openSnapshot();
 
   /** Receives a snapshot, which replaces everything, including a checkpoint in progress. */

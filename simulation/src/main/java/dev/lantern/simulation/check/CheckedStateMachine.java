@@ -5,11 +5,13 @@ import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.shard.Leadership;
+import dev.lantern.replication.shard.SnapshotFiles;
 import dev.lantern.replication.shard.SnapshotReader;
 import dev.lantern.replication.shard.SnapshotWriter;
 import dev.lantern.replication.shard.StateMachine;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Checks what replication promises to any {@link StateMachine}, and delegates to the real one. */
 public final class CheckedStateMachine implements StateMachine {
@@ -40,11 +42,6 @@ public final class CheckedStateMachine implements StateMachine {
 
   @Override
   public void applyEntry(LogPosition position, long epoch, List<ByteString> commands) {
-    LogPosition checkpoint = delegate.getCheckpointPosition();
-    if (checkpoint.getIndex() > appliedIndex) {
-      checker.checkCheckpoint(checkpoint);
-      appliedIndex = checkpoint.getIndex();
-    }
     if (position.getIndex() != ++appliedIndex) {
       throw new InvariantViolation(
           "entries are applied in order",
@@ -64,6 +61,22 @@ public final class CheckedStateMachine implements StateMachine {
   public void stopLeading() {
     readTimer.cancel();
     delegate.stopLeading();
+  }
+
+  @Override
+  public SnapshotFiles getSnapshotFiles() {
+    return delegate.getSnapshotFiles();
+  }
+
+  @Override
+  public void replaceState(Consumer<Runnable> replacement, Runnable onReplaced) {
+    delegate.replaceState(
+        replacement,
+        () -> {
+          checker.checkCheckpoint(delegate.getCheckpointPosition());
+          appliedIndex = delegate.getCheckpointPosition().getIndex();
+          onReplaced.run();
+        });
   }
 
   @Override

@@ -30,7 +30,10 @@ final class CommitMarker {
   static void checkHeader(Path directory, CheckpointHeader header)
       throws IOException, RocksDBException {
     Path file = directory.resolve(FILE_NAME);
-    long committedIndex = Files.exists(file) ? Numbers.decodeNumber(Files.readAllBytes(file)) : 0;
+    long committedIndex =
+        Files.exists(file)
+            ? Numbers.decodeNumber(DataFiles.readRange(file, 0, (int) Files.size(file)))
+            : 0;
     if (header.getPosition().getIndex() < committedIndex) {
       throw new RocksDBException(
           "The checkpoint at index=%d precedes committedIndex=%d"

@@ -6,7 +6,7 @@ import dev.lantern.common.OperationException;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.store.proto.CheckpointHeader;
-import dev.lantern.store.storage.index.CorruptIndexException;
+import dev.lantern.store.storage.index.CorruptFileException;
 import dev.lantern.store.storage.index.IndexCursor;
 import dev.lantern.store.storage.index.KeyIndex;
 import dev.lantern.store.storage.index.RunFile;
@@ -16,8 +16,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
@@ -37,10 +39,14 @@ final class Database implements AutoCloseable {
   /** A file that makes the next start treat the database as corrupt. */
   static final String CORRUPTION_MARKER = "CORRUPT";
 
-  /** The format of release 0.1.0, and of every snapshot: the key index is a table of rows. */
+  /** The format of release 0.1.0, and of a snapshot in rows: the key index is a table. */
   static final int ROW_FORMAT_VERSION = 1;
 
-  private static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 2;
+
+  /** How RocksDB describes a failed read of a table or a manifest, before the system's reason. */
+  private static final Pattern READ_FAILURE = Pattern.compile("While (pread|reading file)");
+
   private static final int IMAGE_PART_BYTES = 256 * 1024;
 
   private final Path directory;
@@ -84,12 +90,13 @@ final class Database implements AutoCloseable {
     return new Database(directory, options, options.forExistingDatabase);
   }
 
-  /** Tells damaged data from faults such as a full disk, which damage nothing. */
+  /** Tells damaged or unreadable data from faults such as a full disk, which damage nothing. */
   static boolean isCorruption(Throwable error) {
-    return error instanceof CorruptIndexException
+    return error instanceof CorruptFileException
         || (error instanceof RocksDBException rocksError
             && rocksError.getStatus() != null
-            && rocksError.getStatus().getCode() == Status.Code.Corruption);
+            && (rocksError.getStatus().getCode() == Status.Code.Corruption
+                || READ_FAILURE.matcher(String.valueOf(error.getMessage())).find()));
   }
 
   Path getDirectory() {
@@ -229,6 +236,24 @@ final class Database implements AutoCloseable {
     } catch (IOException e) {
       throw recordFailure(e);
     }
+  }
+
+  /**
+   * Creates {@code target} as a database at the last checkpoint, whose position it returns. Tables
+   * and runs are hard links. No checkpoint may be in progress.
+   */
+  LogPosition linkCheckpoint(Path target) throws IOException, RocksDBException {
+    try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
+      checkpoint.createCheckpoint(target.toString());
+    }
+    index.linkFiles(target);
+    CheckpointHeader header = readHeader();
+    CommitMarker.writeMarker(target, header);
+    return header.getPosition();
+  }
+
+  boolean isMarkedCorrupt() {
+    return Files.exists(directory.resolve(CORRUPTION_MARKER));
   }
 
   /** Reads every block, and throws if one is damaged. */

@@ -19,9 +19,9 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
 
 /**
- * Streams rows, not files. Every block's checksum is then verified on the way out, so corruption
- * cannot spread to another replica, and the receiver may run another version of RocksDB. The rows
- * have format version 1, so the receiver may also run release 0.1.0.
+ * Streams a checkpoint as rows, for backups and for a cluster whose format is not current. Every
+ * block's checksum is verified on the way out, and the reader may run another version of RocksDB.
+ * The rows have format version 1, so it may also run release 0.1.0.
  */
 final class DatabaseSnapshotReader implements SnapshotReader {
   private static final int CHUNK_BYTES = 768 * 1024;

@@ -3,6 +3,7 @@ package dev.lantern.store.storage;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.shard.SnapshotFiles;
 import dev.lantern.replication.shard.SnapshotReader;
 import dev.lantern.replication.shard.SnapshotWriter;
 import dev.lantern.replication.storage.ShardStorage;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -22,7 +24,19 @@ import org.rocksdb.RocksDBException;
 final class RocksShardStorage implements ShardStorage {
   private record StoredBlock(Database source, long number, RecordBlock block) {}
 
+  /** Work on the storage thread, with the current database. */
+  interface DatabaseTask<T> {
+    T run(Database database) throws IOException;
+  }
+
+  /** Makes another database current, on the storage thread. */
+  interface Replacement {
+    Database openReplacement() throws IOException, RocksDBException;
+  }
+
   private final ShardDirectory directory;
+  private final ImportDirectory importDirectory;
+  private final RocksSnapshotFiles snapshotFiles;
   private final StorageThread thread;
   private final Executor loop;
   private final List<DatabaseSnapshotReader> readers = new ArrayList<>();
@@ -42,6 +56,7 @@ final class RocksShardStorage implements ShardStorage {
 
   private boolean isClosed;
   private volatile long storedBytes;
+  private volatile long importedRowBytes;
 
   /** Storage thread: the open databases, oldest first. Two while a snapshot replaces the state. */
   private final List<Database> openDatabases = new ArrayList<>();
@@ -50,9 +65,14 @@ final class RocksShardStorage implements ShardStorage {
   private @Nullable RowImporter importer;
 
   /** Opens the replica. Runs on {@code thread}. */
-  RocksShardStorage(ShardDirectory directory, StorageThread thread, Executor loop)
+  RocksShardStorage(
+      ShardDirectory directory,
+      ImportDirectory importDirectory,
+      StorageThread thread,
+      Executor loop)
       throws IOException, RocksDBException {
     this.directory = directory;
+    this.importDirectory = importDirectory;
     this.thread = thread;
     this.loop = loop;
     this.database = directory.openCurrent();
@@ -60,11 +80,55 @@ final class RocksShardStorage implements ShardStorage {
     this.storedBytes = database.getStoredBytes();
     openDatabases.add(database);
     database.startIndexMerges();
+    this.snapshotFiles = new RocksSnapshotFiles(this, directory, importDirectory);
   }
 
-  /** Returns the size on disk as of the last checkpoint. Callable from any thread. */
+  /**
+   * Returns the size on disk of the last checkpoint and of any snapshot being received. Callable
+   * from any thread.
+   */
   long getStoredBytes() {
-    return storedBytes;
+    return storedBytes + importedRowBytes + importDirectory.getStoredBytes();
+  }
+
+  /** Queues {@code task} on the storage thread, unless the storage is closed. */
+  void executeTask(StorageThread.Task task) {
+    if (!isClosed) {
+      thread.executeTask(task);
+    }
+  }
+
+  /**
+   * Queues {@code task}, and passes its result to the loop unless the storage is closed by then.
+   */
+  <T> void submitTask(DatabaseTask<T> task, Consumer<T> onResult) {
+    executeTask(() -> {
+      T result = task.run(openDatabases.getLast());
+      loop.execute(() -> {
+        if (!isClosed) {
+          onResult.accept(result);
+        }
+      });
+    });
+  }
+
+  /** Replaces the state, including a checkpoint in progress, and deletes the old database. */
+  void replaceDatabase(Replacement replacement, Runnable onReplaced) {
+    long startGeneration = ++generation;
+    thread.executeTask(() -> {
+      Database installed = replacement.openReplacement();
+      openDatabases.add(installed);
+      storedBytes = installed.getStoredBytes();
+      LogPosition position = installed.readHeader().getPosition();
+      // Brings the image into the block cache, so that the loop does not wait for the disk.
+      installed.readImage();
+      completeOnLoop(
+          startGeneration,
+          () -> {
+            switchDatabase(installed, position);
+            onReplaced.run();
+          });
+    });
   }
 
   /** Blocks on the storage thread, so it must not be called from there or from the loop. */
@@ -200,6 +264,11 @@ final class RocksShardStorage implements ShardStorage {
   }
 
   @Override
+  public SnapshotFiles getSnapshotFiles() {
+    return snapshotFiles;
+  }
+
+  @Override
   public SnapshotReader openSnapshot() {
     readers.removeIf(DatabaseSnapshotReader::isClosed);
     readers.add(new DatabaseSnapshotReader(getDatabase(), thread, loop));
@@ -225,7 +294,9 @@ final class RocksShardStorage implements ShardStorage {
     readers.forEach(DatabaseSnapshotReader::close);
     thread.executeTask(() -> {
       deletePartialDatabase();
+      importDirectory.close();
       if (deleteData) {
+        importDirectory.deleteFiles();
         for (Database openDatabase : openDatabases) {
           directory.deleteDatabase(openDatabase);
         }
@@ -259,6 +330,7 @@ final class RocksShardStorage implements ShardStorage {
   private void deletePartialDatabase() throws IOException {
     if (importer != null) {
       directory.deleteDatabase(importer.getDatabase());
+      importedRowBytes = 0;
       importer = null;
     }
   }
@@ -292,6 +364,7 @@ final class RocksShardStorage implements ShardStorage {
       thread.executeTask(() -> {
         Objects.requireNonNull(importer)
             .importChunk(MessageTypes.parseMessage(TableChunk.getDefaultInstance(), chunk));
+        importedRowBytes = importer.getDatabase().getStoredBytes();
         completeOnLoop(
             startGeneration,
             () -> {
@@ -304,25 +377,19 @@ final class RocksShardStorage implements ShardStorage {
 
     @Override
     public void finishInstall(Runnable onInstalled) {
-      long startGeneration = ++generation;
-      thread.executeTask(() -> {
-        Database received = Objects.requireNonNull(importer).getDatabase();
-        if (!received.readHeader().getPosition().equals(position)) {
-          throw new IllegalStateException(
-              "The snapshot does not have the announced index=" + position.getIndex());
-        }
-        importer.finishImport();
-        importer = null;
-        Database installed = directory.makeCurrent(received);
-        openDatabases.add(installed);
-        storedBytes = installed.getStoredBytes();
-        completeOnLoop(
-            startGeneration,
-            () -> {
-              switchDatabase(installed, position);
-              onInstalled.run();
-            });
-      });
+      replaceDatabase(
+          () -> {
+            Database received = Objects.requireNonNull(importer).getDatabase();
+            if (!received.readHeader().getPosition().equals(position)) {
+              throw new IllegalStateException(
+                  "The snapshot does not have the announced index=" + position.getIndex());
+            }
+            importer.finishImport();
+            importer = null;
+            importedRowBytes = 0;
+            return directory.makeCurrent(received);
+          },
+          onInstalled);
     }
 
     @Override

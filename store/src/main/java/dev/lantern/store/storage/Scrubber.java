@@ -1,6 +1,5 @@
 package dev.lantern.store.storage;
 
-import dev.lantern.store.storage.index.RunFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,9 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileReader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,7 +73,7 @@ final class Scrubber implements AutoCloseable {
     Path marker = file.resolveSibling(Database.CORRUPTION_MARKER);
     try {
       if (!Files.exists(marker)) {
-        verifyFile(file);
+        DataFiles.verifyBlocks(file, Scrubber::pauseAfterRead);
       }
     } catch (IOException | RocksDBException e) {
       // A merge, a compaction or a snapshot may have replaced the file since it was listed.
@@ -89,20 +86,6 @@ final class Scrubber implements AutoCloseable {
         Files.writeString(marker, e + "\n");
       }
     }
-  }
-
-  private static void verifyFile(Path file) throws IOException, RocksDBException {
-    if (!file.toString().endsWith(".sst")) {
-      RunFile.verifyFile(file, Scrubber::pauseAfterRead);
-      return;
-    }
-    long size = Files.size(file);
-    try (Options options = new Options();
-        SstFileReader reader = new SstFileReader(options)) {
-      reader.open(file.toString());
-      reader.verifyChecksum();
-    }
-    pauseAfterRead(size);
   }
 
   private static void pauseAfterRead(long byteCount) {

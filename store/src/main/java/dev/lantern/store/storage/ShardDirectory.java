@@ -1,6 +1,7 @@
 package dev.lantern.store.storage;
 
 import dev.lantern.common.DurableFiles;
+import dev.lantern.replication.proto.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,12 +20,14 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each is a subdirectory named by a generation number, and the highest number is current. A
  * database is built as {@code N.partial} and becomes current by one rename. A damaged one is kept
- * as {@code N.corrupt} until a snapshot has replaced it.
+ * as {@code N.corrupt} until a snapshot has replaced it. {@code N.export} is a snapshot that
+ * another store is copying, and {@link ImportDirectory} one that this store is.
  */
 final class ShardDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(ShardDirectory.class);
   private static final String PARTIAL_SUFFIX = ".partial";
   private static final String CORRUPT_SUFFIX = ".corrupt";
+  private static final String EXPORT_SUFFIX = ".export";
 
   /** Above this size blocks are verified only when read, so that restart time stays constant. */
   private static final long MAX_VERIFIED_BYTES = 256L << 20;
@@ -46,11 +49,13 @@ final class ShardDirectory {
     OptionalLong generation =
         listNames().stream().filter(name -> name.matches("\\d+")).mapToLong(Long::parseLong).max();
     String currentName = Long.toString(generation.orElse(0));
-    deleteMatching(name -> !name.equals(currentName) && !name.endsWith(CORRUPT_SUFFIX));
+    deleteMatching(name ->
+        !name.equals(currentName)
+            && !name.equals(ImportDirectory.NAME)
+            && !name.endsWith(CORRUPT_SUFFIX));
     if (generation.isPresent()) {
       Database database = openIfIntact(directory.resolve(currentName));
       if (database != null) {
-        upgradeIfOld(database);
         return database;
       }
       onCorruption.run();
@@ -67,8 +72,57 @@ final class ShardDirectory {
   /** Closes {@code partial}, makes it current durably, and opens it again. */
   Database makeCurrent(Database partial) throws IOException, RocksDBException {
     partial.close();
-    Path current = renameDatabase(partial.getDirectory(), Long.toString(getNextGeneration()));
-    return Database.openDatabase(current, options);
+    return makeCurrent(partial.getDirectory());
+  }
+
+  /** Makes the closed database in {@code path} current durably, and opens it. */
+  Database makeCurrent(Path path) throws IOException, RocksDBException {
+    return Database.openDatabase(renameDatabase(path, Long.toString(getNextGeneration())), options);
+  }
+
+  /** Throws unless the database in {@code path} opens at {@code position}. */
+  void verifyPosition(Path path, LogPosition position) throws IOException, RocksDBException {
+    try (Database database = Database.openDatabase(path, options)) {
+      if (!database.readHeader().getPosition().equals(position)) {
+        throw new IOException(path + " does not have the announced index=" + position.getIndex());
+      }
+    }
+  }
+
+  Path getUnusedExportPath() throws IOException {
+    return directory.resolve(getNextGeneration() + EXPORT_SUFFIX);
+  }
+
+  /** Returns whether {@code path} holds a snapshot in transit, which can be copied again. */
+  static boolean isTransfer(Path path) {
+    return path.getParent() != null
+        && String.valueOf(path.getParent().getFileName()).startsWith("shard-")
+        && (path.endsWith(ImportDirectory.NAME)
+            || path.toString().endsWith(EXPORT_SUFFIX)
+            || path.toString().endsWith(PARTIAL_SUFFIX));
+  }
+
+  void recordCorruption() {
+    onCorruption.run();
+  }
+
+  /** Returns the size of the damaged databases that are kept. */
+  long getCorruptBytes() throws IOException {
+    long byteCount = 0;
+    for (String name : listNames()) {
+      byteCount += name.endsWith(CORRUPT_SUFFIX) ? measureBytes(directory.resolve(name)) : 0;
+    }
+    return byteCount;
+  }
+
+  /** Returns the size of the files in {@code path}, or 0 if it does not exist. */
+  static long measureBytes(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      return 0;
+    }
+    try (Stream<Path> files = Files.list(path)) {
+      return files.mapToLong(file -> file.toFile().length()).sum();
+    }
   }
 
   void deleteCorruptDatabases() throws IOException {
@@ -104,6 +158,7 @@ final class ShardDirectory {
       if (database.getStoredBytes() <= MAX_VERIFIED_BYTES) {
         database.verifyChecksums();
       }
+      upgradeIfOld(database);
       return database;
     } catch (IOException | RocksDBException e) {
       if (database != null) {

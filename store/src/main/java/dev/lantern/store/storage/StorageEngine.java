@@ -15,6 +15,9 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 
@@ -22,6 +25,8 @@ import org.rocksdb.RocksDB;
 public final class StorageEngine implements AutoCloseable {
   private final Path directory;
   private final DatabaseOptions options;
+  private final DiskSpace space;
+  private final Lock importSyncLock = new ReentrantLock(true);
   private final Map<Integer, StorageThread> threadsByShard = new ConcurrentHashMap<>();
   private final Map<Integer, RocksShardStorage> storagesByShard = new ConcurrentHashMap<>();
   private final AtomicLong corruptionCount = new AtomicLong();
@@ -30,7 +35,15 @@ public final class StorageEngine implements AutoCloseable {
 
   /** Keeps each shard in a subdirectory of {@code directory}. */
   public StorageEngine(Path directory) throws IOException {
-    this.directory = Files.createDirectories(directory);
+    this(directory, DiskSpace.forDirectory(Files.createDirectories(directory)));
+  }
+
+  StorageEngine(Path directory, DiskSpace space) throws IOException {
+    this.directory = directory;
+    this.space = space;
+    if (space.isNearlyFull()) {
+      deleteTransfers();
+    }
     DurableFiles.syncPath(directory.resolve(".."));
     loadNativeLibrary();
     this.options = new DatabaseOptions();
@@ -43,12 +56,14 @@ public final class StorageEngine implements AutoCloseable {
    */
   public ShardStorage openShard(int shard, Executor loop) {
     StorageThread thread = threadsByShard.computeIfAbsent(shard, StorageThread::new);
+    Path path = directory.resolve("shard-" + shard);
     ShardDirectory shardDirectory =
-        new ShardDirectory(
-            directory.resolve("shard-" + shard), options, corruptionCount::incrementAndGet);
+        new ShardDirectory(path, options, corruptionCount::incrementAndGet);
     try {
       RocksShardStorage storage =
-          thread.callAndWait(() -> new RocksShardStorage(shardDirectory, thread, loop));
+          thread.callAndWait(() ->
+              new RocksShardStorage(
+                  shardDirectory, new ImportDirectory(path, space, importSyncLock), thread, loop));
       storagesByShard.put(shard, storage);
       return storage;
     } catch (IOException e) {
@@ -59,7 +74,7 @@ public final class StorageEngine implements AutoCloseable {
   public void registerMetrics(PrometheusRegistry registry) {
     GaugeWithCallback.builder()
         .name("lantern_storage_bytes")
-        .help("Size of the replica's table files")
+        .help("Size of the replica's data files, including a snapshot that it is receiving")
         .labelNames("shard")
         .callback(gauge ->
             storagesByShard.forEach((shard, storage) ->
@@ -85,6 +100,17 @@ public final class StorageEngine implements AutoCloseable {
       files.addAll(storage.listDataFiles());
     }
     return files;
+  }
+
+  /** Frees space before the journal opens, which needs some. */
+  private void deleteTransfers() throws IOException {
+    List<Path> transfers;
+    try (Stream<Path> paths = Files.walk(directory, 2)) {
+      transfers = paths.filter(ShardDirectory::isTransfer).toList();
+    }
+    for (Path transfer : transfers) {
+      DurableFiles.deleteRecursively(transfer);
+    }
   }
 
   /** RocksDB removes its extracted library only at a normal exit, so a crash would leak 15 MB. */

@@ -141,6 +141,34 @@ class StorageEngineTest {
   }
 
   @Test
+  void installsExportedFilesThatIgnoreLaterWrites() {
+    ByteString image = createImage(600_000);
+    for (int index = 1; index <= 5; index++) {
+      writeRandomly(1_000, storage, model);
+      writeCheckpoint(index, image);
+    }
+    ShardStorage source = storage;
+    FileTransfer transfer = new FileTransfer(loop, source);
+    writeRandomly(300, source);
+    writeCheckpoint(6, ByteString.EMPTY);
+    storage = engine.openShard(2, loop);
+    writeRandomly(300, storage);
+    writeCheckpoint(1, ByteString.EMPTY);
+
+    transfer.installInto(storage);
+    source.close(true);
+
+    assertSameContent(storage, model);
+    writeRandomly(300, storage, model);
+    writeCheckpoint(7, image);
+    storage.close(false);
+    storage = engine.openShard(2, loop);
+    assertThat(storage.readCheckpointImage()).isEqualTo(image);
+    assertSameContent(storage, model);
+    assertThat(directory.resolve("shard-2").toFile().list()).hasSize(1);
+  }
+
+  @Test
   void opensEmptyAfterDeletion() {
     writeRandomly(100, storage);
     writeCheckpoint(1, createImage(10));

@@ -3,7 +3,9 @@ package dev.lantern.store.storage.index;
 import dev.lantern.replication.storage.ShardStorage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -118,6 +120,25 @@ public final class KeyIndex implements AutoCloseable {
 
   public synchronized List<Path> listFiles() {
     return runs.stream().map(run -> run.file().getPath()).toList();
+  }
+
+  /** Links the runs into {@code target}, without holding up lookups. Called between batches. */
+  public void linkFiles(Path target) throws IOException {
+    List<Path> files;
+    do {
+      files = listFiles();
+      for (Path file : files) {
+        try {
+          Files.createLink(target.resolve(file.getFileName()), file);
+        } catch (NoSuchFileException | FileAlreadyExistsException e) {
+          if (e instanceof NoSuchFileException && listFiles().contains(file)) {
+            throw new CorruptFileException(file + " is missing", e);
+          }
+        }
+      }
+    } while (!files.equals(listFiles()));
+    // Deletes the inputs of a merge that ended meanwhile.
+    RunRange.recoverRanges(target, getBatchCount());
   }
 
   public synchronized long getStoredBytes() {

@@ -59,7 +59,7 @@ public final class RunFile implements AutoCloseable {
     int entryCount = footer.getInt(0);
     long blockBytes = (long) getBlockCount(entryCount) * BLOCK_BYTES;
     if (entryCount <= 0 || size != blockBytes + RunSummary.getSize(entryCount) + Integer.BYTES) {
-      throw new CorruptIndexException(path + " has size=" + size + " and entryCount=" + entryCount);
+      throw new CorruptFileException(path + " has size=" + size + " and entryCount=" + entryCount);
     }
     return entryCount;
   }
@@ -80,7 +80,7 @@ public final class RunFile implements AutoCloseable {
     long offset = (long) blockIndex * BLOCK_BYTES;
     readFully(section.clear(), offset);
     if (section.getInt(section.capacity() - Integer.BYTES) != computeChecksum(section, offset)) {
-      throw new CorruptIndexException(path + " has a checksum mismatch at offset=" + offset);
+      throw new CorruptFileException(path + " has a checksum mismatch at offset=" + offset);
     }
   }
 
@@ -90,11 +90,7 @@ public final class RunFile implements AutoCloseable {
   }
 
   private void readFully(ByteBuffer target, long offset) throws IOException {
-    while (target.hasRemaining()) {
-      if (channel.read(target, offset + target.position()) < 0) {
-        throw new CorruptIndexException(path + " is truncated after offset=" + offset);
-      }
-    }
+    FileReads.readFully(path, channel, target, offset);
   }
 
   private static int computeChecksum(ByteBuffer section, long offset) {

@@ -34,7 +34,7 @@ record RunRange(long firstNumber, long lastNumber) {
       }
     }
     if (coveredCount != batchCount) {
-      throw new CorruptIndexException(
+      throw new CorruptFileException(
           "%s has no run with batch=%d of batchCount=%d"
               .formatted(directory, coveredCount + 1, batchCount));
     }

@@ -110,7 +110,7 @@ final class KeyIndexTest {
     mergeInto("1-3.keys");
 
     assertThatThrownBy(() -> KeyIndex.openIndex(directory, batchCount, MERGE_RATIO))
-        .isInstanceOf(CorruptIndexException.class);
+        .isInstanceOf(CorruptFileException.class);
     assertThat(directory.toFile().list()).containsExactly("1-3.keys");
   }
 
@@ -139,7 +139,7 @@ final class KeyIndexTest {
 
     await()
         .untilAsserted(() ->
-            assertThatThrownBy(() -> addBatches(1, 0)).isInstanceOf(CorruptIndexException.class));
+            assertThatThrownBy(() -> addBatches(1, 0)).isInstanceOf(CorruptFileException.class));
     assertThat(directory.toFile().list()).hasSize(3);
   }
 

@@ -1,0 +1,75 @@
+package dev.lantern.replication.storage;
+
+import com.google.protobuf.ByteString;
+import dev.lantern.replication.proto.MemoryCheckpoint;
+import dev.lantern.replication.proto.SnapshotFile;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * What outlives the process of a {@link MemoryShardStorage}, and how fast and large its disk is.
+ */
+public final class MemoryDisk {
+  /**
+   * The time that snapshots take.
+   *
+   * @param transferNanosPerByte to read a snapshot at its source, or write it at its receiver
+   */
+  public record Times(long transferNanosPerByte, long installNanos, long installNanosPerByte) {
+    public static final Times FAST = new Times(0, TimeUnit.MILLISECONDS.toNanos(5), 0);
+
+    long getTransferNanos(long byteCount) {
+      return transferNanosPerByte * byteCount;
+    }
+
+    long getInstallNanos(long byteCount) {
+      return installNanos + installNanosPerByte * byteCount;
+    }
+  }
+
+  final Map<SnapshotFile, ByteString> importedFiles = new HashMap<>();
+  String importSource = "";
+  private MemoryCheckpoint checkpoint = MemoryCheckpoint.getDefaultInstance();
+  private Times times = Times.FAST;
+  private long capacityBytes = Long.MAX_VALUE;
+
+  public MemoryCheckpoint getCheckpoint() {
+    return checkpoint;
+  }
+
+  public void setTimes(Times times) {
+    this.times = times;
+  }
+
+  /** Limits the size of the checkpoint and a received snapshot together. */
+  public void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Returns a disk with the same content. */
+  public MemoryDisk createCopy() {
+    MemoryDisk copy = new MemoryDisk();
+    copy.checkpoint = checkpoint;
+    copy.importSource = importSource;
+    copy.importedFiles.putAll(importedFiles);
+    return copy;
+  }
+
+  void setCheckpoint(MemoryCheckpoint checkpoint) {
+    this.checkpoint = checkpoint;
+  }
+
+  Times getTimes() {
+    return times;
+  }
+
+  long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  void deleteImport() {
+    importedFiles.clear();
+    importSource = "";
+  }
+}
