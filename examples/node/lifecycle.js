@@ -9,7 +9,8 @@ const RESOLUTION_TIMEOUT_MS = 11 * 60_000;
 
 /**
  * Repeats a request under one idempotency key until its outcome is final. HTTP 202 is a success
- * for the SDK, although the customer may or may not be charged.
+ * for the SDK, although the customer may or may not be charged. A capture or refund can stay
+ * pending beyond the timeout; keep its key and try again later, or wait for its webhook.
  *
  * @template T
  * @param {string} idempotencyKey
@@ -116,6 +117,9 @@ for (const amount of [500, undefined]) {
   console.log(`refund: ${refund.status} ${refund.amount}`);
 }
 
+const charge = await stripe.charges.retrieve(String(sale.latest_charge));
+console.log(`charge: ${charge.amount_refunded} ${charge.refunded}`);
+
 const authorization = await createPayment('hold', { amount: 3000, capture_method: 'manual' });
 console.log(`authorization: ${authorization.status} ${authorization.amount_capturable}`);
 
@@ -123,6 +127,9 @@ const captured = await performOnce(`${orderId}-capture`, (options) =>
   stripe.paymentIntents.capture(authorization.id, { amount_to_capture: 2500 }, options),
 );
 console.log(`capture: ${captured.status} ${captured.amount_received}`);
+
+const repeated = await expectError(stripe.paymentIntents.capture(authorization.id));
+console.log(`second capture: ${repeated.code} ${repeated.payment_intent?.status}`);
 
 const unneeded = await createPayment('unneeded', { capture_method: 'manual' });
 const canceled = await performOnce(`${orderId}-cancel`, (options) =>

@@ -2,8 +2,10 @@ import com.stripe.StripeClient;
 import com.stripe.exception.ApiConnectionException;
 import com.stripe.exception.CardException;
 import com.stripe.exception.IdempotencyException;
+import com.stripe.exception.InvalidRequestException;
 import com.stripe.exception.StripeException;
 import com.stripe.model.Balance;
+import com.stripe.model.Charge;
 import com.stripe.model.Event;
 import com.stripe.model.PaymentIntent;
 import com.stripe.model.PaymentMethod;
@@ -71,7 +73,8 @@ public final class Lifecycle {
   /**
    * Repeats a request under one idempotency key until its outcome is final. HTTP 202 is a success
    * for the SDK, although the customer may or may not be charged, and the SDK does not retry after
-   * a broken connection.
+   * a broken connection. A capture or refund can stay pending beyond the timeout; keep its key and
+   * try again later, or wait for its webhook.
    */
   private static <T extends StripeObjectInterface> T sendUntilFinal(String key, Request<T> request)
       throws StripeException, InterruptedException {
@@ -184,6 +187,10 @@ public final class Lifecycle {
               options -> stripe.v1().refunds().create(parameters, options));
       printStep("refund", refund.getStatus(), refund.getAmount());
     }
+    Charge charge =
+        sendUntilFinal(
+            orderId, unusedOptions -> stripe.v1().charges().retrieve(sale.getLatestCharge()));
+    printStep("charge", charge.getAmountRefunded(), charge.getRefunded());
   }
 
   private void captureAndCancel(PaymentMethod method) throws StripeException, InterruptedException {
@@ -197,6 +204,12 @@ public final class Lifecycle {
             "capture",
             options -> stripe.v1().paymentIntents().capture(hold.getId(), capture, options));
     printStep("capture", captured.getStatus(), captured.getAmountReceived());
+    try {
+      performOnce(
+          "recapture", options -> stripe.v1().paymentIntents().capture(hold.getId(), options));
+    } catch (InvalidRequestException e) {
+      printStep("second capture", e.getCode(), e.getStripeError().getPaymentIntent().getStatus());
+    }
 
     PaymentIntent unneeded = createPayment("unneeded", method.getId(), 2000, true);
     PaymentIntentCancelParams cancel =

@@ -41,8 +41,10 @@ final class StripeSdkIT {
       decline: insufficient_funds requires_payment_method
       refund: succeeded 500
       refund: succeeded 1500
+      charge: 2000 true
       authorization: requires_capture 3000
       capture: succeeded 2500
+      second capture: payment_intent_unexpected_state succeeded
       cancel: canceled abandoned
       approved payments: unneeded hold sale
       transactions: 2500 -1500 -500 2000

@@ -1,6 +1,8 @@
 package dev.lantern.payments.shard;
 
 import static dev.lantern.payments.shard.SimulatedShards.MERCHANT;
+import static dev.lantern.payments.shard.SimulatedShards.createFollowUp;
+import static dev.lantern.payments.shard.SimulatedShards.createPayment;
 import static dev.lantern.payments.shard.SimulatedShards.createSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +13,7 @@ import dev.lantern.payments.merchants.proto.MerchantCommand;
 import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.webhook.WebhookSender;
 import dev.lantern.payments.webhook.WebhookSender.Result;
 import dev.lantern.payments.webhook.WebhookService;
@@ -39,6 +42,7 @@ final class WebhookDeliveryTest {
   private BiFunction<Long, Operation, Result> server =
       (endpointId, operation) ->
           endpointId == HEALTHY_ID ? Result.ACKNOWLEDGED : Result.UNREACHABLE;
+  private List<String> enabledEvents = List.of("payment_intent.succeeded");
   private long version;
 
   @Test
@@ -61,6 +65,42 @@ final class WebhookDeliveryTest {
     cluster.runForSeconds(60);
     assertThat(requests).hasSize(1);
     assertThat(cluster.getCommandCount()).isEqualTo(commandCount);
+  }
+
+  @Test
+  void sendsEachEventOfARefundOrFailedCaptureAndRetriesOnlyTheRejectedOne() {
+    List<String> types = new ArrayList<>();
+    WebhookSender sender =
+        (endpoint, event, onResult) -> {
+          String type = event.type().getLabel();
+          boolean isRejected = type.equals("charge.refunded") && !types.contains(type);
+          types.add(type);
+          getGateway()
+              .execute(() -> onResult.accept(isRejected ? Result.REJECTED : Result.ACKNOWLEDGED));
+        };
+    updateView(
+        new WebhookService("a-gateway", getGateway(), cluster.shardClient, cluster.lease, sender));
+    enabledEvents = List.of("refund.*", "charge.refunded", "payment_intent.payment_failed");
+    registerEndpoints(HEALTHY_ID);
+    Operation sale = cluster.completeOperation(createSale("sale", 100)).getOperation();
+    Operation hold =
+        cluster
+            .completeOperation(createPayment(OperationKind.AUTHORIZATION, "hold", 100))
+            .getOperation();
+
+    cluster.completeOperation(createFollowUp(OperationKind.REFUND, "paid", sale, 10));
+    cluster.runForSeconds(30);
+    assertThat(types)
+        .containsExactly("refund.created", "refund.updated", "charge.refunded", "charge.refunded");
+
+    types.clear();
+    cluster.acquirers.nextStatus = () -> Status.DECLINED;
+    cluster.completeOperation(createFollowUp(OperationKind.REFUND, "declined", sale, 10));
+    cluster.completeOperation(createFollowUp(OperationKind.CAPTURE, "capture", hold, 0));
+    cluster.runForSeconds(30);
+    assertThat(types)
+        .containsExactlyInAnyOrder(
+            "refund.failed", "refund.updated", "payment_intent.payment_failed");
   }
 
   @Test
@@ -228,7 +268,7 @@ final class WebhookDeliveryTest {
     MerchantWebhooks.Builder webhooks =
         MerchantWebhooks.newBuilder().setMerchant(MERCHANT).setVersion(++version);
     for (long id : ids) {
-      webhooks.addEndpointsBuilder().setId(id).addEnabledEvents("payment_intent.succeeded");
+      webhooks.addEndpointsBuilder().setId(id).addAllEnabledEvents(enabledEvents);
     }
     return cluster.callLeader(
         Topology.SYSTEM_SHARD,
