@@ -143,7 +143,7 @@ class BatchCloseTest {
       deliverRequests.run();
       fixture.runFor(Duration.ofSeconds(5));
 
-      assertThat(fixture.readProgress().getHomeState().getBatchId()).isEqualTo(2);
+      assertThat(fixture.readProgress().getState().getBatchId()).isEqualTo(2);
       fixture.closeBatch();
       fixture.checkSettlement();
       assertThat(fixture.readExceptions()).isEmpty();

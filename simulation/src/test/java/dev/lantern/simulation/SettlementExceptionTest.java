@@ -4,15 +4,19 @@ import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.AUTHORIZ
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CLOSE_BATCH;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REFUND;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REVERSE;
-import static dev.lantern.simulation.AcquirerContract.ACQUIRER_NAME;
+import static dev.lantern.simulation.SettlementScenarios.auditLedger;
+import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
+import static dev.lantern.simulation.SettlementScenarios.findUnsettled;
+import static dev.lantern.simulation.SettlementScenarios.readBalance;
+import static dev.lantern.simulation.SettlementScenarios.resolveException;
+import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedCall;
+import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
+import static dev.lantern.simulation.SettlementScenarios.sumSettledAmounts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.Location;
-import dev.lantern.common.runtime.Role;
-import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
-import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.acquirer.proto.CaptureCall;
 import dev.lantern.payments.acquirer.proto.ReverseCall;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
@@ -20,6 +24,7 @@ import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
+import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
@@ -69,12 +74,12 @@ class SettlementExceptionTest {
   }
 
   @Test
-  void voidsUnknownReferencesOnlyAfterTheRecoveryHold() {
+  void voidsUnknownReferencesOnlyOnAnOperatorsCommand() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1);
     fixture.startPayments(10);
     // A reference that shard 1 has yet to assign, and one that names no shard.
-    sendUnrecordedSales(
-        fixture, References.createReference(1, 15), References.createReference(99, 1));
+    sendUnrecordedSale(fixture, References.createReference(1, 15));
+    sendUnrecordedSale(fixture, References.createReference(99, 1));
     fixture.startClose();
     fixture.runFor(Duration.ofSeconds(5));
     fixture.cluster.submitCommand(OperatorAction.OPERATOR_ACTION_SET_HOLD, "", () -> {});
@@ -83,6 +88,9 @@ class SettlementExceptionTest {
     assertThat(fixture.getSentCalls(REVERSE)).isEmpty();
     assertThat(fixture.getSentCalls(CLOSE_BATCH)).isEmpty();
 
+    for (SettlementException unrecorded : fixture.readExceptions()) {
+      assertThat(resolveException(fixture, unrecorded, Action.VOID)).isEmpty();
+    }
     fixture.cluster.submitCommand(OperatorAction.OPERATOR_ACTION_RELEASE_HOLD, "", () -> {});
     fixture.waitUntil("the batch settles", fixture::isCloseFinished, CLOSE_TIMEOUT);
     fixture.startPayments(60);
@@ -120,6 +128,32 @@ class SettlementExceptionTest {
   }
 
   @Test
+  void settlesAResubmittedSaleOnceWithTheNextBatch() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.startPayments(20);
+    fixture.runFor(Duration.ofSeconds(3));
+    ModelTransaction omitted = findUnsettled(fixture).getFirst();
+    fixture.acquirer.getOmittedIds().add(omitted.getId());
+    fixture.closeBatch();
+    fixture.acquirer.getOmittedIds().clear();
+    SettlementException missing = fixture.readExceptions().getFirst();
+
+    assertThat(resolveException(fixture, missing, Action.ADOPT))
+        .contains("allows actions=[resubmit]");
+    assertThat(resolveException(fixture, missing, Action.RESUBMIT)).isEmpty();
+    assertThat(resolveException(fixture, missing, Action.RESUBMIT)).isEmpty();
+
+    assertThat(readBalance(fixture).getPending()).isEqualTo(omitted.getAmount());
+    auditLedger(fixture);
+    fixture.startPayments(20);
+    fixture.closeBatch();
+    fixture.checkSettlement();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    assertThat(readBalance(fixture).getAvailable()).isEqualTo(sumSettledAmounts(fixture));
+    auditLedger(fixture);
+  }
+
+  @Test
   void refundsNoApprovalOfTheLedgerThatSettlesUnexpectedly() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
     long authorizationId =
@@ -135,33 +169,6 @@ class SettlementExceptionTest {
     assertThat(fixture.getSentCalls(REFUND)).isEmpty();
     assertThat(fixture.readExceptions())
         .extracting(exception -> exception.getKey().getKind())
-        .containsExactly(ExceptionKind.UNEXPECTED_IN_REPORT);
-  }
-
-  /** Creates an approved sale under each of {@code references}, without an intent. */
-  private static void sendUnrecordedSales(SettlementFixture fixture, long... references) {
-    for (long reference : references) {
-      AcquirerOperation.Builder sale =
-          AcquirerOperation.newBuilder()
-              .setReference(reference)
-              .setCreatedAtMs(fixture.getNowMs())
-              .setAmount(500)
-              .setCurrency("usd");
-      do {
-        sendUnrecordedCall(
-            fixture,
-            AcquirerCall.newBuilder().setAuthorize(AuthorizeCall.newBuilder().setOperation(sale)));
-      } while (!fixture.acquirer.getTransactions().getLast().isLive());
-    }
-  }
-
-  private static void sendUnrecordedCall(SettlementFixture fixture, AcquirerCall.Builder call) {
-    Topology.Node outsider = new Topology.Node("outsider", Role.GATEWAY, Location.THIRD, 1);
-    fixture
-        .cluster
-        .getAcquirerLinks()
-        .createPort(outsider, fixture.world.startProcess(outsider.name()), _ -> {})
-        .send(call.setAcquirer(ACQUIRER_NAME).build(), () -> true, _ -> {});
-    fixture.runFor(Duration.ofMillis(10));
+        .containsExactly(ExceptionKind.UNRECORDED_TRANSACTION);
   }
 }

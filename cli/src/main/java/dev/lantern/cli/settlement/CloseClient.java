@@ -42,6 +42,53 @@ public final class CloseClient {
 
   /** Settles the open batches of {@code acquirers}, or of all acquirers if the list is empty. */
   public List<SettledBatchView> closeBatches(List<String> acquirers) throws InterruptedException {
+    List<SettledBatchView> batches = new ArrayList<>();
+    List<String> remainingAcquirers = acquirers;
+    // What a recovered batch did not settle is now in the next one.
+    do {
+      List<SettledBatchView> settled = closeOpenBatches(remainingAcquirers);
+      batches.addAll(settled);
+      remainingAcquirers =
+          settled.stream()
+              .filter(SettledBatchView::recovered)
+              .map(SettledBatchView::acquirer)
+              .toList();
+    } while (!remainingAcquirers.isEmpty());
+    return batches;
+  }
+
+  /**
+   * Waits until each transaction that a restore lost at the acquirers of {@code statusPath} has an
+   * exception.
+   */
+  void awaitGapSearch(String statusPath) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    List<String> reportedAcquirers = List.of();
+    while (true) {
+      List<String> acquirers =
+          callThroughOutage(() -> client.get(statusPath, Status.class)).acquirers().stream()
+              .filter(AcquirerStatus::searchingGap)
+              .map(AcquirerStatus::acquirer)
+              .toList();
+      if (acquirers.isEmpty()) {
+        return;
+      }
+      if (System.nanoTime() - startNanos > timeout.toNanos()) {
+        throw new OperationException(
+            "The search for lost transactions at %s has not ended after %d s. It continues in the cluster, and 'lantern settlement exceptions' shows what it has found"
+                .formatted(acquirers, timeout.toSeconds()));
+      }
+      if (!acquirers.equals(reportedAcquirers)) {
+        reportedAcquirers = acquirers;
+        progressListener.accept(
+            "Searching for lost transactions at " + String.join(", ", acquirers));
+      }
+      Thread.sleep(POLL_PERIOD);
+    }
+  }
+
+  private List<SettledBatchView> closeOpenBatches(List<String> acquirers)
+      throws InterruptedException {
     CloseRequest request = new CloseRequest(acquirers);
     Map<String, Long> batchIds =
         callThroughOutage(() -> client.post(PATH + "/close", request, CloseResponse.class))

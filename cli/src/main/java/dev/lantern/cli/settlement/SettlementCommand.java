@@ -1,7 +1,6 @@
 package dev.lantern.cli.settlement;
 
 import static dev.lantern.gateway.settlement.SettlementAdminApi.PATH;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lantern.common.Json;
 import dev.lantern.common.admin.AdminClient;
@@ -9,28 +8,34 @@ import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.gateway.settlement.SettlementAdminApi.AcquirerStatus;
 import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionList;
-import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionView;
 import dev.lantern.gateway.settlement.SettlementAdminApi.SettledBatchList;
 import dev.lantern.gateway.settlement.SettlementAdminApi.Status;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URLEncoder;
+import java.time.Duration;
 import java.util.Locale;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** {@code lantern settlement}. */
 @Command(
     name = "settlement",
     description = "Close batches, and inspect settlement and its exceptions.",
-    subcommands = SettlementCloseCommand.class)
+    subcommands = {
+      SettlementCloseCommand.class,
+      ExceptionCommand.Adopt.class,
+      ExceptionCommand.VoidTransaction.class,
+      ExceptionCommand.Resubmit.class,
+      ExceptionCommand.MarkApproved.class,
+      ExceptionCommand.MarkFailed.class,
+      ExceptionCommand.Close.class
+    })
 public final class SettlementCommand {
   private static final String STATUS_ROW = "%-10s %6s  %-10s %9s %7s %11s  %s%n";
+  private static final Duration GAP_SEARCH_TIMEOUT = Duration.ofMinutes(10);
 
   /** The rows of a report. */
   enum Grouping {
@@ -120,23 +125,16 @@ public final class SettlementCommand {
     }
   }
 
-  @Command(name = "close-exception", description = "Record that an exception has been dealt with.")
-  void closeException(
-      @Mixin ClusterOptions cluster,
-      @Parameters(paramLabel = "ID", description = "An id from 'settlement exceptions'.")
-          String id) {
-    try (AdminClient client = cluster.createAdminClient(Role.GATEWAY)) {
-      String path = PATH + "/exceptions/" + URLEncoder.encode(id, UTF_8) + "/close";
-      printLine(client.post(path, Map.of(), ExceptionView.class));
-    }
-  }
-
   @Command(
       name = "reconcile",
       description =
-          "Print, as JSON Lines, the open transactions that acquirers list and the ledger does not"
-              + " confirm. It changes nothing.")
-  void reportDifferences(@Mixin Scope scope) throws IOException {
+          "Print, as JSON Lines, what acquirers hold and the ledger does not confirm. After a"
+              + " restore that is the gap, closed batches included. It changes nothing.")
+  void reportDifferences(@Mixin Scope scope) throws IOException, InterruptedException {
+    try (AdminClient client = scope.createClient()) {
+      new CloseClient(client, GAP_SEARCH_TIMEOUT, System.err::println)
+          .awaitGapSearch(scope.createQuery("").toString());
+    }
     printStream(scope, scope.createQuery("/reconciliation"));
   }
 

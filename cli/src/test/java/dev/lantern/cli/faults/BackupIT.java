@@ -16,7 +16,10 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,11 +55,8 @@ final class BackupIT extends FaultTestBase {
     injectFaults("kill a");
     getScenario().waitUntilServingFrom("b");
     Thread.sleep(FAULT_DURATION);
-    // The hold stops new payments, so that this archive has no gap.
-    cluster.runCommand("cluster", "set-hold", "--reason=test");
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(() -> !cluster.runCommand("ledger", "export").contains("\"pending\""));
+    // So that this archive has no gap.
+    stopPayments();
     waitUntilArchived();
 
     destroyAndRestore();
@@ -71,28 +71,104 @@ final class BackupIT extends FaultTestBase {
   }
 
   @Test
-  void refusesPaymentsAndVoidsNoLostApprovalAfterRestoreWithGap() throws Exception {
+  void showsTheWholeGapAfterRestoreAndSettlesWhatTheOperatorAdopts() throws Exception {
     runBackup("run", "--once").requireSuccess();
     assertThat(cluster.runCommand("status")).contains("was complete");
     assertThat(Files.getPosixFilePermissions(getArchive()))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     assertThat(runBackup("restore", "--node=a-store-1").errorOutput()).contains("in use");
+    cluster.runCommand("settlement", "close");
     Thread.sleep(FAULT_DURATION);
+    stopPayments();
+    // The lost ledger stands in for the merchants' own records.
+    Map<String, JsonNode> lostApprovals = readApprovals();
+    Set<String> approvedIds = Set.copyOf(lostApprovals.keySet());
 
     destroyAndRestore();
 
-    List<JsonNode> ledger = readJsonLines("ledger", "export");
+    int paymentCount = readJsonLines("ledger", "export").size();
     assertThat(cluster.getSandbox().runCommand("settlement", "close").errorOutput())
         .contains("hold");
-    Thread.sleep(FAULT_DURATION);
-    assertThat(cluster.runCommand("settlement", "reconcile")).contains("unknown_reference");
-    assertThat(readJsonLines("ledger", "export")).hasSameSizeAs(ledger).isNotEmpty();
-    Set<String> knownIds =
-        ledger.stream().map(payment -> payment.get("id").asString()).collect(Collectors.toSet());
-    assertThat(readJsonLines("dev", "acquirer-log"))
-        .filteredOn(record -> !knownIds.contains("pi_" + record.path("reference").asString("")))
-        .extracting(record -> record.get("event").asString())
-        .containsOnly("authorization");
+    List<JsonNode> gap = readJsonLines("settlement", "reconcile");
+    waitUntilResolved();
+    assertThat(readJsonLines("ledger", "export")).hasSize(paymentCount).isNotEmpty();
+    lostApprovals.keySet().removeAll(readApprovals().keySet());
+    assertThat(gap)
+        .allMatch(line -> line.get("verdict").asString().equals("unknown_reference"))
+        .extracting(line -> line.get("object_id").asString())
+        .containsExactlyInAnyOrderElementsOf(lostApprovals.keySet());
+    assertThat(findReferences("reversal")).isEmpty();
+    assertThat(findReferences("refund")).isEmpty();
+
+    JsonNode settledLine =
+        gap.stream().filter(line -> line.hasNonNull("batch_id")).findFirst().orElseThrow();
+    JsonNode openLine =
+        gap.stream().filter(line -> !line.hasNonNull("batch_id")).findFirst().orElseThrow();
+    cluster.runCommand(
+        "settlement",
+        "void",
+        settledLine.get("exception_id").asString(),
+        openLine.get("exception_id").asString());
+    adoptTransactions(
+        gap.stream().filter(line -> !List.of(settledLine, openLine).contains(line)).toList(),
+        lostApprovals);
+    cluster.runCommand("cluster", "release-hold", "--reason=test");
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> readJsonLines("settlement", "exceptions").isEmpty());
+    Set<String> expectedIds = new HashSet<>(approvedIds);
+    expectedIds.addAll(readApprovals().keySet());
+    cluster.runCommand("settlement", "close");
+
+    expectedIds.remove(openLine.get("object_id").asString());
+    assertThat(findReferences("settled").stream().map(reference -> "pi_" + reference))
+        .containsAll(expectedIds)
+        .doesNotContain(openLine.get("object_id").asString())
+        .doesNotHaveDuplicates();
+    assertThat(findReferences("refund")).hasSize(1);
+    assertThat(readJsonLines("settlement", "exceptions")).isEmpty();
+    cluster.runCommand("ledger", "check");
+  }
+
+  private void adoptTransactions(List<JsonNode> lines, Map<String, JsonNode> paymentsById)
+      throws IOException {
+    List<String> adoptions = new ArrayList<>();
+    for (JsonNode line : lines) {
+      JsonNode payment = paymentsById.get(line.get("object_id").asString());
+      adoptions.add(
+          Json.MAPPER.writeValueAsString(
+              Map.of(
+                  "id", line.get("exception_id"),
+                  "merchant", payment.get("merchant_id"),
+                  "idempotency_key", payment.get("idempotency_key"))));
+    }
+    Path file = Files.write(cluster.getDirectory().resolve("adoptions.jsonl"), adoptions);
+    cluster.runCommand("settlement", "adopt", "--file=" + file);
+  }
+
+  /** The hold stops new payments. */
+  private void stopPayments() {
+    cluster.runCommand("cluster", "set-hold", "--reason=test");
+    waitUntilResolved();
+  }
+
+  private void waitUntilResolved() {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> !cluster.runCommand("ledger", "export").contains("\"pending\""));
+  }
+
+  private Map<String, JsonNode> readApprovals() {
+    return readJsonLines("ledger", "export").stream()
+        .filter(payment -> payment.get("outcome").asString().equals("approved"))
+        .collect(Collectors.toMap(payment -> payment.get("id").asString(), payment -> payment));
+  }
+
+  private List<String> findReferences(String event) {
+    return readJsonLines("dev", "acquirer-log").stream()
+        .filter(record -> record.get("event").asString().equals(event))
+        .map(record -> record.get("reference").asString())
+        .toList();
   }
 
   /** Follows docs/backup.md. */

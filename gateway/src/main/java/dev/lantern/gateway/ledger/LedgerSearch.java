@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.admin.AdminException;
 import dev.lantern.payments.client.PaymentQueries;
-import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.Operation;
@@ -68,8 +67,7 @@ final class LedgerSearch {
 
   /** Returns the exceptions under {@code references}, which must belong to one shard. */
   Exceptions findExceptions(List<Long> references) {
-    int namedShard = References.getShard(references.getFirst());
-    int shard = calls.getShards().contains(namedShard) ? namedShard : Transactions.HOME_SHARD;
+    int shard = Transactions.getShard(references.getFirst(), calls.getShards().size());
     ListExceptions.Builder request = ListExceptions.newBuilder().setWithClosed(true);
     List<SettlementException> matches = new ArrayList<>();
     for (int pageCount = 0; pageCount < MAX_EXCEPTION_PAGE_COUNT; pageCount++) {
@@ -90,12 +88,10 @@ final class LedgerSearch {
     List<Operation> refunds = new ArrayList<>();
     while (true) {
       ByteString key =
-          ByteString.copyFromUtf8(
-              "stray-%s-%s-%s"
-                  .formatted(
-                      exception.getKey().getAcquirer(),
-                      Long.toUnsignedString(exception.getTransaction().getTransactionId()),
-                      refunds.size() + 1));
+          Transactions.createRefundKey(
+              exception.getKey().getAcquirer(),
+              exception.getTransaction().getTransactionId(),
+              refunds.size() + 1);
       FindOperationResponse found = findByKey(0, key);
       if (!found.hasView()) {
         return refunds;

@@ -19,6 +19,7 @@ public final class SettlementAdminApi {
    * @param voidCount the voids that the acquirer has not acknowledged
    * @param watchedVoidCount the voids that matched nothing and are being repeated
    * @param cutoffAtRisk whether the backlog may outlast the cutoff, or a close has missed it
+   * @param searchingGap whether transactions that a restore lost may have no exception yet
    */
   public record AcquirerStatus(
       String acquirer,
@@ -30,6 +31,7 @@ public final class SettlementAdminApi {
       long openExceptionCount,
       String nextCutoff,
       boolean cutoffAtRisk,
+      boolean searchingGap,
       Batch batch) {}
 
   /**
@@ -57,6 +59,7 @@ public final class SettlementAdminApi {
   /** The close is complete when each acquirer's batch in {@code batchIds} has settled. */
   public record CloseResponse(Map<String, Long> batchIds) {}
 
+  /** A {@code recovered} batch was closed at the acquirer by a history that the ledger lost. */
   public record SettledBatchView(
       String acquirer,
       long id,
@@ -64,7 +67,8 @@ public final class SettlementAdminApi {
       List<Total> ledgerTotals,
       List<Total> reportedTotals,
       Map<String, Long> fees,
-      long differenceCount) {}
+      long differenceCount,
+      boolean recovered) {}
 
   /** Newest first for each acquirer. */
   public record SettledBatchList(List<SettledBatchView> batches) {}
@@ -73,7 +77,15 @@ public final class SettlementAdminApi {
   public record TransactionView(
       String kind, String reference, String transactionId, long amount, String currency) {}
 
-  /** {@code transaction} is null for a kind that concerns a whole batch. */
+  /**
+   * A difference between the ledger and an acquirer.
+   *
+   * @param batchId 0 for an unrecorded transaction that no closed batch holds
+   * @param transaction null for a kind that concerns a whole batch
+   * @param objectId the id by which a merchant knows the transaction
+   * @param amounts by currency: the transaction's amount, or the charges of the whole batch
+   * @param actions the routes under the exception's path that apply to it
+   */
   public record ExceptionView(
       String id,
       String acquirer,
@@ -82,11 +94,34 @@ public final class SettlementAdminApi {
       String remedy,
       boolean closed,
       String raisedAt,
-      @Nullable TransactionView transaction) {}
+      @Nullable TransactionView transaction,
+      @Nullable String objectId,
+      Map<String, Long> amounts,
+      List<String> actions) {}
+
+  /**
+   * What an acquirer does not know about a transaction that an operator adopts.
+   *
+   * @param merchant the merchant's id, for a payment that the ledger lacks
+   * @param payment the refunded payment's id, for a refund
+   */
+  public record AdoptRequest(
+      @Nullable String merchant, @Nullable String idempotencyKey, @Nullable String payment) {}
 
   /** {@code nextCursor} is null on the last page. */
   public record ExceptionList(List<ExceptionView> exceptions, @Nullable String nextCursor) {}
 
-  /** One line of a report-only reconciliation. */
-  public record DifferenceView(String acquirer, String verdict, TransactionView transaction) {}
+  /**
+   * One line of a report-only reconciliation.
+   *
+   * @param exceptionId the exception to adopt or void, for a transaction that the ledger lacks
+   * @param batchId the closed batch that holds the transaction, or null
+   */
+  public record DifferenceView(
+      String acquirer,
+      String verdict,
+      TransactionView transaction,
+      String objectId,
+      @Nullable String exceptionId,
+      @Nullable Long batchId) {}
 }

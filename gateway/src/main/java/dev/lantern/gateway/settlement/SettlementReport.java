@@ -8,6 +8,7 @@ import dev.lantern.gateway.settlement.SettlementAdminApi.TransactionView;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.merchants.MerchantIds;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.settlement.RunningTotals;
 import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchPage;
@@ -175,7 +176,9 @@ final class SettlementReport {
     boolean isRefund = Transactions.isRefund(line);
     TransactionView view = SettlementViews.toView(line);
     return List.of(
-        (isRefund ? "re_" : "pi_") + view.reference(),
+        owner.getRefundReference() == 0
+            ? SettlementViews.formatObjectId(line)
+            : References.formatId("re_", owner.getRefundReference()),
         view.kind(),
         SettlementViews.formatTime(owner.getCreatedAtMs()),
         formatText(owner.getIdempotencyKey().toStringUtf8()),

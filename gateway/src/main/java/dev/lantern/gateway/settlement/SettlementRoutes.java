@@ -6,7 +6,6 @@ import static java.net.HttpURLConnection.HTTP_CONFLICT;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.lantern.common.admin.AdminException;
 import dev.lantern.common.admin.AdminRequest;
@@ -16,8 +15,6 @@ import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.gateway.merchants.MerchantRoutes;
 import dev.lantern.gateway.settlement.SettlementAdminApi.CloseRequest;
 import dev.lantern.gateway.settlement.SettlementAdminApi.CloseResponse;
-import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionList;
-import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionView;
 import dev.lantern.gateway.settlement.SettlementAdminApi.SettledBatchList;
 import dev.lantern.gateway.settlement.SettlementReader.ShardCall;
 import dev.lantern.payments.merchants.MerchantDirectory;
@@ -25,15 +22,11 @@ import dev.lantern.payments.resolution.GatewayPorts;
 import dev.lantern.payments.settlement.BatchProgress;
 import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchCommand;
-import dev.lantern.payments.settlement.proto.ExceptionKey;
-import dev.lantern.payments.settlement.proto.ExceptionPage;
-import dev.lantern.payments.settlement.proto.ListExceptions;
 import dev.lantern.payments.settlement.proto.SettledBatch;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +39,6 @@ public final class SettlementRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(SettlementRoutes.class);
   private static final int DEFAULT_BATCH_COUNT = 10;
   private static final int MAX_BATCH_COUNT = 1_000;
-  private static final int MIN_EXCEPTION_PAGE_SIZE = 500;
 
   private final GatewayPorts ports;
   private final List<AcquirerProfile> profiles;
@@ -74,8 +66,7 @@ public final class SettlementRoutes {
     server.addRoute("GET", PATH, request -> reader.readStatus(selectProfiles(request)));
     server.addRoute("POST", PATH + "/close", this::requestClose);
     server.addRoute("GET", PATH + "/batches", this::listBatches);
-    server.addRoute("GET", PATH + "/exceptions", this::listExceptions);
-    server.addRoute("POST", PATH + "/exceptions/{id}/close", this::closeException);
+    new ExceptionRoutes(reader, merchants, profiles).addRoutes(server);
     server.addStreamRoute("GET", PATH + "/report", "text/csv; charset=utf-8", this::writeReport);
     server.addStreamRoute(
         "GET",
@@ -101,7 +92,7 @@ public final class SettlementRoutes {
       }
       BatchCommand.Builder command =
           BatchCommand.newBuilder()
-              .setAcquirer(progress.getHomeState().getAcquirer())
+              .setAcquirer(progress.getState().getAcquirer())
               .setBatchId(progress.getOpenBatchId())
               .setRequestClose(true);
       batchIds.put(command.getAcquirer(), command.getBatchId());
@@ -126,47 +117,6 @@ public final class SettlementRoutes {
                 profile -> reader.listSettledBatches(profile.name(), maxBatchId, limit).stream())
             .map(SettlementViews::toView)
             .toList());
-  }
-
-  /** The cursor is a shard and a position in it, such as {@code 3-41ff}. */
-  private ExceptionList listExceptions(AdminRequest request) {
-    String cursorText = request.findQueryParameter("cursor").orElse("1-");
-    if (!cursorText.matches("[1-9][0-9]{0,3}-(41([0-9a-f]{2}){1,256})?")) {
-      throw new AdminException(HTTP_BAD_REQUEST, "cursor must be the next_cursor of a page");
-    }
-    String[] cursor = cursorText.split("-", 2);
-    int shard = Integer.parseInt(cursor[0]);
-    ListExceptions.Builder pageRequest =
-        ListExceptions.newBuilder()
-            .setCursor(ByteString.fromHex(cursor[1]))
-            .setWithClosed(request.findQueryParameter("all").map(Boolean::valueOf).orElse(false));
-    List<ExceptionView> views = new ArrayList<>();
-    while (shard <= reader.getShardCount() && views.size() < MIN_EXCEPTION_PAGE_SIZE) {
-      ExceptionPage page =
-          reader.callShard(shard, pageRequest.build(), ExceptionPage.getDefaultInstance());
-      page.getExceptionsList().forEach(exception -> views.add(SettlementViews.toView(exception)));
-      pageRequest.setCursor(page.getNextCursor());
-      shard += page.getNextCursor().isEmpty() ? 1 : 0;
-    }
-    String position = HexFormat.of().formatHex(pageRequest.getCursor().toByteArray());
-    return new ExceptionList(views, shard > reader.getShardCount() ? null : shard + "-" + position);
-  }
-
-  private ExceptionView closeException(AdminRequest request) {
-    String id = request.getPathParameter("id");
-    ExceptionKey key = SettlementViews.parseExceptionId(id);
-    reader.callShards(
-        reader.addressAllShards(SettlementCommand.newBuilder().setCloseException(key).build()),
-        Empty.getDefaultInstance());
-    ExceptionView view =
-        reader.callShards(reader.addressAllShards(key), ExceptionPage.getDefaultInstance()).stream()
-            .flatMap(page -> page.getExceptionsList().stream())
-            .map(SettlementViews::toView)
-            .findFirst()
-            .orElseThrow(
-                () -> new AdminException(HTTP_NOT_FOUND, "Exception '" + id + "' does not exist"));
-    LOG.info("Closed exception={}: client={}", view.id(), request.getClientAddress());
-    return view;
   }
 
   private void writeReport(AdminRequest request, OutputStream body) throws IOException {

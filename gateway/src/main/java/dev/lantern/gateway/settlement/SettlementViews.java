@@ -6,6 +6,7 @@ import dev.lantern.common.admin.AdminException;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.gateway.settlement.SettlementAdminApi.AcquirerStatus;
 import dev.lantern.gateway.settlement.SettlementAdminApi.Batch;
+import dev.lantern.gateway.settlement.SettlementAdminApi.DifferenceView;
 import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionView;
 import dev.lantern.gateway.settlement.SettlementAdminApi.SettledBatchView;
 import dev.lantern.gateway.settlement.SettlementAdminApi.Total;
@@ -13,8 +14,13 @@ import dev.lantern.gateway.settlement.SettlementAdminApi.TransactionView;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.settlement.BatchProgress;
 import dev.lantern.payments.settlement.CutoffSchedule;
+import dev.lantern.payments.settlement.OperatorRemedies;
+import dev.lantern.payments.settlement.Reconciliation;
+import dev.lantern.payments.settlement.Reconciliation.Difference;
+import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
@@ -23,6 +29,7 @@ import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.SettledBatch;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -34,7 +41,7 @@ final class SettlementViews {
 
   static AcquirerStatus toStatus(AcquirerProfile profile, BatchProgress progress, long nowMs) {
     CutoffSchedule schedule = new CutoffSchedule(profile);
-    BatchState state = progress.getHomeState();
+    BatchState state = progress.getState();
     boolean isDraining = state.getStage() == BatchStage.DRAINING;
     long inDoubtCount = progress.getSum(BatchStatus::getInDoubtCount);
     return new AcquirerStatus(
@@ -47,6 +54,7 @@ final class SettlementViews {
         progress.getSum(BatchStatus::getOpenExceptionCount),
         formatTime(schedule.getNextCutoffMs(nowMs)),
         schedule.isCutoffAtRisk(progress, nowMs),
+        progress.hasUnsearchedGap(),
         new Batch(
             state.getBatchId(),
             formatLabel(state.getStage()),
@@ -66,21 +74,60 @@ final class SettlementViews {
         toTotals(batch.getLedgerTotalsList()),
         toTotals(batch.getReportedTotalsList()),
         fees,
-        batch.getDifferenceCount());
+        batch.getDifferenceCount(),
+        batch.getIsRecovered());
   }
 
   static ExceptionView toView(SettlementException exception) {
     ExceptionKey key = exception.getKey();
-    String subject = Long.toUnsignedString(key.getSubject());
+    AcquirerTransaction line = exception.getTransaction();
+    Map<String, Long> amounts = new TreeMap<>();
+    exception
+        .getBatchTotalsList()
+        .forEach(total -> amounts.put(total.getCurrency(), total.getChargeAmount()));
+    if (!line.getCurrency().isEmpty()) {
+      amounts.put(line.getCurrency(), line.getAmount());
+    }
+    List<String> actions = new ArrayList<>();
+    OperatorRemedies.listActions(exception).forEach(action -> actions.add(formatLabel(action)));
+    if (!exception.getIsClosed()) {
+      actions.add("close");
+    }
     return new ExceptionView(
-        String.join(".", formatLabel(key.getKind()), subject, key.getAcquirer()),
+        formatExceptionId(key),
         key.getAcquirer(),
         exception.getBatchId(),
         formatLabel(key.getKind()),
         formatLabel(exception.getRemedy()),
         exception.getIsClosed(),
         formatTime(exception.getRaisedAtMs()),
-        exception.hasTransaction() ? toView(exception.getTransaction()) : null);
+        exception.hasTransaction() ? toView(line) : null,
+        exception.hasTransaction() ? formatObjectId(line) : null,
+        amounts,
+        actions);
+  }
+
+  static DifferenceView toView(String acquirer, Difference difference, long batchId) {
+    AcquirerTransaction line = difference.transaction();
+    ExceptionKey key =
+        Transactions.createKey(
+            acquirer, ExceptionKind.UNRECORDED_TRANSACTION, line.getTransactionId());
+    return new DifferenceView(
+        acquirer,
+        formatLabel(difference.verdict()),
+        toView(line),
+        formatObjectId(line),
+        Reconciliation.isUnrecorded(difference.verdict()) ? formatExceptionId(key) : null,
+        batchId == 0 ? null : batchId);
+  }
+
+  static String formatObjectId(AcquirerTransaction line) {
+    return References.formatId(Transactions.isRefund(line) ? "re_" : "pi_", line.getReference());
+  }
+
+  private static String formatExceptionId(ExceptionKey key) {
+    String subject = Long.toUnsignedString(key.getSubject());
+    return String.join(".", formatLabel(key.getKind()), subject, key.getAcquirer());
   }
 
   static TransactionView toView(AcquirerTransaction transaction) {
@@ -92,7 +139,7 @@ final class SettlementViews {
         transaction.getCurrency());
   }
 
-  /** Inverts the id of {@link #toView(SettlementException)}. */
+  /** Inverts {@link #formatExceptionId}. */
   static ExceptionKey parseExceptionId(String id) {
     String[] parts = id.split("\\.", 3);
     try {

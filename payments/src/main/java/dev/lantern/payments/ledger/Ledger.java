@@ -1,6 +1,7 @@
 package dev.lantern.payments.ledger;
 
 import dev.lantern.payments.account.FundsSource;
+import dev.lantern.payments.account.MerchantAccount;
 import dev.lantern.payments.account.MerchantAccounts;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.operation.Operations;
@@ -13,6 +14,7 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.SettledBatch;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +56,7 @@ public final class Ledger implements SettlementPostings {
   private final MerchantAccounts accounts;
   private final Map<BookKey, Book> books = new LinkedHashMap<>();
   private final Map<FundsSource, Batch> openBatches = new LinkedHashMap<>();
+  private final Map<FundsSource, Long> resubmittedAmounts = new HashMap<>();
   private final Map<String, Long> lastSettledBatchIds = new TreeMap<>();
   private final Predicate<FundsSource> isSettled = this::isSettled;
   private int highestMerchant;
@@ -70,9 +73,10 @@ public final class Ledger implements SettlementPostings {
     }
     for (OpenBatch stored : image.getOpenBatchesList()) {
       BatchTotal total = stored.getTotal();
-      getBatch(new FundsSource(total.getCurrency(), stored.getAcquirer(), stored.getBatchId()))
-          .total()
-          .mergeFrom(total);
+      FundsSource source =
+          new FundsSource(total.getCurrency(), stored.getAcquirer(), stored.getBatchId());
+      getBatch(source).total().mergeFrom(total);
+      resubmittedAmounts.put(source, stored.getResubmittedAmount());
     }
     for (SettledBatch stored : image.getLastSettledBatchesList()) {
       lastSettledBatchIds.put(stored.getAcquirer(), stored.getBatchId());
@@ -89,15 +93,8 @@ public final class Ledger implements SettlementPostings {
   /** Posts an approved, settleable operation. */
   public void postApproval(Operation operation) {
     Batch batch = getBatch(getSource(operation));
-    BatchTotal.Builder total = batch.total();
     long amount = getSignedAmount(operation);
-    if (Operations.isRefund(operation.getKind())) {
-      total.setRefundCount(total.getRefundCount() + 1);
-      total.setRefundAmount(Math.subtractExact(total.getRefundAmount(), amount));
-    } else {
-      total.setChargeCount(total.getChargeCount() + 1);
-      total.setChargeAmount(Math.addExact(total.getChargeAmount(), amount));
-    }
+    addToTotal(batch.total(), amount);
     if (operation.getKind() == OperationKind.STRAY_REFUND) {
       // The stray charge was paid out to us and belongs to no merchant.
       batch.book().postTransfer(Account.RECEIVABLE, Account.CASH, amount);
@@ -128,7 +125,26 @@ public final class Ledger implements SettlementPostings {
         long netAmount = batch.total().getChargeAmount() - batch.total().getRefundAmount();
         batch.book().postTransfer(Account.CASH, Account.RECEIVABLE, netAmount);
         openBatches.remove(batch.source());
+        resubmittedAmounts.remove(batch.source());
       }
+    }
+  }
+
+  @Override
+  public void postResubmission(
+      int merchant, long signedAmount, long previousBatchId, FundsSource target) {
+    Batch batch = getBatch(target);
+    addToTotal(batch.total(), signedAmount);
+    resubmittedAmounts.merge(target, signedAmount, Math::addExact);
+    // The previous batch moves the amount to cash, although the acquirer did not pay it.
+    batch.book().postTransfer(Account.RECEIVABLE, Account.CASH, signedAmount);
+    if (merchant != 0) {
+      int previousSourceId =
+          accounts.getSourceId(
+              new FundsSource(target.currency(), target.acquirer(), previousBatchId));
+      MerchantAccount account = accounts.getAccountForUpdate(merchant);
+      account.addFunds(previousSourceId, -signedAmount, isSettled);
+      account.addFunds(batch.sourceId(), signedAmount, isSettled);
     }
   }
 
@@ -170,10 +186,21 @@ public final class Ledger implements SettlementPostings {
             .addOpenBatchesBuilder()
             .setAcquirer(source.acquirer())
             .setBatchId(source.batchId())
-            .setTotal(batch.total()));
+            .setTotal(batch.total())
+            .setResubmittedAmount(resubmittedAmounts.getOrDefault(source, 0L)));
     lastSettledBatchIds.forEach((acquirer, batchId) ->
         image.addLastSettledBatchesBuilder().setAcquirer(acquirer).setBatchId(batchId));
     return image.build();
+  }
+
+  private static void addToTotal(BatchTotal.Builder total, long signedAmount) {
+    if (signedAmount < 0) {
+      total.setRefundCount(total.getRefundCount() + 1);
+      total.setRefundAmount(Math.subtractExact(total.getRefundAmount(), signedAmount));
+    } else {
+      total.setChargeCount(total.getChargeCount() + 1);
+      total.setChargeAmount(Math.addExact(total.getChargeAmount(), signedAmount));
+    }
   }
 
   private static FundsSource getSource(Operation operation) {

@@ -6,6 +6,7 @@ import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.proto.AcquirerBalances;
 import dev.lantern.payments.proto.Balance;
 import dev.lantern.payments.proto.LedgerImage;
+import dev.lantern.payments.proto.OpenBatch;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import java.security.MessageDigest;
@@ -46,6 +47,12 @@ public final class LedgerAudit {
       addDifference("receivable", acquirer, currency, -book.getReceivable());
       addDifference("cash and fees", acquirer, currency, -book.getCash() - book.getFees());
       addDifference("merchant payable", acquirer, currency, -book.getMerchantPayable());
+    }
+    // A resubmitted record names the batch that did not settle it.
+    for (OpenBatch batch : image.getOpenBatchesList()) {
+      String currency = batch.getTotal().getCurrency();
+      addDifference("receivable", batch.getAcquirer(), currency, batch.getResubmittedAmount());
+      addDifference("cash and fees", batch.getAcquirer(), currency, -batch.getResubmittedAmount());
     }
   }
 

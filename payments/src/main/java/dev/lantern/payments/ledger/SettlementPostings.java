@@ -1,5 +1,6 @@
 package dev.lantern.payments.ledger;
 
+import dev.lantern.payments.account.FundsSource;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import java.util.List;
 
@@ -13,6 +14,12 @@ public interface SettlementPostings {
    * pending to available. An acquirer's batches settle in ascending order. Safe to repeat.
    */
   void postSettlement(String acquirer, long batchId);
+
+  /**
+   * Moves an approval that its batch did not settle into the unsettled batch {@code target}, so
+   * that it is receivable, and pending for {@code merchant}, until that batch settles.
+   */
+  void postResubmission(int merchant, long signedAmount, long previousBatchId, FundsSource target);
 
   /** Posts a fee that the acquirer withheld. Any one shard may post it, once. */
   void postFee(String acquirer, String currency, long amount);

@@ -1,11 +1,9 @@
 package dev.lantern.payments.settlement;
 
-import dev.lantern.payments.acquirer.proto.AcquirerCall;
-import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
-import dev.lantern.payments.acquirer.proto.InquireBatchCall;
+import dev.lantern.common.runtime.StepFilter;
 import dev.lantern.payments.resolution.AcquirerSession;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The acquirer's time of day, extrapolated from its latest response with the monotonic clock. The
@@ -13,10 +11,11 @@ import java.util.concurrent.TimeUnit;
  */
 final class AcquirerClock {
   private static final long SYNCHRONIZATION_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long TOLERANCE_MS = 2_000;
 
   private final AcquirerSession session;
-  private long readingMs;
-  private long readingNanos;
+  private @Nullable StepFilter stepFilter;
+  private long offsetMs;
 
   AcquirerClock(AcquirerSession session) {
     this.session = session;
@@ -24,19 +23,33 @@ final class AcquirerClock {
 
   /** Keeps the clock synchronized, and runs {@code onSynchronized} after the first reading. */
   void start(Runnable onSynchronized) {
-    session.callAcquirer(
-        AcquirerCall.newBuilder().setInquireBatch(InquireBatchCall.newBuilder().setBatchId(1)),
-        Set.of(Status.OK, Status.NOT_FOUND),
-        result -> {
-          long acquirerTimeMs = result.getAcquirerTimeMs();
-          readingMs = acquirerTimeMs == 0 ? session.getWallClockMillis() : acquirerTimeMs;
-          readingNanos = session.getNowNanos();
+    BatchInquiry.inquireBatch(
+        session,
+        1,
+        inquiry -> {
+          long acquirerTimeMs = inquiry.acquirerTimeMs();
+          acceptReading(acquirerTimeMs == 0 ? session.getWallClockMillis() : acquirerTimeMs);
           session.schedule(SYNCHRONIZATION_PERIOD_NANOS, () -> start(() -> {}));
           onSynchronized.run();
         });
   }
 
+  /** A brief step of the acquirer's clock must not start a close or move its deadlines. */
+  private void acceptReading(long timeMs) {
+    long monotonicMs = getMonotonicMs();
+    long readOffsetMs = timeMs - monotonicMs;
+    if (stepFilter == null) {
+      stepFilter = new StepFilter(readOffsetMs, monotonicMs);
+    }
+    boolean isConfirmed = Math.abs(timeMs - session.getWallClockMillis()) <= TOLERANCE_MS;
+    offsetMs = stepFilter.filterOffset(readOffsetMs, monotonicMs, isConfirmed);
+  }
+
   long getNowMs() {
-    return readingMs + TimeUnit.NANOSECONDS.toMillis(session.getNowNanos() - readingNanos);
+    return offsetMs + getMonotonicMs();
+  }
+
+  private long getMonotonicMs() {
+    return TimeUnit.NANOSECONDS.toMillis(session.getNowNanos());
   }
 }

@@ -4,6 +4,7 @@ import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
+import dev.lantern.payments.settlement.proto.BatchStatus;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -11,8 +12,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Closes one acquirer's batches, at each cutoff and on request.
  *
- * <p>It has no state of its own: the home shard's stage says what comes next, and every step is
- * safe to repeat. Any gateway of either site can therefore take over at any point.
+ * <p>It has no durable state: the shards' stages and the acquirer's answer about the oldest batch
+ * say what comes next, and every step is safe to repeat. Any gateway of either site can therefore
+ * take over at any point. During a recovery hold it only records what the acquirer has done.
  */
 final class BatchCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(BatchCoordinator.class);
@@ -22,47 +24,123 @@ final class BatchCoordinator {
   private final ShardRequests shards;
   private final AcquirerClock clock;
   private final CutoffSchedule schedule;
+  private final StrayRefunds refunds;
+  private final GapSearch gapSearch;
 
   BatchCoordinator(AcquirerSession session) {
     this.session = session;
     this.shards = new ShardRequests(session);
     this.clock = new AcquirerClock(session);
     this.schedule = new CutoffSchedule(session.getProfile());
+    this.refunds = new StrayRefunds(session);
+    this.gapSearch = new GapSearch(session);
   }
 
   /** Runs until the session is closed. */
   void start() {
-    clock.start(this::pollHomeShard);
+    clock.start(this::inspectOldestBatch);
   }
 
-  private void pollHomeShard() {
-    shards.readStatus(Transactions.HOME_SHARD, status -> runNextStep(status.getState()));
+  /**
+   * Reads the shards again after the acquirer, so that they are at least as recent as its answer.
+   */
+  private void inspectOldestBatch() {
+    shards.readStatuses(earlier ->
+        BatchInquiry.inquireBatch(
+            session,
+            earlier.getBatchId(),
+            inquiry ->
+                shards.readStatuses(progress -> {
+                  if (progress.getBatchId() == earlier.getBatchId()) {
+                    runNextStep(progress, inquiry);
+                  } else {
+                    inspectOldestBatch();
+                  }
+                })));
   }
 
-  private void runNextStep(BatchState state) {
-    long nowMs = clock.getNowMs();
-    if (state.getStage() != BatchStage.OPEN) {
-      LOG.info(
-          "Closing batch: acquirer={} batch={} stage={}",
-          state.getAcquirer(),
-          state.getBatchId(),
-          state.getStage());
+  private void runNextStep(BatchProgress progress, BatchInquiry inquiry) {
+    if (progress.isFormatCurrent()) {
+      refunds.startPolling();
     }
-    if (state.getStage() == BatchStage.DRAINING) {
-      new BatchSubmission(session, clock, state, this::pollHomeShard).start();
-    } else if (state.getStage() == BatchStage.SUBMITTED) {
-      new FinalMatch(session, clock, state.getBatchId(), this::pollHomeShard).start();
-    } else if (state.getRequestedBatchId() >= state.getBatchId()
-        || schedule.isCloseDue(state.getDrainedAtMs(), nowMs)) {
-      BatchCommand.Drain.Builder drain =
-          BatchCommand.Drain.newBuilder()
-              .setDrainedAtMs(nowMs)
-              .setCutoffAtMs(schedule.getNextCutoffMs(nowMs));
-      shards.commitAtHome(
-          BatchCommand.newBuilder().setBatchId(state.getBatchId()).setDrain(drain),
-          this::pollHomeShard);
+    BatchState state = progress.getState();
+    boolean isClosed = inquiry.isClosed() || progress.findSettledShard().isPresent();
+    if (!isClosed && progress.hasUnsearchedGap()) {
+      gapSearch.startSearch();
+    }
+    if (!isClosed && state.getStage() == BatchStage.OPEN) {
+      awaitClose(progress);
+      return;
+    }
+    // A close is sent only after every shard has drained.
+    boolean isClosedByLostHistory = isClosed && progress.isAnyShardAt(BatchStage.OPEN);
+    if (progress.isHeld()
+        ? !isClosed || !progress.isFormatCurrent()
+        : isClosedByLostHistory && !progress.isFormatCurrent()) {
+      session.schedule(POLL_PERIOD_NANOS, this::inspectOldestBatch);
+      return;
+    }
+    LOG.info(
+        "Closing batch: acquirer={} batch={} stage={}",
+        state.getAcquirer(),
+        state.getBatchId(),
+        state.getStage());
+    if (isClosedByLostHistory) {
+      shards.markRecovered(state.getBatchId(), () -> submitBatch(state, true));
+    } else if (isClosed && !progress.isAnyShardAt(BatchStage.DRAINING)) {
+      new FinalMatch(session, clock, refunds, state.getBatchId(), this::inspectOldestBatch).start();
     } else {
-      session.schedule(POLL_PERIOD_NANOS, this::pollHomeShard);
+      submitBatch(state, progress.findSettledShard().isPresent());
     }
+  }
+
+  private void submitBatch(BatchState state, boolean isClosed) {
+    new BatchSubmission(session, clock, state, this::inspectOldestBatch).start(isClosed);
+  }
+
+  /** Polls the home shard, which receives the requests, until the open batch is due. */
+  private void awaitClose(BatchProgress progress) {
+    BatchStatus previous = progress.getStatus(Transactions.HOME_SHARD);
+    shards.readStatus(
+        Transactions.HOME_SHARD,
+        status -> {
+          BatchState state = status.getState();
+          long nowMs = clock.getNowMs();
+          if (state.getStage() != BatchStage.OPEN
+              || state.getBatchId() != previous.getState().getBatchId()
+              || status.getIsFormatCurrent() != previous.getIsFormatCurrent()
+              || status.getIsHeld() != previous.getIsHeld()) {
+            inspectOldestBatch();
+          } else if (status.getIsHeld()) {
+            // Each shard records its gap when it learns of the hold.
+            session.schedule(POLL_PERIOD_NANOS, this::inspectOldestBatch);
+          } else if (state.getRequestedBatchId() >= state.getBatchId()
+              || schedule.isCloseDue(state.getDrainedAtMs(), nowMs)) {
+            startDrain(state.getBatchId(), nowMs);
+          } else {
+            session.schedule(POLL_PERIOD_NANOS, () -> awaitClose(progress));
+          }
+        });
+  }
+
+  /** The drain does not wait for the acquirer, which may return only shortly before its cutoff. */
+  private void startDrain(long batchId, long nowMs) {
+    BatchCommand.Drain.Builder drain =
+        BatchCommand.Drain.newBuilder()
+            .setDrainedAtMs(nowMs)
+            .setCutoffAtMs(schedule.getNextCutoffMs(nowMs));
+    LOG.info("Draining batch: acquirer={} batch={}", session.getProfile().name(), batchId);
+    shards.commitAtHome(
+        BatchCommand.newBuilder().setBatchId(batchId).setDrain(drain),
+        () ->
+            shards.readStatus(
+                Transactions.HOME_SHARD,
+                status -> {
+                  if (status.getState().getStage() == BatchStage.DRAINING) {
+                    submitBatch(status.getState(), false);
+                  } else {
+                    inspectOldestBatch();
+                  }
+                }));
   }
 }

@@ -5,10 +5,14 @@ import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The status of one acquirer's batches at every payment shard.
+ * The status of one acquirer's batches at every payment shard. Shards are restored independently,
+ * so any of them can be ahead of the others.
  *
  * @param statuses one for each shard, from shard 1
  */
@@ -17,28 +21,58 @@ public record BatchProgress(List<BatchStatus> statuses) {
     return statuses.get(shard - 1);
   }
 
-  /** Returns the home shard's state, whose batch is the oldest that any shard has not settled. */
-  public BatchState getHomeState() {
-    return getStatus(Transactions.HOME_SHARD).getState();
+  /** Returns the oldest batch that any shard has not settled. */
+  public long getBatchId() {
+    return streamStates().mapToLong(BatchState::getBatchId).min().orElseThrow();
+  }
+
+  /** Returns the state of the oldest batch at a shard that has drained it, preferably the home. */
+  public BatchState getState() {
+    List<BatchState> states = streamUnsettled().map(BatchStatus::getState).toList();
+    return states.stream()
+        .filter(state -> state.getStage() == BatchStage.DRAINING)
+        .findFirst()
+        .or(() -> states.stream().filter(state -> state.getStage() != BatchStage.OPEN).findFirst())
+        .orElse(states.getFirst());
   }
 
   /** Returns the highest batch that holds, or may hold, an operation. */
   public long getOpenBatchId() {
-    return statuses.stream()
-        .map(BatchStatus::getState)
+    return streamStates()
         .mapToLong(state -> state.getBatchId() + (state.getStage() == BatchStage.OPEN ? 0 : 1))
         .max()
         .orElseThrow();
   }
 
-  boolean isEveryShardAt(long batchId, BatchStage stage) {
-    return statuses.stream()
-        .map(BatchStatus::getState)
-        .allMatch(state -> state.getBatchId() == batchId && state.getStage() == stage);
+  /** Returns whether {@code shard} has settled the oldest batch. */
+  boolean hasSettled(int shard) {
+    return getStatus(shard).getState().getBatchId() > getBatchId();
+  }
+
+  OptionalInt findSettledShard() {
+    return IntStream.rangeClosed(1, statuses.size()).filter(this::hasSettled).findFirst();
+  }
+
+  /** Returns whether any shard that has not settled the oldest batch has it at {@code stage}. */
+  boolean isAnyShardAt(BatchStage stage) {
+    return streamUnsettled().anyMatch(status -> status.getState().getStage() == stage);
+  }
+
+  boolean isRecovered() {
+    return streamUnsettled().anyMatch(status -> status.getState().getIsRecovered());
+  }
+
+  boolean isFormatCurrent() {
+    return statuses.stream().allMatch(BatchStatus::getIsFormatCurrent);
   }
 
   public boolean isHeld() {
     return statuses.stream().anyMatch(BatchStatus::getIsHeld);
+  }
+
+  /** Returns whether the acquirer may hold lost transactions that have no exception yet. */
+  public boolean hasUnsearchedGap() {
+    return getSum(BatchStatus::getUnsearchedGapSequencesCount) > 0;
   }
 
   public long getOldestVoidAgeMs() {
@@ -49,6 +83,11 @@ public record BatchProgress(List<BatchStatus> statuses) {
     return statuses.stream().mapToLong(field).sum();
   }
 
+  /** Returns the sum of {@code field} over the shards that have not settled the oldest batch. */
+  long getBatchSum(ToLongFunction<BatchStatus> field) {
+    return streamUnsettled().mapToLong(field).sum();
+  }
+
   /** Returns the time since the oldest unsettled batch's last intent at any shard. */
   public long getIdleMs() {
     return statuses.stream().mapToLong(BatchStatus::getIdleMs).min().orElseThrow();
@@ -57,9 +96,16 @@ public record BatchProgress(List<BatchStatus> statuses) {
   /** Returns the ledger's totals of the oldest unsettled batch. */
   public List<BatchTotal> getTotals() {
     RunningTotals totals = new RunningTotals();
-    statuses.stream()
-        .filter(status -> status.getState().getBatchId() == getHomeState().getBatchId())
-        .forEach(status -> totals.addTotals(status.getTotalsList()));
+    streamUnsettled().forEach(status -> totals.addTotals(status.getTotalsList()));
     return totals.toList();
+  }
+
+  private Stream<BatchState> streamStates() {
+    return statuses.stream().map(BatchStatus::getState);
+  }
+
+  private Stream<BatchStatus> streamUnsettled() {
+    long batchId = getBatchId();
+    return statuses.stream().filter(status -> status.getState().getBatchId() == batchId);
   }
 }

@@ -1,13 +1,13 @@
 package dev.lantern.payments.settlement;
 
-import dev.lantern.common.config.AcquirerProfile.ReportKind;
+import dev.lantern.common.config.AcquirerProfile.ReversalKey;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.acquirer.proto.CloseBatchCall;
-import dev.lantern.payments.acquirer.proto.InquireBatchCall;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.settlement.proto.BatchCommand;
+import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
@@ -21,14 +21,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes a batch from DRAINING to SUBMITTED (S2, S3, S4, P8).
+ * Takes a batch to SUBMITTED (S2, S3, S4, P8). After draining every shard, it repeats the first of
+ * these steps that is due, so that nothing which is stuck delays a void.
  *
  * <ol>
- *   <li>Drain every shard.
- *   <li>Wait until no operation is open. Void those that endanger the cutoff.
- *   <li>Ask whether the acquirer has closed the batch. If not, upload it (terminal capture).
- *   <li>Wait for the voids and the visibility bounds, and reconcile, until no stray is listed.
- *   <li>Close with totals. A mismatch repeats from step 2.
+ *   <li>Void the open operations that endanger the cutoff, and move stuck captures to the next
+ *       batch.
+ *   <li>Upload the batch, when no operation is open (terminal capture).
+ *   <li>Reconcile, when the acquirer lists every request that can still arrive.
+ *   <li>Wait for open operations and voids, for the time that {@link CloseDeadlines} allows.
+ *   <li>Close with totals. A mismatch repeats the upload and the reconciliation.
  * </ol>
  */
 final class BatchSubmission {
@@ -40,163 +42,232 @@ final class BatchSubmission {
   private final ShardRequests shards;
   private final AcquirerClock clock;
   private final CutoffSchedule schedule;
+  private final CloseDeadlines deadlines;
   private final BatchState state;
   private final Runnable onEnd;
   private final CloseBatchCall.Builder closeCall;
+  private boolean isClosed;
+  private boolean isUploaded;
+  private boolean isListClean;
+  private boolean hasReconciled;
+  private boolean hasVoidedEveryStray;
 
-  /** {@code onEnd} runs when the home shard's batch is past DRAINING. */
+  /** {@code onEnd} runs when the batch is submitted, or when the caller must inspect it again. */
   BatchSubmission(AcquirerSession session, AcquirerClock clock, BatchState state, Runnable onEnd) {
     this.session = session;
     this.shards = new ShardRequests(session);
     this.clock = clock;
     this.schedule = new CutoffSchedule(session.getProfile());
+    this.deadlines = new CloseDeadlines(session, clock, state.getCutoffAtMs());
     this.state = state;
     this.onEnd = onEnd;
     this.closeCall = CloseBatchCall.newBuilder().setBatchId(state.getBatchId());
+    this.isUploaded = schedule.isHostCapture();
+    this.isListClean = !schedule.hasList();
   }
 
-  void start() {
+  /** {@code isKnownClosed} says that the ledger lost a close of this batch. */
+  void start(boolean isKnownClosed) {
+    isClosed = isKnownClosed;
     BatchCommand.Drain.Builder drain =
         BatchCommand.Drain.newBuilder()
             .setDrainedAtMs(state.getDrainedAtMs())
             .setCutoffAtMs(state.getCutoffAtMs());
-    shards.commitEverywhere(createStep().setDrain(drain), () -> readProgress(this::awaitOutcomes));
+    shards.commitEverywhere(
+        createStep().setDrain(drain),
+        () ->
+            BatchInquiry.inquireBatch(
+                session,
+                state.getBatchId(),
+                inquiry -> {
+                  if (isKnownClosed || inquiry.isClosed()) {
+                    acceptEarlierClose(inquiry.totals());
+                  } else {
+                    readProgress(this::runNextStep);
+                  }
+                }));
   }
 
-  private void awaitOutcomes(BatchProgress progress) {
-    if (progress.getSum(BatchStatus::getOpenCount) == 0) {
-      inquireBatch(progress);
-    } else if (mustVoidOpenOperations(progress)) {
-      shards.commitEverywhere(
-          createStep().setVoidOpenOperations(true), () -> pollProgress(this::awaitOutcomes));
+  private void runNextStep(BatchProgress progress) {
+    deadlines.observeProgress(progress);
+    long openCount = progress.getBatchSum(BatchStatus::getOpenCount);
+    if (deadlines.mustVoidOpenOperations() || deadlines.mustMoveCaptures()) {
+      voidOpenOperations(() -> pollProgress(this::runNextStep));
+    } else if (openCount == 0 && !isUploaded) {
+      uploadBatch(progress);
+    } else if (isReconciliationDue(progress)) {
+      reconcileBatch(progress);
+    } else if (openCount > 0
+        || deadlines.mustAwaitVoids()
+        || !(isListClean || deadlines.isOverdue())) {
+      deadlines.measureWait();
+      pollProgress(this::runNextStep);
+    } else if (deadlines.getChargeVoidCount() > 0) {
+      raiseException(ExceptionKind.VOIDS_OVERDUE, progress, () -> closeBatch(progress));
     } else {
-      pollProgress(this::awaitOutcomes);
+      closeBatch(progress);
     }
   }
 
-  /** Inquiries save sales, so they continue for as long as voiding the rest still fits in. */
-  private boolean mustVoidOpenOperations(BatchProgress progress) {
-    long operationCount =
-        progress.getSum(status -> status.getOpenCount() + status.getBatchVoidCount());
-    return progress.getIdleMs() > session.getProfile().getCallTimeoutMs()
-        && clock.getNowMs() + schedule.estimateCloseTimeMs(operationCount) >= state.getCutoffAtMs();
-  }
-
-  private void inquireBatch(BatchProgress progress) {
-    session.callAcquirer(
-        AcquirerCall.newBuilder()
-            .setInquireBatch(InquireBatchCall.newBuilder().setBatchId(state.getBatchId())),
-        Set.of(Status.OK, Status.NOT_FOUND),
-        result -> {
-          if (result.getStatus() == Status.OK) {
-            markSubmitted();
-          } else {
-            uploadBatch(progress);
-          }
-        });
+  private void voidOpenOperations(Runnable onCommitted) {
+    shards.commitEverywhere(createStep().setVoidOpenOperations(true), onCommitted);
   }
 
   private void uploadBatch(BatchProgress progress) {
     closeCall.clearTotals().addAllTotals(progress.getTotals());
-    if (schedule.isHostCapture()) {
-      awaitVoids(progress);
-      return;
-    }
     BatchUpload.uploadBatch(
         session,
         progress,
         partCount -> {
+          isUploaded = true;
           closeCall.setPartCount(partCount);
-          readProgress(this::awaitVoids);
+          readProgress(this::runNextStep);
         });
   }
 
-  private void awaitVoids(BatchProgress progress) {
-    boolean hasVoids = progress.getSum(BatchStatus::getBatchVoidCount) > 0;
-    if (!hasVoids && progress.getIdleMs() >= schedule.getRequiredIdleMs()) {
-      reconcileBatch(progress);
-    } else if (!isOverdue()) {
-      pollProgress(this::awaitVoids);
-    } else if (hasVoids) {
-      raiseException(ExceptionKind.VOIDS_OVERDUE, () -> reconcileBatch(progress));
-    } else {
-      reconcileBatch(progress);
-    }
+  private boolean isLastResort() {
+    return deadlines.isOverdue() || deadlines.areVoidsStalled();
   }
 
-  private void reconcileBatch(BatchProgress progress) {
-    if (session.getProfile().settlement().reportKind() == ReportKind.NONE) {
-      closeBatch();
-      return;
+  /** The first pass waits for no void and no open operation. */
+  private boolean isReconciliationDue(BatchProgress progress) {
+    if (isListClean || !isUploaded) {
+      return false;
     }
+    if (!hasReconciled) {
+      return progress.getIdleMs() >= schedule.getRequiredIdleMs() || deadlines.isOverdue();
+    }
+    if (isLastResort() && !hasVoidedEveryStray) {
+      return true;
+    }
+    return !deadlines.isOverdue()
+        && progress.getBatchSum(BatchStatus::getOpenCount) == 0
+        && deadlines.getChargeVoidCount() == 0;
+  }
+
+  /** While voids by reference make progress, a second void by id would only double the backlog. */
+  private void reconcileBatch(BatchProgress progress) {
+    boolean isLastResort = isLastResort();
+    boolean skipsQueuedReferences =
+        progress.isFormatCurrent()
+            && session.getProfile().recovery().reversalKey() != ReversalKey.TRANSACTION_ID
+            && !isLastResort;
+    boolean isContentFinal = progress.getBatchSum(BatchStatus::getOpenCount) == 0;
     Reconciliation.voidStrays(
         session,
         progress,
+        skipsQueuedReferences,
         result -> {
-          if (result.strayCount() > 0 && !isOverdue()) {
-            pollProgress(this::awaitVoids);
-            return;
-          }
+          hasReconciled = true;
+          hasVoidedEveryStray = isLastResort;
+          isListClean = isContentFinal && result.strayCount() == 0;
           // Totals from the list just checked make the host refuse if anything has arrived since.
           if (schedule.isHostCapture()) {
             closeCall.clearTotals().addAllTotals(result.totals());
           }
-          closeBatch();
+          if (isListClean) {
+            readProgress(this::runNextStep);
+          } else {
+            deadlines.measureWait();
+            pollProgress(this::runNextStep);
+          }
         });
   }
 
-  private void closeBatch() {
+  private void closeBatch(BatchProgress progress) {
+    if (schedule.isHostCapture() && !schedule.hasList()) {
+      closeCall.clearTotals().addAllTotals(progress.getTotals());
+    }
     session.callAcquirer(
         AcquirerCall.newBuilder().setCloseBatch(closeCall),
         Set.of(Status.OK, Status.DUPLICATE, Status.TOTALS_MISMATCH),
         result -> {
           if (result.getStatus() == Status.TOTALS_MISMATCH) {
-            handleMismatch(result.getTotalsList());
+            handleMismatch(result.getTotalsList(), progress);
+          } else if (result.getStatus() == Status.DUPLICATE) {
+            acceptEarlierClose(result.getTotalsList());
           } else {
             markSubmitted();
           }
         });
   }
 
-  private void handleMismatch(List<BatchTotal> acquirerTotals) {
+  private void handleMismatch(List<BatchTotal> acquirerTotals, BatchProgress progress) {
     LOG.warn(
         "The acquirer's totals differ: acquirer={} batch={} count={} expectedCount={}",
         state.getAcquirer(),
         state.getBatchId(),
         countTransactions(acquirerTotals),
         countTransactions(closeCall.getTotalsList()));
-    if (schedule.isHostCapture() && isOverdue() && !closeCall.getIgnoreTotals()) {
-      // The host has settled the batch by itself. The final match finds every difference.
+    // Voids that completed after the last pass explain one mismatch.
+    boolean isRepeated = deadlines.recordMismatch();
+    if (schedule.isHostCapture() && isRepeated && !closeCall.getIgnoreTotals()) {
+      // The host settles the batch by itself. The final match finds every difference.
       closeCall.setIgnoreTotals(true);
-      raiseException(ExceptionKind.TOTALS_MISMATCH, this::closeBatch);
+      raiseException(ExceptionKind.TOTALS_MISMATCH, progress, () -> closeBatch(progress));
     } else {
-      session.schedule(REPEAT_DELAY_NANOS, () -> readProgress(this::awaitOutcomes));
+      isUploaded = schedule.isHostCapture();
+      isListClean = !schedule.hasList();
+      hasReconciled = false;
+      deadlines.measureWait();
+      session.schedule(REPEAT_DELAY_NANOS, () -> readProgress(this::runNextStep));
     }
+  }
+
+  /**
+   * The acquirer closed this batch id before, for an earlier coordinator or for a lost history. A
+   * merchant may hold the approval of an open operation, so only the resolver decides those.
+   */
+  private void acceptEarlierClose(List<BatchTotal> acquirerTotals) {
+    isClosed = true;
+    readProgress(progress -> {
+      deadlines.observeProgress(progress);
+      Runnable repeatCheck =
+          () -> session.schedule(POLL_PERIOD_NANOS, () -> acceptEarlierClose(acquirerTotals));
+      if (deadlines.mustMoveCaptures() && !progress.isHeld()) {
+        voidOpenOperations(repeatCheck);
+      } else if (progress.getBatchSum(BatchStatus::getOpenCount) > 0) {
+        deadlines.measureWait();
+        repeatCheck.run();
+      } else if (progress.findSettledShard().isPresent()
+          || coversBatch(acquirerTotals, progress.getTotals())) {
+        markSubmitted();
+      } else if (progress.isFormatCurrent()) {
+        shards.markRecovered(state.getBatchId(), this::markSubmitted);
+      } else {
+        repeatCheck.run();
+      }
+    });
+  }
+
+  /** A terminal-capture batch has exactly the uploaded lines. A host's can also have strays. */
+  private boolean coversBatch(List<BatchTotal> acquirerTotals, List<BatchTotal> ledgerTotals) {
+    return schedule.isHostCapture()
+        ? countTransactions(acquirerTotals) >= countTransactions(ledgerTotals)
+        : Set.copyOf(acquirerTotals).equals(Set.copyOf(ledgerTotals));
   }
 
   private void markSubmitted() {
     // At its own cutoff a host would also settle what is routed to it from now on (S3).
-    if (schedule.isHostCapture() && schedule.isInDrainMargin(clock.getNowMs())) {
+    if (schedule.isHostCapture()
+        && schedule.isInDrainMargin(state.getCutoffAtMs(), clock.getNowMs())) {
       session.schedule(POLL_PERIOD_NANOS, this::markSubmitted);
     } else {
       shards.commitEverywhere(createStep().setMarkSubmitted(true), onEnd);
     }
   }
 
-  private boolean isOverdue() {
-    return clock.getNowMs() >= schedule.getVoidDeadlineMs(state.getCutoffAtMs());
-  }
-
-  private void raiseException(ExceptionKind kind, Runnable onCommitted) {
+  private void raiseException(ExceptionKind kind, BatchProgress progress, Runnable onCommitted) {
     LOG.error(
-        "The cutoff forces a close: acquirer={} batch={} exception={}",
+        "The deadline forces a close: acquirer={} batch={} exception={}",
         state.getAcquirer(),
         state.getBatchId(),
         kind);
     shards.recordException(
         SettlementException.newBuilder()
             .setKey(ExceptionKey.newBuilder().setKind(kind).setSubject(state.getBatchId()))
-            .setBatchId(state.getBatchId()),
+            .setBatchId(state.getBatchId())
+            .addAllBatchTotals(progress.isFormatCurrent() ? progress.getTotals() : List.of()),
         onCommitted);
   }
 
@@ -204,13 +275,15 @@ final class BatchSubmission {
     session.schedule(POLL_PERIOD_NANOS, () -> readProgress(nextStep));
   }
 
-  /** Runs {@code nextStep} unless an earlier coordinator has taken a shard past DRAINING. */
+  /** Runs {@code nextStep}, unless a hold or another coordinator has changed what comes next. */
   private void readProgress(Consumer<BatchProgress> nextStep) {
     shards.readStatuses(progress -> {
-      if (progress.isEveryShardAt(state.getBatchId(), state.getStage())) {
-        nextStep.accept(progress);
+      if (progress.getBatchId() != state.getBatchId()
+          || progress.isAnyShardAt(BatchStage.OPEN)
+          || (!isClosed && (progress.isHeld() || progress.findSettledShard().isPresent()))) {
+        onEnd.run();
       } else {
-        markSubmitted();
+        nextStep.accept(progress);
       }
     });
   }

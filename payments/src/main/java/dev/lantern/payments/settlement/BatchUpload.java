@@ -36,7 +36,7 @@ final class BatchUpload {
     this.session = session;
     this.shards = new ShardRequests(session);
     this.batch = batch;
-    this.batchId = batch.getHomeState().getBatchId();
+    this.batchId = batch.getBatchId();
   }
 
   /** Uploads {@code batch}, which has no open operation, and reports the number of parts. */
@@ -59,6 +59,10 @@ final class BatchUpload {
     }
 
     private void start(Runnable onDone) {
+      if (batch.getStatus(shard).getState().getDigest().getCount() == 0) {
+        onDone.run();
+        return;
+      }
       shards.scanBatch(shard, batchId, this::handlePage, () -> finishStream(onDone));
     }
 

@@ -47,13 +47,19 @@ public record CutoffSchedule(AcquirerProfile profile) {
     return getNextCutoffMs(nowMs - CLOCK_ERROR_MS) - nowMs <= profile.settlement().drainMarginMs();
   }
 
+  /** Returns whether {@code nowMs} lies in the drain margin of the cutoff at {@code cutoffMs}. */
+  boolean isInDrainMargin(long cutoffMs, long nowMs) {
+    return isInDrainMargin(nowMs) && getNextCutoffMs(nowMs - CLOCK_ERROR_MS) == cutoffMs;
+  }
+
   /**
    * Returns whether a drain margin has started since the last drain, also if its cutoff was missed.
    *
    * @param drainedAtMs the start of the last drain, or 0 if there was none
    */
   boolean isCloseDue(long drainedAtMs, long nowMs) {
-    if (drainedAtMs == 0) {
+    // A drain in the future was timed by a wrong clock.
+    if (drainedAtMs == 0 || drainedAtMs > nowMs + profile.settlement().drainMarginMs()) {
       return isInDrainMargin(nowMs);
     }
     long marginMs = profile.settlement().drainMarginMs();
@@ -65,7 +71,7 @@ public record CutoffSchedule(AcquirerProfile profile) {
    * batch must void (S3). A host-capture acquirer also settles requests that the network delayed.
    */
   public long getRequiredIdleMs() {
-    if (profile.settlement().reportKind() == ReportKind.NONE) {
+    if (!hasList()) {
       return 0;
     }
     long arrivalMs = TimeUnit.NANOSECONDS.toMillis(Operations.SEND_DEADLINE_NANOS);
@@ -77,13 +83,17 @@ public record CutoffSchedule(AcquirerProfile profile) {
 
   /** Returns the time that voiding {@code operationCount} operations and then closing may take. */
   long estimateCloseTimeMs(long operationCount) {
+    return estimateVoidTimeMs(operationCount) + getSubmissionTimeMs();
+  }
+
+  long estimateVoidTimeMs(long operationCount) {
     AcquirerProfile.Recovery limits = profile.recovery();
     int voidsPerSecond =
         limits.reversalKey() == ReversalKey.TRANSACTION_ID
             ? Math.min(limits.inquiriesPerSecond(), limits.reversalsPerSecond())
             : limits.reversalsPerSecond();
     double voidSeconds = VOID_TIME_SAFETY_FACTOR * operationCount / voidsPerSecond;
-    return (long) (voidSeconds * 1_000) + getSubmissionTimeMs();
+    return (long) (voidSeconds * 1_000);
   }
 
   /**
@@ -99,7 +109,7 @@ public record CutoffSchedule(AcquirerProfile profile) {
    * a void is overdue, or the batch has missed its cutoff.
    */
   public boolean isCutoffAtRisk(BatchProgress progress, long nowMs) {
-    BatchState state = progress.getHomeState();
+    BatchState state = progress.getState();
     boolean isDraining = state.getStage() == BatchStage.DRAINING;
     long remainingMs = (isDraining ? state.getCutoffAtMs() : getNextCutoffMs(nowMs)) - nowMs;
     long backlogCount = progress.getSum(status -> status.getInDoubtCount() + status.getVoidCount());
@@ -111,7 +121,12 @@ public record CutoffSchedule(AcquirerProfile profile) {
         || remainingMs < -getSubmissionTimeMs();
   }
 
-  boolean isHostCapture() {
+  /** Returns whether the acquirer lists its open transactions. */
+  boolean hasList() {
+    return profile.settlement().reportKind() != ReportKind.NONE;
+  }
+
+  public boolean isHostCapture() {
     return profile.settlement().captureKind() == CaptureKind.HOST;
   }
 

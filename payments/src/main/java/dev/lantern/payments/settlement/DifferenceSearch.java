@@ -2,9 +2,7 @@ package dev.lantern.payments.settlement;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.resolution.AcquirerSession;
-import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
-import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.Verdict;
 import java.util.ArrayList;
@@ -15,7 +13,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.agrona.collections.LongHashSet;
@@ -23,15 +20,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Compares a final report with the ledger line by line, records each difference as an exception,
- * and refunds stray charges (S4). Memory holds one hash for each ledger line of the shards in one
- * pass over the report.
+ * Compares a final report with the ledger line by line, and records each difference as an exception
+ * (S4). Memory holds one hash for each ledger line of the shards in one pass over the report.
  */
 final class DifferenceSearch {
   private static final Logger LOG = LoggerFactory.getLogger(DifferenceSearch.class);
   private static final long MAX_LINES_PER_PASS = 1_000_000;
   private static final long UNDECIDED_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MAX_CONCURRENT_EXCEPTIONS = 32;
+
+  /** A recovered batch can have millions of differences. */
+  private static final int MAX_LOGGED_COUNT = 100;
 
   private final AcquirerSession session;
   private final ShardRequests shards;
@@ -128,7 +126,9 @@ final class DifferenceSearch {
           if (verdict == Verdict.UNDECIDED) {
             undecidedLines.add(line);
           } else {
-            exceptions.add(createException(getExceptionKind(line, verdict), line));
+            exceptions.add(
+                createException(
+                    getExceptionKind(line, verdict), line.toBuilder().setIsSettled(true).build()));
           }
           if (verdict == Verdict.WRONG_AMOUNT) {
             mismatchedIds.add(line.getTransactionId());
@@ -138,6 +138,9 @@ final class DifferenceSearch {
   }
 
   private static ExceptionKind getExceptionKind(AcquirerTransaction line, Verdict verdict) {
+    if (Reconciliation.isUnrecorded(verdict)) {
+      return ExceptionKind.UNRECORDED_TRANSACTION;
+    }
     if (Reconciliation.isStray(verdict)) {
       return Transactions.isRefund(line) ? ExceptionKind.STRAY_REFUND : ExceptionKind.STRAY_CHARGE;
     }
@@ -147,41 +150,24 @@ final class DifferenceSearch {
   }
 
   private SettlementException createException(ExceptionKind kind, AcquirerTransaction line) {
-    return SettlementException.newBuilder()
-        .setKey(ExceptionKey.newBuilder().setKind(kind).setSubject(line.getTransactionId()))
-        .setBatchId(batchId)
-        .setTransaction(line)
-        .build();
+    return shards.createException(kind, batchId, line);
   }
 
   private void raiseExceptions(List<SettlementException> exceptions, Runnable onEnd) {
-    ConcurrentSteps.runLimited(exceptions, MAX_CONCURRENT_EXCEPTIONS, this::raiseException, onEnd);
-  }
-
-  private void raiseException(SettlementException exception, Runnable onHandled) {
-    differenceCount++;
-    AcquirerTransaction line = exception.getTransaction();
-    LOG.error(
-        "The final report differs from the ledger: acquirer={} batch={} exception={}"
-            + " transactionId={} amount={} currency={}",
-        session.getProfile().name(),
-        batchId,
-        exception.getKey().getKind(),
-        Long.toUnsignedString(line.getTransactionId()),
-        line.getAmount(),
-        line.getCurrency());
-    if (exception.getKey().getKind() != ExceptionKind.STRAY_CHARGE) {
-      shards.recordException(exception.toBuilder(), onHandled);
-      return;
+    for (SettlementException exception : exceptions) {
+      if (++differenceCount <= MAX_LOGGED_COUNT) {
+        AcquirerTransaction line = exception.getTransaction();
+        LOG.error(
+            "The final report differs from the ledger: acquirer={} batch={} exception={}"
+                + " transactionId={} amount={} currency={}",
+            session.getProfile().name(),
+            batchId,
+            exception.getKey().getKind(),
+            Long.toUnsignedString(line.getTransactionId()),
+            line.getAmount(),
+            line.getCurrency());
+      }
     }
-    Consumer<Remedy> recordRemedy =
-        remedy -> shards.recordException(exception.toBuilder().setRemedy(remedy), onHandled);
-    // Proposing the settled stray voids nothing, but leaves a tombstone for an unknown reference.
-    Runnable refundStray =
-        () ->
-            shards.voidStrays(
-                List.of(line.toBuilder().setIsSettled(true).build()),
-                () -> new StrayRefund(session, line, recordRemedy).submitAttempt(1));
-    shards.recordException(exception.toBuilder(), refundStray);
+    shards.recordDifferences(exceptions, onEnd);
   }
 }

@@ -5,6 +5,7 @@ import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionPage;
 import dev.lantern.payments.settlement.proto.ListExceptions;
+import dev.lantern.payments.settlement.proto.ListPendingRefunds;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.shard.ShardState;
@@ -33,23 +34,48 @@ final class ExceptionTable {
   void recordException(SettlementException exception) {
     SettlementException existing = findException(exception.getKey());
     if (existing == null) {
-      openCounts.merge(exception.getKey().getAcquirer(), 1L, Long::sum);
-      putException(exception.toBuilder().setRaisedAtMs(shard.getJournalTimeMs()));
+      raiseException(exception.toBuilder());
     } else if (existing.getRemedy() == Remedy.NO_REMEDY) {
       putException(existing.toBuilder().setRemedy(exception.getRemedy()));
     }
+  }
+
+  /** Stores {@code exception} with the journal's time, in place of any with its key. */
+  void raiseException(SettlementException.Builder exception) {
+    putException(exception.setRaisedAtMs(shard.getJournalTimeMs()));
   }
 
   /** Closes the exception if it exists and is open. NO_REMEDY leaves its remedy as it is. */
   void closeException(ExceptionKey key, Remedy remedy) {
     SettlementException existing = findException(key);
     if (existing != null && !existing.getIsClosed()) {
-      openCounts.merge(key.getAcquirer(), -1L, Long::sum);
       putException(
           existing.toBuilder()
               .setIsClosed(true)
               .setRemedy(remedy == Remedy.NO_REMEDY ? existing.getRemedy() : remedy));
     }
+  }
+
+  ExceptionPage readPendingRefunds(ListPendingRefunds request) {
+    ExceptionPage.Builder page = ExceptionPage.newBuilder();
+    ByteString cursor = request.getCursor();
+    shard
+        .getStorage()
+        .scanEntries(
+            cursor.isEmpty()
+                ? SettlementKeys.getFirstPendingRefundKey(request.getAcquirer())
+                : cursor.toByteArray(),
+            SettlementKeys.getEndPendingRefundKey(request.getAcquirer()),
+            false,
+            (key, value) -> {
+              if (page.getExceptionsCount() == MAX_SCAN_COUNT) {
+                page.setNextCursor(ByteString.copyFrom(key));
+                return false;
+              }
+              page.addExceptions(parseException(value));
+              return true;
+            });
+    return page.build();
   }
 
   ExceptionPage readPage(ListExceptions request) {
@@ -59,8 +85,8 @@ final class ExceptionTable {
     shard
         .getStorage()
         .scanEntries(
-            cursor.isEmpty() ? TableKeys.getFirstExceptionKey() : cursor.toByteArray(),
-            TableKeys.getEndExceptionKey(),
+            cursor.isEmpty() ? SettlementKeys.getFirstExceptionKey() : cursor.toByteArray(),
+            SettlementKeys.getEndExceptionKey(),
             false,
             (key, value) -> {
               if (++scanCount[0] > MAX_SCAN_COUNT) {
@@ -84,16 +110,30 @@ final class ExceptionTable {
         : ExceptionPage.newBuilder().addExceptions(exception).build();
   }
 
-  private @Nullable SettlementException findException(ExceptionKey key) {
-    byte[] value = shard.getStorage().findEntry(TableKeys.createExceptionKey(key));
+  @Nullable SettlementException findException(ExceptionKey key) {
+    byte[] value = shard.getStorage().findEntry(SettlementKeys.createExceptionKey(key));
     return value == null ? null : parseException(value);
   }
 
-  private void putException(SettlementException.Builder exception) {
-    shard
-        .getStorage()
-        .putEntry(
-            TableKeys.createExceptionKey(exception.getKey()), exception.build().toByteArray());
+  /** Stores {@code builder}, and keeps the open counts and the pending refunds in step. */
+  void putException(SettlementException.Builder builder) {
+    SettlementException exception = builder.build();
+    ExceptionKey key = exception.getKey();
+    SettlementException previous = findException(key);
+    boolean wasOpen = previous != null && !previous.getIsClosed();
+    openCounts.merge(
+        key.getAcquirer(), (exception.getIsClosed() ? 0L : 1L) - (wasOpen ? 1 : 0), Long::sum);
+    byte[] value = exception.toByteArray();
+    shard.getStorage().putEntry(SettlementKeys.createExceptionKey(key), value);
+    if (isRefundPending(exception)) {
+      shard.getStorage().putEntry(SettlementKeys.createPendingRefundKey(key), value);
+    } else if (previous != null && isRefundPending(previous)) {
+      shard.getStorage().deleteEntry(SettlementKeys.createPendingRefundKey(key));
+    }
+  }
+
+  private static boolean isRefundPending(SettlementException exception) {
+    return exception.getRemedy() == Remedy.REFUND_PENDING && !exception.getIsClosed();
   }
 
   private static SettlementException parseException(byte[] value) {

@@ -11,6 +11,7 @@ import dev.lantern.payments.settlement.proto.SettledBatches;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,31 +24,42 @@ import org.slf4j.LoggerFactory;
  */
 final class FinalMatch {
   private static final Logger LOG = LoggerFactory.getLogger(FinalMatch.class);
+  private static final long UPGRADE_POLL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final AcquirerSession session;
   private final ShardRequests shards;
   private final AcquirerClock clock;
+  private final StrayRefunds refunds;
   private final long batchId;
   private final Runnable onEnd;
   private final RunningTotals reportedTotals = new RunningTotals();
   private final Map<String, Long> feesByCurrency = new TreeMap<>();
 
   /** {@code onEnd} runs when the batch has settled at every shard. */
-  FinalMatch(AcquirerSession session, AcquirerClock clock, long batchId, Runnable onEnd) {
+  FinalMatch(
+      AcquirerSession session,
+      AcquirerClock clock,
+      StrayRefunds refunds,
+      long batchId,
+      Runnable onEnd) {
     this.session = session;
     this.shards = new ShardRequests(session);
     this.clock = clock;
+    this.refunds = refunds;
     this.batchId = batchId;
     this.onEnd = onEnd;
   }
 
   void start() {
     shards.readStatuses(progress -> {
-      for (int shard : shards.getShards()) {
-        if (progress.getStatus(shard).getState().getBatchId() > batchId) {
-          resumeSettlement(shard);
-          return;
-        }
+      if (progress.getBatchId() != batchId) {
+        onEnd.run();
+        return;
+      }
+      // A shard that lost journal entries may have lost its exceptions with them.
+      if (progress.findSettledShard().isPresent() && !progress.isRecovered()) {
+        finishMatch(progress, 0);
+        return;
       }
       ShardDigests digests = new ShardDigests(progress);
       ReportReader.ofSettledBatch(session, batchId)
@@ -61,7 +73,14 @@ final class FinalMatch {
     });
   }
 
-  /** An earlier coordinator finished the match, and {@code settledShard} holds its summary. */
+  /** Settles with the summary of an earlier coordinator, if a shard holds one. */
+  private void finishMatch(BatchProgress progress, long differenceCount) {
+    progress
+        .findSettledShard()
+        .ifPresentOrElse(
+            this::resumeSettlement, () -> settleBatch(createSummary(progress, differenceCount)));
+  }
+
   private void resumeSettlement(int settledShard) {
     Message request =
         ListSettledBatches.newBuilder()
@@ -84,6 +103,23 @@ final class FinalMatch {
   }
 
   private void handleDifferences(BatchProgress progress, Set<Integer> differingShards) {
+    if (differingShards.isEmpty()) {
+      finishMatch(progress, 0);
+      return;
+    }
+    if (!progress.isFormatCurrent()) {
+      session.schedule(
+          UPGRADE_POLL_PERIOD_NANOS,
+          () ->
+              shards.readStatuses(current -> {
+                if (current.getBatchId() == batchId) {
+                  handleDifferences(current, differingShards);
+                } else {
+                  onEnd.run();
+                }
+              }));
+      return;
+    }
     Map<Integer, Long> differingShardSizes = new TreeMap<>();
     for (int shard : differingShards) {
       differingShardSizes.put(shard, progress.getStatus(shard).getState().getDigest().getCount());
@@ -91,7 +127,7 @@ final class FinalMatch {
     new DifferenceSearch(session, batchId)
         .handleDifferences(
             differingShardSizes,
-            differenceCount -> settleBatch(createSummary(progress, differenceCount)));
+            differenceCount -> refunds.runRound(() -> finishMatch(progress, differenceCount)));
   }
 
   private SettledBatch createSummary(BatchProgress progress, long differenceCount) {
@@ -102,6 +138,7 @@ final class FinalMatch {
             .addAllLedgerTotals(progress.getTotals())
             .addAllReportedTotals(reportedTotals.toList())
             .setDifferenceCount(differenceCount)
+            .setIsRecovered(progress.isRecovered())
             .setSettledAtMs(clock.getNowMs());
     feesByCurrency.forEach((currency, amount) ->
         summary.addFees(CurrencyAmount.newBuilder().setCurrency(currency).setAmount(amount)));

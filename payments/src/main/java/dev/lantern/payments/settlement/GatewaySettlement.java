@@ -43,7 +43,7 @@ public final class GatewaySettlement {
       updateSession(
           settlementSessions,
           profile,
-          isDesignated && !view.getRecoveryHold(),
+          isDesignated,
           session -> new BatchCoordinator(session).start());
     }
   }

@@ -24,7 +24,7 @@ public final class Reconciliation {
   /**
    * What a pass found.
    *
-   * @param strayCount the strays that the draining batch must see voided
+   * @param strayCount the draining batch's strays that can settle
    * @param totals what a host-capture acquirer settles if every listed transaction stays
    */
   record Result(long strayCount, List<BatchTotal> totals) {}
@@ -41,9 +41,12 @@ public final class Reconciliation {
   private final ShardDigests digests;
   private final RunningTotals totals = new RunningTotals();
   private final List<AcquirerTransaction> uncheckedLines = new ArrayList<>();
+  private final boolean skipsQueuedReferences;
   private long strayCount;
 
-  private Reconciliation(AcquirerSession session, BatchProgress batch) {
+  private Reconciliation(
+      AcquirerSession session, BatchProgress batch, boolean skipsQueuedReferences) {
+    this.skipsQueuedReferences = skipsQueuedReferences;
     this.session = session;
     this.shards = new ShardRequests(session);
     this.batch = batch;
@@ -73,17 +76,29 @@ public final class Reconciliation {
             onEnd);
   }
 
-  /** Has the shards commit a void of each stray. {@code batch} has no open operation. */
-  static void voidStrays(AcquirerSession session, BatchProgress batch, Consumer<Result> onResult) {
-    Reconciliation run = new Reconciliation(session, batch);
+  /**
+   * Has the shards commit a void of each stray, and an exception for each unrecorded transaction.
+   *
+   * @param skipsQueuedReferences whether a queued void by reference suffices for its strays
+   */
+  static void voidStrays(
+      AcquirerSession session,
+      BatchProgress batch,
+      boolean skipsQueuedReferences,
+      Consumer<Result> onResult) {
+    Reconciliation run = new Reconciliation(session, batch, skipsQueuedReferences);
     Runnable reportResult = () -> onResult.accept(new Result(run.strayCount, run.totals.toList()));
     run.readList(run::addLine, () -> run.checkDifferingShards(reportResult));
   }
 
+  /** Returns whether the ledger proves that no merchant was given the approval. */
   static boolean isStray(Verdict verdict) {
-    return verdict == Verdict.STRAY
-        || verdict == Verdict.LATER_STRAY
-        || verdict == Verdict.UNKNOWN_REFERENCE;
+    return verdict == Verdict.STRAY || verdict == Verdict.LATER_STRAY;
+  }
+
+  /** Returns whether the approval may be one that a merchant holds and that the ledger lost. */
+  public static boolean isUnrecorded(Verdict verdict) {
+    return verdict == Verdict.UNKNOWN_REFERENCE || verdict == Verdict.UNRECORDED_CAPTURE;
   }
 
   private void readList(Consumer<AcquirerTransaction> lineVisitor, Runnable onEnd) {
@@ -131,6 +146,7 @@ public final class Reconciliation {
     List<AcquirerTransaction> lines = List.copyOf(uncheckedLines);
     uncheckedLines.clear();
     List<AcquirerTransaction> strays = new ArrayList<>();
+    List<AcquirerTransaction> unrecordedLines = new ArrayList<>();
     shards.checkTransactions(
         lines,
         (line, verdict) -> {
@@ -141,10 +157,17 @@ public final class Reconciliation {
           // A stray that has settled is refunded by the match of the final report.
           if (isStray(verdict) && !line.getIsSettled()) {
             strays.add(line);
-            strayCount += verdict == Verdict.LATER_STRAY ? 0 : 1;
+            boolean isHold = line.getKind() == TransactionKind.TRANSACTION_KIND_AUTHORIZATION;
+            strayCount += verdict == Verdict.LATER_STRAY || isHold ? 0 : 1;
+          } else if (isUnrecorded(verdict) && batch.isFormatCurrent()) {
+            unrecordedLines.add(line);
           }
         },
-        () -> shards.voidStrays(strays, onDone));
+        () ->
+            shards.voidStrays(
+                strays,
+                skipsQueuedReferences,
+                () -> shards.recordUnrecorded(unrecordedLines, onDone)));
   }
 
   /** A capture is listed under its authorization's reference, so only the shard knows its batch. */

@@ -4,7 +4,11 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile.CaptureKind;
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.resolution.AcquirerProfiles;
 import dev.lantern.payments.resolution.CallDispatcher;
 import dev.lantern.payments.resolution.DeferredOperationSender;
@@ -14,22 +18,30 @@ import dev.lantern.payments.resolution.Resolver;
 import dev.lantern.payments.resolution.VoidSender;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.resolution.proto.VoidEntry;
+import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchPage;
 import dev.lantern.payments.settlement.proto.BatchStage;
+import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.CheckTransactions;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
+import dev.lantern.payments.settlement.proto.ExceptionResolution;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
+import dev.lantern.payments.settlement.proto.GetRefundVoidStatus;
 import dev.lantern.payments.settlement.proto.ListExceptions;
+import dev.lantern.payments.settlement.proto.ListPendingRefunds;
 import dev.lantern.payments.settlement.proto.ListSettledBatches;
 import dev.lantern.payments.settlement.proto.ReadBatchPage;
+import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.SettledBatches;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
+import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.Verdict;
 import dev.lantern.payments.settlement.proto.Verdicts;
 import dev.lantern.payments.shard.OpenOperation;
 import dev.lantern.payments.shard.SettlementLeader;
 import dev.lantern.payments.shard.ShardLeader;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +61,9 @@ final class SettlementService implements SettlementLeader {
   /** The acquirer of each drain that is proposed and not yet applied. */
   private final List<String> proposedDrains = new ArrayList<>();
 
+  /** The operators' decisions that are proposed and may index an idempotency key. */
+  private int proposedKeyCount;
+
   SettlementService(
       Scheduler scheduler, AcquirerProfiles profiles, ShardSettlement state, ShardLeader leader) {
     this.profiles = profiles;
@@ -65,6 +80,11 @@ final class SettlementService implements SettlementLeader {
             context, state.getShardState().getDeferredOperations(), state.getVoids());
 
     leadership.registerHandler(SettlementCommand.getDefaultInstance(), this::handleCommand);
+    leadership.registerHandler(ResolveException.getDefaultInstance(), this::handleResolution);
+    leadership.registerConfirmedRead(
+        ListPendingRefunds.getDefaultInstance(), state.getExceptions()::readPendingRefunds);
+    leadership.registerConfirmedRead(
+        GetRefundVoidStatus.getDefaultInstance(), state.getStuckItems()::readRefundVoidStatus);
     registerBulkHandler(CheckTransactions.getDefaultInstance(), this::handleCheck);
     registerBulkHandler(ReadBatchPage.getDefaultInstance(), this::handlePageRead);
     leadership.registerConfirmedRead(GetBatchStatus.getDefaultInstance(), this::readStatus);
@@ -79,7 +99,7 @@ final class SettlementService implements SettlementLeader {
   @Override
   public boolean isAccepting(Operation request) {
     String acquirer = request.getAcquirer();
-    if (!profiles.isConfigured(acquirer)) {
+    if (!profiles.isConfigured(acquirer) || proposedKeyCount > 0 || mayRepeatLostRefund(request)) {
       return false;
     }
     boolean isDraining =
@@ -126,13 +146,69 @@ final class SettlementService implements SettlementLeader {
     return leader.getLeadership().getClusterView().getRecoveryHold();
   }
 
+  private boolean isFormatCurrent() {
+    return ClusterFormat.isCurrent(leader.getLeadership().getClusterView());
+  }
+
+  /** A hold allows the steps that record what an acquirer did, but none that leads to a void. */
+  private boolean isSuspendedByHold(SettlementCommand command) {
+    BatchCommand step = command.getBatch();
+    return isHeld()
+        && (command.hasVoidStrays()
+            || step.hasVoidOpenOperations()
+            || step.hasRequestClose()
+            || (command.hasBatch() && !isFormatCurrent()));
+  }
+
+  private void handleResolution(ResolveException request, Consumer<Message> responder) {
+    Consumer<String> respond =
+        refusal -> {
+          var resolution = ExceptionResolution.newBuilder().setRefusal(refusal);
+          SettlementException exception = state.getExceptions().findException(request.getKey());
+          responder.accept(
+              (exception == null ? resolution : resolution.setException(exception)).build());
+        };
+    int keyCount = request.getIdempotencyKey().isEmpty() ? 0 : 1;
+    if (!isFormatCurrent()) {
+      respond.accept("the upgrade of the cluster has not finished");
+    } else if (keyCount > 0 && !isHeld()) {
+      // A proposed intent may have chosen the key's index slot.
+      respond.accept("an idempotency key can be adopted only during a recovery hold");
+    } else {
+      proposedKeyCount += keyCount;
+      leader.proposeCommand(
+          SettlementCommand.newBuilder().setResolveException(request).build().toByteString(),
+          () -> {
+            proposedKeyCount -= keyCount;
+            respond.accept(state.getOperatorRemedies().getLastRefusal());
+          });
+    }
+  }
+
+  /**
+   * A lost history may have sent a refund that was queued before a gap, under a reference of its
+   * own. The refund waits until an operator has dealt with what the gap holds.
+   */
+  private boolean mayRepeatLostRefund(Operation request) {
+    List<Long> gapSequences = state.getGapSequences();
+    if (request.getKind() != OperationKind.REFUND
+        || !Attempts.hasParent(request)
+        || gapSequences.isEmpty()
+        || References.getSequence(request.getParentReference()) >= gapSequences.getLast()) {
+      return false;
+    }
+    String acquirer = request.getAcquirer();
+    return state.getBatches(acquirer).captureState().getSearchedGapCount() < gapSequences.size()
+        || state.getExceptions().getOpenCounts().getOrDefault(acquirer, 0L) > 0;
+  }
+
   private void proposeResolution(ResolutionCommand command) {
     leader.proposeCommand(
         SettlementCommand.newBuilder().setResolution(command).build().toByteString(), () -> {});
   }
 
   private void handleCommand(SettlementCommand command, Consumer<Message> responder) {
-    if (isHeld() && (command.hasBatch() || command.hasVoidStrays())) {
+    if (isSuspendedByHold(command)) {
       return;
     }
     boolean isDrain = command.getBatch().hasDrain();
@@ -162,7 +238,8 @@ final class SettlementService implements SettlementLeader {
   private Verdicts checkTransactions(CheckTransactions request) {
     Verdicts.Builder verdicts = Verdicts.newBuilder();
     for (var transaction : request.getTransactionsList()) {
-      verdicts.addVerdicts(state.checkTransaction(request.getAcquirer(), transaction));
+      verdicts.addVerdicts(
+          state.checkTransaction(request.getAcquirer(), transaction, isFormatCurrent()));
     }
     return verdicts.build();
   }
@@ -196,12 +273,27 @@ final class SettlementService implements SettlementLeader {
             .filter(entry -> entry.getAcquirer().equals(acquirer))
             .toList();
     List<VoidEntry> unconfirmed = entries.stream().filter(entry -> !entry.getIsWatched()).toList();
+    List<VoidEntry> batchVoids =
+        unconfirmed.stream().filter(entry -> isAwaited(entry, batchId)).toList();
+    List<Operation> openIntents = batches.findOpenIntents();
+    BatchState batchState = batches.captureState();
+    List<Long> gapSequences = state.getGapSequences();
     return BatchStatus.newBuilder()
-        .setState(batches.captureState())
+        .setState(batchState)
+        .setIsFormatCurrent(isFormatCurrent())
+        .addAllUnsearchedGapSequences(
+            gapSequences.stream().skip(batchState.getSearchedGapCount()).toList())
         .addAllTotals(state.getShardState().getLedger().getBatchTotals(acquirer, batchId))
-        .setOpenCount(batches.findOpenReferences().size())
-        .setBatchVoidCount(
-            unconfirmed.stream().filter(entry -> entry.getBatchId() <= batchId).count())
+        .setOpenCount(openIntents.size())
+        .setOpenCaptureCount(
+            openIntents.stream()
+                .filter(intent -> intent.getKind() == OperationKind.CAPTURE)
+                .count())
+        .setBatchVoidCount(batchVoids.size())
+        .setHoldVoidCount(
+            batchVoids.stream()
+                .filter(entry -> entry.getKind() == TransactionKind.TRANSACTION_KIND_AUTHORIZATION)
+                .count())
         .setIdleMs(state.getIntentTimes().getIdleMs(acquirer, batchId))
         .setIsHeld(isHeld())
         .setInDoubtCount(resolver.countInDoubt(acquirer))
@@ -210,6 +302,14 @@ final class SettlementService implements SettlementLeader {
         .setOldestVoidAgeMs(voidSender.getOldestVoidAgeMs(acquirer))
         .setOpenExceptionCount(state.getExceptions().getOpenCounts().getOrDefault(acquirer, 0L))
         .build();
+  }
+
+  /** A refused void has an exception, and is awaited only while it can still prevent a charge. */
+  private static boolean isAwaited(VoidEntry entry, long batchId) {
+    return entry.getIsRefused()
+        ? entry.getBatchId() == batchId
+            && entry.getKind() != TransactionKind.TRANSACTION_KIND_AUTHORIZATION
+        : entry.getBatchId() <= batchId;
   }
 
   private SettledBatches readSettledBatches(ListSettledBatches request) {

@@ -2,11 +2,12 @@ package dev.lantern.payments.settlement;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.MessageTypes;
-import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.account.FundsSource;
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.operation.Operations;
-import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.resolution.VoidQueue;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchPage;
@@ -19,6 +20,7 @@ import dev.lantern.payments.shard.ShardState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +34,11 @@ import org.jspecify.annotations.Nullable;
  * is closed, and can never change again, once no operation in that range is open.
  */
 final class ShardBatches {
-  /** The sequence numbers that one page covers. It bounds the time that a page holds the loop. */
-  static final int PAGE_SEQUENCE_COUNT = 512;
-
   private final ShardState shard;
   private final VoidQueue voids;
   private final String acquirer;
   private final BatchState.Builder state;
+  private final BatchPages pages;
   private RunningDigest digest;
   private RunningDigest nextDigest;
 
@@ -47,6 +47,7 @@ final class ShardBatches {
     this.voids = voids;
     this.acquirer = state.getAcquirer();
     this.state = state.toBuilder();
+    this.pages = new BatchPages(shard, acquirer);
     this.digest = new RunningDigest(state.getDigest());
     this.nextDigest = new RunningDigest(state.getNextDigest());
   }
@@ -64,6 +65,31 @@ final class ShardBatches {
     return state.getStage();
   }
 
+  /** Returns the batch that new operations join. */
+  long getOpenBatchId() {
+    return state.getStage() == BatchStage.OPEN ? state.getBatchId() : state.getBatchId() + 1;
+  }
+
+  boolean isRecovered() {
+    return state.getIsRecovered();
+  }
+
+  /** Counts one more automatic refund, and returns false if the batch allows none. */
+  boolean reserveAutomaticRefund(int refundLimit) {
+    if (state.getIsRecovered() || state.getAutomaticRefundCount() >= refundLimit) {
+      return false;
+    }
+    state.setAutomaticRefundCount(state.getAutomaticRefundCount() + 1);
+    return true;
+  }
+
+  /** A lost history may have taken a close in progress further, and refunded its strays. */
+  void recordJournalGap() {
+    if (state.getStage() != BatchStage.OPEN) {
+      state.setIsRecovered(true);
+    }
+  }
+
   /** Returns the unsettled batch that the operation with {@code reference} is counted in. */
   long getBatchId(long reference) {
     boolean isOldest =
@@ -73,33 +99,89 @@ final class ShardBatches {
   }
 
   void recordApproval(Operation operation) {
-    (operation.getBatchId() == state.getBatchId() ? digest : nextDigest)
-        .addTransaction(Transactions.toTransaction(operation));
+    addToDigest(operation.getBatchId(), Transactions.toTransaction(operation));
   }
 
-  /** Returns the references of the draining batch's operations that have no outcome. */
-  List<Long> findOpenReferences() {
+  /**
+   * Stores {@code request} as an approval in {@code batchId}, and returns false if it is invalid.
+   */
+  boolean adoptApproval(Operation.Builder request, long batchId, long transactionId) {
+    request
+        .setAcquirer(acquirer)
+        .setBatchId(Operations.isSettleable(request.getKind()) ? batchId : 0);
+    Operation approval = shard.adoptOperation(request.build(), transactionId);
+    if (approval != null && Operations.isPosted(approval)) {
+      listAdoptedApproval(approval);
+    }
+    return approval != null;
+  }
+
+  /** The batch's range of sequence numbers may not cover {@code approval}. */
+  private void listAdoptedApproval(Operation approval) {
+    long batchId = approval.getBatchId();
+    long sequence = References.getSequence(approval.getReference());
+    boolean isInRange =
+        sequence >= state.getFirstSequence() && getBatchId(approval.getReference()) == batchId;
+    if (batchId < state.getBatchId()) {
+      SettledBatch batch = getSettledBatch(batchId);
+      isInRange = sequence >= batch.getFirstSequence() && sequence < batch.getEndSequence();
+      shard.getLedger().postSettlement(acquirer, batchId);
+    }
+    if (!isInRange) {
+      pages.addLine(batchId, Transactions.toTransaction(approval), approval);
+    }
+  }
+
+  /** Moves {@code line}, which {@code previousBatchId} did not settle, into the open batch. */
+  void resubmitLine(AcquirerTransaction line, long previousBatchId) {
+    Operation owner = Objects.requireNonNull(shard.findOperation(line.getReference()));
+    long batchId = getOpenBatchId();
+    pages.removeLine(previousBatchId, line);
+    pages.addLine(batchId, line, owner);
+    addToDigest(batchId, line);
+    shard
+        .getLedger()
+        .postResubmission(
+            owner.getMerchant(),
+            Transactions.getSignedAmount(line),
+            previousBatchId,
+            new FundsSource(line.getCurrency(), acquirer, batchId));
+  }
+
+  /** Returns the draining batch's operations that have no outcome. */
+  List<Operation> findOpenIntents() {
     return shard.getOpenOperations().stream()
         .map(OpenOperation::getIntent)
         .takeWhile(intent -> References.getSequence(intent.getReference()) < state.getEndSequence())
         .filter(intent -> intent.getAcquirer().equals(acquirer))
-        .map(Operation::getReference)
         .toList();
   }
 
-  void applyCommand(BatchCommand command) {
+  void applyCommand(BatchCommand command, Consumer<Operation> onCaptureMoved) {
     if (command.hasRequestClose()) {
       state.setRequestedBatchId(Math.max(state.getRequestedBatchId(), command.getBatchId()));
+      return;
+    }
+    if (command.hasSearchedGapCount()) {
+      state.setSearchedGapCount(
+          Math.max(state.getSearchedGapCount(), command.getSearchedGapCount()));
       return;
     }
     if (command.getBatchId() != state.getBatchId()) {
       return;
     }
     BatchStage stage = state.getStage();
-    if (command.hasDrain() && stage == BatchStage.OPEN) {
+    if (command.hasMarkRecovered()) {
+      state.setIsRecovered(true);
+    } else if (command.hasDrain() && stage == BatchStage.OPEN) {
       startDrain(command.getDrain());
     } else if (command.hasVoidOpenOperations() && stage == BatchStage.DRAINING) {
-      findOpenReferences().forEach(shard::voidOperation);
+      for (Operation intent : findOpenIntents()) {
+        if (shard.voidOperation(intent.getReference())
+            && intent.getKind() == OperationKind.CAPTURE) {
+          onCaptureMoved.accept(intent);
+        }
+      }
     } else if (command.hasMarkSubmitted() && stage == BatchStage.DRAINING) {
       state.setStage(BatchStage.SUBMITTED);
     } else if (command.hasSettle() && stage == BatchStage.SUBMITTED) {
@@ -122,13 +204,22 @@ final class ShardBatches {
     long batchId = request.getBatchId();
     if (batchId >= 1 && batchId < state.getBatchId()) {
       SettledBatch batch = getSettledBatch(batchId);
-      return scanPage(request, batch.getFirstSequence(), batch.getEndSequence());
+      return pages.readPage(request, batch.getFirstSequence(), batch.getEndSequence(), true);
     }
     boolean isClosed =
         batchId == state.getBatchId()
             && state.getStage() != BatchStage.OPEN
-            && findOpenReferences().isEmpty();
-    return isClosed ? scanPage(request, state.getFirstSequence(), state.getEndSequence()) : null;
+            && findOpenIntents().isEmpty();
+    return isClosed
+        ? pages.readPage(request, state.getFirstSequence(), state.getEndSequence(), false)
+        : null;
+  }
+
+  /** A batch that has settled has no digest. */
+  private void addToDigest(long batchId, AcquirerTransaction line) {
+    if (batchId >= state.getBatchId()) {
+      (batchId == state.getBatchId() ? digest : nextDigest).addTransaction(line);
+    }
   }
 
   private void startDrain(BatchCommand.Drain drain) {
@@ -153,71 +244,28 @@ final class ShardBatches {
             .setFirstSequence(state.getFirstSequence())
             .setEndSequence(state.getEndSequence())
             .build();
-    shard.getStorage().putEntry(TableKeys.createBatchKey(acquirer, batchId), record.toByteArray());
+    shard
+        .getStorage()
+        .putEntry(SettlementKeys.createBatchKey(acquirer, batchId), record.toByteArray());
     voids.endWatches(acquirer, batchId);
     state
         .setBatchId(batchId + 1)
         .setStage(BatchStage.OPEN)
         .setFirstSequence(state.getEndSequence())
-        .clearEndSequence();
+        .clearEndSequence()
+        .clearIsRecovered()
+        .clearAutomaticRefundCount();
     digest = nextDigest;
     nextDigest = new RunningDigest();
   }
 
   private SettledBatch getSettledBatch(long batchId) {
-    byte[] record = shard.getStorage().findEntry(TableKeys.createBatchKey(acquirer, batchId));
+    byte[] record = shard.getStorage().findEntry(SettlementKeys.createBatchKey(acquirer, batchId));
     if (record == null) {
       throw new IllegalStateException(
           "acquirer=" + acquirer + " batchId=" + batchId + " has settled but has no record");
     }
     return MessageTypes.parseMessage(
         SettledBatch.getDefaultInstance(), ByteString.copyFrom(record));
-  }
-
-  /**
-   * Pages end at multiples of {@link #PAGE_SEQUENCE_COUNT}, and not after a number of records,
-   * since other acquirers' operations in the range can become final between two reads.
-   */
-  private BatchPage scanPage(ReadBatchPage request, long firstSequence, long endSequence) {
-    long startSequence = Math.max(request.getCursor(), firstSequence);
-    long pageIndex = startSequence / PAGE_SEQUENCE_COUNT;
-    BatchPage.Builder page = BatchPage.newBuilder();
-    ByteString acquirerBytes = ByteString.copyFromUtf8(acquirer);
-    shard
-        .getStorage()
-        .scanRecords(
-            startSequence,
-            (sequence, record) -> {
-              if (sequence >= endSequence) {
-                return false;
-              }
-              if (sequence / PAGE_SEQUENCE_COUNT > pageIndex) {
-                page.setNextCursor(sequence);
-                return false;
-              }
-              if (Records.readAcquirer(record).equals(acquirerBytes)) {
-                addApproval(page, Records.parseOperation(record), request);
-              }
-              return true;
-            });
-    return page.build();
-  }
-
-  private void addApproval(BatchPage.Builder page, Operation operation, ReadBatchPage request) {
-    if (!Operations.isPosted(operation) || operation.getBatchId() != request.getBatchId()) {
-      return;
-    }
-    page.addItems(Transactions.toTransaction(operation));
-    if (request.getWithOwners()) {
-      Operation owner =
-          Attempts.hasParent(operation)
-              ? Objects.requireNonNull(shard.findOperation(operation.getParentReference()))
-              : operation;
-      page.addOwners(
-          BatchPage.Owner.newBuilder()
-              .setMerchant(operation.getMerchant())
-              .setIdempotencyKey(owner.getIdempotencyKey())
-              .setCreatedAtMs(operation.getCreatedAtMs()));
-    }
   }
 }

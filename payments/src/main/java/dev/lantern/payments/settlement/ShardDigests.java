@@ -22,14 +22,15 @@ final class ShardDigests {
     digests.get(shard - 1).addTransaction(transaction);
   }
 
-  /** Returns the shards whose approvals are not exactly the added transactions. */
+  /** Returns the unsettled shards whose approvals are not exactly the added transactions. */
   Set<Integer> findDifferingShards() {
     Set<Integer> shards = new TreeSet<>();
     for (int shard = 1; shard <= digests.size(); shard++) {
-      if (!digests
-          .get(shard - 1)
-          .toDigest()
-          .equals(batch.getStatus(shard).getState().getDigest())) {
+      if (!batch.hasSettled(shard)
+          && !digests
+              .get(shard - 1)
+              .toDigest()
+              .equals(batch.getStatus(shard).getState().getDigest())) {
         shards.add(shard);
       }
     }

@@ -7,8 +7,10 @@ import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchPage;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.CheckTransactions;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
 import dev.lantern.payments.settlement.proto.ReadBatchPage;
+import dev.lantern.payments.settlement.proto.RecordDifferences;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.Verdict;
@@ -23,13 +25,20 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Settlement requests to the shard leaders about one acquirer. Each is repeated until answered. */
 final class ShardRequests {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardRequests.class);
+
   /** The pages of all scans arrive on one gateway loop, which also serves payments. */
   private static final int MAX_SCAN_COUNT = 4;
 
   private static final int PAGES_PER_REQUEST = 8;
+
+  /** Strays are rare, so more of them in one batch suggest a fault that an operator should see. */
+  private static final int MAX_AUTOMATIC_REFUND_COUNT = 1_000;
 
   private final AcquirerSession session;
   private final String acquirer;
@@ -83,17 +92,69 @@ final class ShardRequests {
         shard, command.build(), Empty.getDefaultInstance(), unused -> onCommitted.run());
   }
 
+  void commitStep(int shard, BatchCommand.Builder step, Runnable onCommitted) {
+    commitCommand(shard, createCommand(step), onCommitted);
+  }
+
   /** Commits {@code step} of a batch at the home shard. */
   void commitAtHome(BatchCommand.Builder step, Runnable onCommitted) {
-    commitCommand(Transactions.HOME_SHARD, createCommand(step), onCommitted);
+    commitStep(Transactions.HOME_SHARD, step, onCommitted);
   }
 
   /** Commits {@code step} at the other shards and then at the home shard. */
   void commitEverywhere(BatchCommand.Builder step, Runnable onCommitted) {
     ConcurrentSteps.runAll(
         getShards().stream().filter(shard -> shard != Transactions.HOME_SHARD).toList(),
-        (shard, onDone) -> commitCommand(shard, createCommand(step), onDone),
+        (shard, onDone) -> commitStep(shard, step, onDone),
         () -> commitAtHome(step, onCommitted));
+  }
+
+  void markRecovered(long batchId, Runnable onCommitted) {
+    LOG.warn(
+        "The acquirer closed a batch that the ledger did not submit: acquirer={} batch={}",
+        acquirer,
+        batchId);
+    commitEverywhere(
+        BatchCommand.newBuilder().setBatchId(batchId).setMarkRecovered(true), onCommitted);
+  }
+
+  /** Returns an exception about {@code line} in {@code batchId}, which is 0 for an open line. */
+  SettlementException createException(ExceptionKind kind, long batchId, AcquirerTransaction line) {
+    return SettlementException.newBuilder()
+        .setKey(Transactions.createKey(acquirer, kind, line.getTransactionId()))
+        .setBatchId(batchId)
+        .setTransaction(line)
+        .build();
+  }
+
+  /** Has each exception's shard raise it and start its remedy. It needs the current format. */
+  void recordDifferences(List<SettlementException> exceptions, Runnable onCommitted) {
+    int refundLimit = Math.max(1, MAX_AUTOMATIC_REFUND_COUNT / session.getShardCount());
+    Map<Integer, RecordDifferences.Builder> commands = new TreeMap<>();
+    for (SettlementException exception : exceptions) {
+      commands
+          .computeIfAbsent(
+              getShard(exception.getTransaction()),
+              shard -> RecordDifferences.newBuilder().setRefundLimit(refundLimit))
+          .addExceptions(exception);
+    }
+    ConcurrentSteps.runAll(
+        commands.entrySet(),
+        (command, onDone) ->
+            commitCommand(
+                command.getKey(),
+                SettlementCommand.newBuilder().setRecordDifferences(command.getValue()),
+                onDone),
+        onCommitted);
+  }
+
+  /** Raises an exception for each of the open {@code lines} that the ledger has no record of. */
+  void recordUnrecorded(List<AcquirerTransaction> lines, Runnable onCommitted) {
+    recordDifferences(
+        lines.stream()
+            .map(line -> createException(ExceptionKind.UNRECORDED_TRANSACTION, 0, line))
+            .toList(),
+        onCommitted);
   }
 
   void recordException(SettlementException.Builder exception, Runnable onCommitted) {
@@ -128,13 +189,16 @@ final class ShardRequests {
   }
 
   /** Proposes a void of each stray to its shard, which has the last word (S4). */
-  void voidStrays(List<AcquirerTransaction> strays, Runnable onCommitted) {
+  void voidStrays(
+      List<AcquirerTransaction> strays, boolean skipsQueuedReferences, Runnable onCommitted) {
     ConcurrentSteps.runAll(
         groupByShard(strays).entrySet(),
         (group, onDone) ->
             commitCommand(
                 group.getKey(),
-                SettlementCommand.newBuilder().setVoidStrays(group.getValue()),
+                SettlementCommand.newBuilder()
+                    .setVoidStrays(
+                        group.getValue().setSkipsQueuedReferences(skipsQueuedReferences)),
                 onDone),
         onCommitted);
   }

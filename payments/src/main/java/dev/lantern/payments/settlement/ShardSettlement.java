@@ -31,10 +31,13 @@ import dev.lantern.payments.shard.SettlementLeader;
 import dev.lantern.payments.shard.SettlementState;
 import dev.lantern.payments.shard.ShardLeader;
 import dev.lantern.payments.shard.ShardState;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** One payment shard's replicated voids, batches and exceptions. */
 public final class ShardSettlement implements SettlementState {
@@ -45,6 +48,10 @@ public final class ShardSettlement implements SettlementState {
   private final ExceptionTable exceptions;
   private final Map<String, ShardBatches> batchesByAcquirer = new TreeMap<>();
   private final IntentTimes intentTimes;
+  private final List<Long> gapSequences;
+  private final StuckItems stuckItems;
+  private final AutomaticRemedies automaticRemedies;
+  private final OperatorRemedies operatorRemedies;
 
   private ShardSettlement(
       Scheduler scheduler, AcquirerProfiles profiles, ShardState shard, SettlementImage image) {
@@ -54,6 +61,10 @@ public final class ShardSettlement implements SettlementState {
     this.voids = new VoidQueue(shard, image.getVoidsList());
     this.exceptions = new ExceptionTable(shard, image.getOpenExceptionCountsMap());
     this.intentTimes = new IntentTimes(scheduler);
+    this.gapSequences = new ArrayList<>(image.getGapSequencesList());
+    this.stuckItems = new StuckItems(shard, voids, exceptions);
+    this.automaticRemedies = new AutomaticRemedies(this, exceptions);
+    this.operatorRemedies = new OperatorRemedies(this, shard, exceptions);
     for (BatchState state : image.getBatchesList()) {
       batchesByAcquirer.put(state.getAcquirer(), new ShardBatches(shard, voids, state));
       intentTimes.recordIntent(state.getAcquirer(), state.getBatchId());
@@ -76,6 +87,7 @@ public final class ShardSettlement implements SettlementState {
     SettlementImage.Builder image =
         SettlementImage.newBuilder()
             .addAllVoids(voids.getEntries())
+            .addAllGapSequences(gapSequences)
             .putAllOpenExceptionCounts(exceptions.getOpenCounts());
     batchesByAcquirer.values().forEach(batches -> image.addBatches(batches.captureState()));
     return image.build();
@@ -87,11 +99,17 @@ public final class ShardSettlement implements SettlementState {
         MessageTypes.parseMessage(SettlementCommand.getDefaultInstance(), bytes);
     switch (command.getKindCase()) {
       case RESOLUTION -> applyResolution(command.getResolution());
-      case BATCH -> openBatches(command.getBatch().getAcquirer()).applyCommand(command.getBatch());
+      case BATCH ->
+          openBatches(command.getBatch().getAcquirer())
+              .applyCommand(command.getBatch(), stuckItems::recordMovedCapture);
       case VOID_STRAYS -> voidStrays(command.getVoidStrays());
       case RECORD_EXCEPTION -> exceptions.recordException(command.getRecordException());
       case CLOSE_EXCEPTION ->
           exceptions.closeException(command.getCloseException(), Remedy.NO_REMEDY);
+      case RECORD_DIFFERENCES ->
+          automaticRemedies.recordDifferences(command.getRecordDifferences());
+      case REFUND_ATTEMPT -> automaticRemedies.recordRefundAttempt(command.getRefundAttempt());
+      case RESOLVE_EXCEPTION -> operatorRemedies.resolveException(command.getResolveException());
       case KIND_NOT_SET ->
           throw new IllegalStateException("The settlement command is from a newer format");
     }
@@ -108,6 +126,9 @@ public final class ShardSettlement implements SettlementState {
     if (kind == OperationKind.AUTHORIZATION) {
       // It was given no batch, but reconciliation must still wait for its duplicates.
       recordIntent(operation);
+    }
+    if (kind == OperationKind.CAPTURE && operation.getOutcome() != Outcome.NOT_SENT) {
+      stuckItems.recordCaptureDecision(operation);
     }
     if (kind == OperationKind.CANCEL) {
       voids.addEntry(
@@ -134,6 +155,13 @@ public final class ShardSettlement implements SettlementState {
           Transactions.toTransaction(operation).toBuilder().setTransactionId(transactionId).build();
       voidStray(createVoidEntry(operation.getAcquirer(), operation.getReference()), stray);
     }
+  }
+
+  @Override
+  public void recordJournalGap() {
+    gapSequences.add(shard.getNextSequence());
+    batchesByAcquirer.values().forEach(ShardBatches::recordJournalGap);
+    batchesByAcquirer.keySet().forEach(automaticRemedies::withholdPendingRefunds);
   }
 
   @Override
@@ -171,22 +199,45 @@ public final class ShardSettlement implements SettlementState {
     return intentTimes;
   }
 
+  List<Long> getGapSequences() {
+    return gapSequences;
+  }
+
+  StuckItems getStuckItems() {
+    return stuckItems;
+  }
+
+  OperatorRemedies getOperatorRemedies() {
+    return operatorRemedies;
+  }
+
   /** Returns the batches of {@code acquirer} for reading, without adding them to the state. */
   ShardBatches getBatches(String acquirer) {
     ShardBatches batches = batchesByAcquirer.get(acquirer);
     if (batches != null) {
       return batches;
     }
-    return new ShardBatches(
-        shard, voids, BatchState.newBuilder().setAcquirer(acquirer).setBatchId(1).build());
+    // The acquirer's first operation is at the earliest the one that is being applied.
+    long firstSequence = shard.isFormatCurrent() ? shard.getNextSequence() - 1 : 0;
+    BatchState.Builder state =
+        BatchState.newBuilder().setAcquirer(acquirer).setBatchId(1).setFirstSequence(firstSequence);
+    return new ShardBatches(shard, voids, state.build());
   }
 
-  /** Compares a transaction that {@code acquirer} reported with the applied state. */
-  Verdict checkTransaction(String acquirer, AcquirerTransaction transaction) {
+  /**
+   * Compares a transaction that {@code acquirer} reported with the applied state.
+   *
+   * @param isFormatCurrent false to return only the verdicts of the previous cluster format
+   */
+  Verdict checkTransaction(
+      String acquirer, AcquirerTransaction transaction, boolean isFormatCurrent) {
     long reference = transaction.getReference();
     Operation operation = isOwnReference(reference) ? shard.findOperation(reference) : null;
     if (operation == null || operation.getKind() == OperationKind.TOMBSTONE) {
       return Verdict.UNKNOWN_REFERENCE;
+    }
+    if (isFormatCurrent && !operation.getAcquirer().equals(acquirer)) {
+      return Verdict.OTHER_ACQUIRER;
     }
     if (operation.getOutcome() == Outcome.PENDING && !operation.hasDeferral()) {
       return Verdict.UNDECIDED;
@@ -194,12 +245,26 @@ public final class ShardSettlement implements SettlementState {
     if (operation.getOutcome() == Outcome.APPROVED
         && operation.getDecision().getTransactionId() == transaction.getTransactionId()
         && operation.getAcquirer().equals(acquirer)) {
-      return checkApproval(operation, transaction);
+      return checkApproval(operation, transaction, isFormatCurrent);
     }
     return isInOldestBatch(acquirer, reference) ? Verdict.STRAY : Verdict.LATER_STRAY;
   }
 
-  private Verdict checkApproval(Operation approval, AcquirerTransaction transaction) {
+  /** Keeps a listed reference that the shard does not know from being assigned. */
+  void reserveReference(String acquirer, long reference) {
+    if (isOwnReference(reference) && shard.findOperation(reference) == null) {
+      shard.createTombstone(reference, acquirer);
+    }
+  }
+
+  /** Queues a void of {@code transaction}, which the oldest unsettled batch then waits for. */
+  void voidUnrecordedTransaction(String acquirer, AcquirerTransaction transaction) {
+    VoidEntry.Builder entry = createVoidEntry(acquirer, transaction.getReference());
+    queueVoid(entry.setBatchId(getBatches(acquirer).getOldestBatchId()), transaction);
+  }
+
+  private Verdict checkApproval(
+      Operation approval, AcquirerTransaction transaction, boolean isFormatCurrent) {
     if (!approval.getCurrency().equals(transaction.getCurrency())) {
       return Verdict.WRONG_AMOUNT;
     }
@@ -208,8 +273,12 @@ public final class ShardSettlement implements SettlementState {
           ? Verdict.CONFIRMED
           : Verdict.WRONG_AMOUNT;
     }
+    long captureReference = shard.getCaptureReference(approval);
+    if (isFormatCurrent && captureReference == 0) {
+      return Verdict.UNRECORDED_CAPTURE;
+    }
     // A capture may be partial. The match of the final report compares its amount.
-    return isInOldestBatch(approval.getAcquirer(), shard.getCaptureReference(approval))
+    return isInOldestBatch(approval.getAcquirer(), captureReference)
         ? Verdict.CONFIRMED
         : Verdict.CAPTURED_LATER;
   }
@@ -219,12 +288,12 @@ public final class ShardSettlement implements SettlementState {
     return batches.getBatchId(reference) == batches.getOldestBatchId();
   }
 
-  private boolean isOwnReference(long reference) {
+  boolean isOwnReference(long reference) {
     return References.getShard(reference) == shard.getShard()
         && References.getSequence(reference) > 0;
   }
 
-  private ShardBatches openBatches(String acquirer) {
+  ShardBatches openBatches(String acquirer) {
     ShardBatches batches = getBatches(acquirer);
     batchesByAcquirer.putIfAbsent(acquirer, batches);
     return batches;
@@ -241,46 +310,71 @@ public final class ShardSettlement implements SettlementState {
       shard.voidOperation(command.getVoidReference());
       return;
     }
-    VoidResult result = command.getVoidResult();
+    applyVoidResult(command.getVoidResult());
+  }
+
+  void applyVoidResult(VoidResult result) {
     voids.applyResult(result);
+    if (shard.isFormatCurrent()) {
+      stuckItems.recordVoidResult(result);
+    }
     if (result.getEntry().getTransactionId() != 0
         && result.getStatus() != VoidResult.Status.REFUSED) {
       boolean isTooLate = result.getStatus() == VoidResult.Status.ALREADY_SETTLED;
       exceptions.closeException(
           createStrayKey(result.getEntry()), isTooLate ? Remedy.VOID_TOO_LATE : Remedy.VOIDED);
+      automaticRemedies.recordVoid(result.getEntry(), isTooLate);
     }
   }
 
   /** Checks again in journal order, so that no approval of the ledger can be voided (P2, S4). */
   private void voidStrays(CheckTransactions command) {
     String acquirer = command.getAcquirer();
+    Set<Long> skippedReferences =
+        command.getSkipsQueuedReferences() ? findQueuedReferences(acquirer) : Set.of();
     for (AcquirerTransaction transaction : command.getTransactionsList()) {
       long reference = transaction.getReference();
-      Verdict verdict = checkTransaction(acquirer, transaction);
+      Verdict verdict = checkTransaction(acquirer, transaction, shard.isFormatCurrent());
       VoidEntry.Builder entry = createVoidEntry(acquirer, reference);
-      if (verdict == Verdict.UNKNOWN_REFERENCE) {
-        if (isOwnReference(reference) && shard.findOperation(reference) == null) {
-          shard.createTombstone(reference, acquirer);
-        }
+      boolean isStray = Reconciliation.isStray(verdict);
+      // Only a gateway of the previous format proposes this, and its replicas act on it.
+      if (verdict == Verdict.UNKNOWN_REFERENCE && !shard.isFormatCurrent()) {
+        reserveReference(acquirer, reference);
         entry.setBatchId(getBatches(acquirer).getOldestBatchId());
+        isStray = true;
       }
       // An entry without a transaction id would void everything under the reference.
-      if (Reconciliation.isStray(verdict)
+      if (isStray
           && !transaction.getIsSettled()
-          && transaction.getTransactionId() != 0) {
+          && transaction.getTransactionId() != 0
+          && !skippedReferences.contains(reference)) {
         voidStray(entry, transaction);
       }
     }
   }
 
-  private void voidStray(VoidEntry.Builder entry, AcquirerTransaction stray) {
-    VoidEntry strayEntry =
-        entry
-            .setTransactionId(stray.getTransactionId())
-            .setKind(stray.getKind())
-            .setStrayAmount(stray.getAmount())
+  /** Returns the references that have an unconfirmed void of all their transactions. */
+  private Set<Long> findQueuedReferences(String acquirer) {
+    return voids.getEntries().stream()
+        .filter(entry -> entry.getAcquirer().equals(acquirer))
+        .filter(entry -> entry.getTransactionId() == 0 && !entry.getIsWatched())
+        .map(VoidEntry::getReference)
+        .collect(Collectors.toSet());
+  }
+
+  private VoidEntry queueVoid(VoidEntry.Builder builder, AcquirerTransaction transaction) {
+    VoidEntry entry =
+        builder
+            .setTransactionId(transaction.getTransactionId())
+            .setKind(transaction.getKind())
+            .setStrayAmount(transaction.getAmount())
             .build();
-    voids.addEntry(strayEntry);
+    voids.addEntry(entry);
+    return entry;
+  }
+
+  private void voidStray(VoidEntry.Builder entry, AcquirerTransaction stray) {
+    VoidEntry strayEntry = queueVoid(entry, stray);
     exceptions.recordException(
         SettlementException.newBuilder()
             .setKey(createStrayKey(strayEntry))
@@ -297,10 +391,7 @@ public final class ShardSettlement implements SettlementState {
   }
 
   private static ExceptionKey createStrayKey(VoidEntry entry) {
-    return ExceptionKey.newBuilder()
-        .setAcquirer(entry.getAcquirer())
-        .setKind(ExceptionKind.STRAY_AUTHORIZATION)
-        .setSubject(entry.getTransactionId())
-        .build();
+    return Transactions.createKey(
+        entry.getAcquirer(), ExceptionKind.STRAY_AUTHORIZATION, entry.getTransactionId());
   }
 }

@@ -1,11 +1,14 @@
 package dev.lantern.payments.settlement;
 
+import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.settlement.proto.ExceptionKey;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 
 /** The ledger's operations in the terms of an acquirer's batches and reports. */
 public final class Transactions {
@@ -18,9 +21,23 @@ public final class Transactions {
   private Transactions() {}
 
   /** Returns the shard that is responsible for {@code reference}, whoever issued it. */
-  static int getShard(long reference, int shardCount) {
+  public static int getShard(long reference, int shardCount) {
     int shard = References.getShard(reference);
     return shard >= 1 && shard <= shardCount ? shard : HOME_SHARD;
+  }
+
+  public static ExceptionKey createKey(String acquirer, ExceptionKind kind, long subject) {
+    return ExceptionKey.newBuilder()
+        .setAcquirer(acquirer)
+        .setKind(kind)
+        .setSubject(subject)
+        .build();
+  }
+
+  /** Returns the idempotency key of an attempt, from 1, to refund a stray charge. */
+  public static ByteString createRefundKey(String acquirer, long transactionId, int attemptNumber) {
+    return ByteString.copyFromUtf8(
+        "stray-" + acquirer + "-" + Long.toUnsignedString(transactionId) + "-" + attemptNumber);
   }
 
   static TransactionKind getKind(OperationKind kind) {
@@ -36,6 +53,11 @@ public final class Transactions {
 
   public static boolean isRefund(AcquirerTransaction transaction) {
     return transaction.getKind() == TransactionKind.TRANSACTION_KIND_REFUND;
+  }
+
+  /** Returns what the acquirer owes for {@code transaction}: negative for a refund. */
+  static long getSignedAmount(AcquirerTransaction transaction) {
+    return isRefund(transaction) ? -transaction.getAmount() : transaction.getAmount();
   }
 
   /** Returns the line of an approved operation. A capture appears under its authorization. */
@@ -60,7 +82,7 @@ public final class Transactions {
   static long computeHash(AcquirerTransaction transaction) {
     long hash = mixBits(transaction.getReference());
     hash = mixBits(hash + transaction.getTransactionId());
-    hash = mixBits(hash + (isRefund(transaction) ? -1 : 1) * transaction.getAmount());
+    hash = mixBits(hash + getSignedAmount(transaction));
     return mixBits(hash + transaction.getCurrency().hashCode());
   }
 

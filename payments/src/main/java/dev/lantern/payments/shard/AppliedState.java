@@ -8,6 +8,7 @@ import dev.lantern.payments.account.MerchantListings;
 import dev.lantern.payments.ledger.Ledger;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Event;
+import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Decision;
@@ -83,7 +84,12 @@ final class AppliedState implements ShardState {
         return applyResult(command.getResult());
       }
       case SETTLEMENT -> settlement.applyCommand(command.getSettlement());
-      case SKIPPED_SEQUENCE_COUNT -> operations.skipSequences(command.getSkippedSequenceCount());
+      case SKIPPED_SEQUENCE_COUNT -> {
+        if (isFormatCurrent) {
+          settlement.recordJournalGap();
+        }
+        operations.skipSequences(command.getSkippedSequenceCount());
+      }
       case AUDIT_ID -> auditor.startAudit(command.getAuditId(), journalIndex);
       case WEBHOOK_PROGRESS -> webhookOutbox.applyProgress(command.getWebhookProgress());
       case KIND_NOT_SET ->
@@ -188,6 +194,33 @@ final class AppliedState implements ShardState {
     return operations.createTombstone(reference, acquirer, journalTimeMs);
   }
 
+  @Override
+  public @Nullable Operation adoptOperation(Operation request, long transactionId) {
+    // The key of an attempt needs no index entry, because its parent is decided with it.
+    ByteString key = Attempts.hasParent(request) ? ByteString.EMPTY : request.getIdempotencyKey();
+    long keyHash = new KeyHash().hashKey(request.getMerchant(), key);
+    OperationTable.KeySlot keySlot = operations.probeKey(keyHash, request.getMerchant(), key);
+    if ((!key.isEmpty() && keySlot.operation() != null)
+        || !(lifecycle.checkAdmission(request) instanceof Admission.Admitted admitted)) {
+      return null;
+    }
+    Operation intent =
+        admitted.request().toBuilder()
+            .setReference(operations.adoptReference(request.getReference()))
+            .setCreatedAtMs(journalTimeMs)
+            .setIntentEpoch(epoch)
+            .build();
+    if (!key.isEmpty()) {
+      operations.indexKey(keySlot.slot(), intent.getReference());
+    }
+    auditor.excludeLaterRecord(intent);
+    lifecycle.recordIntent(intent);
+    listIntent(intent);
+    Decision.Builder decision =
+        Decision.newBuilder().setTransactionId(transactionId).setSource(DecisionSource.RESOLUTION);
+    return attemptOutcomes.applyOutcome(intent, Outcome.APPROVED, decision.build(), false);
+  }
+
   OperationTable getOperations() {
     return operations;
   }
@@ -260,12 +293,16 @@ final class AppliedState implements ShardState {
     }
     operations.addIntent(intent);
     lifecycle.recordIntent(intent);
-    if (Operations.isPayment(kind)) {
+    listIntent(intent);
+    return intent;
+  }
+
+  private void listIntent(Operation intent) {
+    if (Operations.isPayment(intent.getKind())) {
       addToListing(intent, Listing.PAYMENTS);
-    } else if (kind == OperationKind.REFUND && !Attempts.hasParent(intent)) {
+    } else if (intent.getKind() == OperationKind.REFUND && !Attempts.hasParent(intent)) {
       addToListing(intent, Listing.REFUNDS);
     }
-    return intent;
   }
 
   private @Nullable Operation applyResult(ResultCommand command) {

@@ -48,6 +48,13 @@ final class LedgerAuditor {
     }
   }
 
+  /** An adopted operation can have a lower sequence number than the audited moment's last one. */
+  void excludeLaterRecord(Operation operation) {
+    if (run != null) {
+      run.openSequences.add(References.getSequence(operation.getReference()));
+    }
+  }
+
   AuditReport getReport(long auditId) {
     return run != null && run.auditId == auditId
         ? run.report.build()

@@ -123,6 +123,16 @@ final class OperationTable {
     return References.createReference(shard, lastSequence);
   }
 
+  /** Counts an operation under {@code reference}, which has no record, or under a new one for 0. */
+  long adoptReference(long reference) {
+    if (reference == 0) {
+      return assignReference();
+    }
+    skipSequences(Math.max(0, References.getSequence(reference) - lastSequence));
+    operationCount++;
+    return reference;
+  }
+
   void skipSequences(long count) {
     lastSequence += count;
     reservedSequences.headSet(lastSequence, true).clear();

@@ -49,6 +49,11 @@ public interface SettlementState {
     return false;
   }
 
+  /**
+   * Notes that entries after this point may have been lost, before sequence numbers are skipped.
+   */
+  void recordJournalGap();
+
   /** Starts the components that run only on the leader. */
   SettlementLeader startLeading(ShardLeader leader);
 }

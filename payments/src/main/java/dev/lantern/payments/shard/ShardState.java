@@ -64,6 +64,14 @@ public interface ShardState {
   boolean decideCapture(long reference, boolean isApproved);
 
   /**
+   * Stores {@code request} as an approval that the ledger had lost (S5), under its own reference
+   * or, if that is 0, a new one. Its fingerprint is unknown, so a retry of its key is rejected.
+   *
+   * @return the approval, or null if its payment does not allow it or its key is in use
+   */
+  @Nullable Operation adoptOperation(Operation request, long transactionId);
+
+  /**
    * Stores a VOIDED tombstone for an unknown reference of this shard, which is then never assigned.
    * {@link SettlementState#recordDecision} is not called for it.
    */

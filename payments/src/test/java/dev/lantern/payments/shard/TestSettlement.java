@@ -40,6 +40,9 @@ final class TestSettlement implements SettlementState, SettlementLeader {
   }
 
   @Override
+  public void recordJournalGap() {}
+
+  @Override
   public Message captureImage() {
     return Empty.getDefaultInstance();
   }

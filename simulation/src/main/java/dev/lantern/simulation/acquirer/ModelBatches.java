@@ -13,6 +13,7 @@ import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.acquirer.proto.UploadBatchPartCall;
 import dev.lantern.simulation.check.InvariantViolation;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,6 +23,8 @@ import java.util.function.Predicate;
 /** The reports and batches of a {@link ModelAcquirer}. */
 final class ModelBatches {
   private static final int PAGE_SIZE = 40;
+
+  final Set<Long> omittedIds = new HashSet<>();
 
   private final boolean isHostCapture;
   private final boolean comparesTotals;
@@ -96,6 +99,7 @@ final class ModelBatches {
     if (!isComplete || (comparesTotals && !call.getIgnoreTotals() && !hasEqualTotals)) {
       return createResult(Status.TOTALS_MISMATCH).addAllTotals(totals);
     }
+    items = items.stream().filter(item -> !omittedIds.contains(item.id)).toList();
     for (ModelTransaction item : items) {
       if (item.batchId != 0 || !item.isLive()) {
         throw new InvariantViolation("only live approvals settle, once", item.toString());
@@ -103,7 +107,7 @@ final class ModelBatches {
       item.batchId = batchId;
       item.markSettled(nowMs);
     }
-    totalsByClosedBatch.put(batchId, totals);
+    totalsByClosedBatch.put(batchId, computeTotals(items));
     return describeBatch(batchId, Status.OK);
   }
 

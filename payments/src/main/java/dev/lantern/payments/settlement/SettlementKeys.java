@@ -7,11 +7,14 @@ import dev.lantern.payments.shard.ShardState;
 import java.nio.ByteBuffer;
 
 /** Settlement's keys in a shard's general table: prefix, acquirer, a zero byte, then numbers. */
-final class TableKeys {
+final class SettlementKeys {
   private static final byte BATCH_PREFIX = ShardState.FIRST_SETTLEMENT_KEY_PREFIX;
   private static final byte EXCEPTION_PREFIX = BATCH_PREFIX + 1;
+  private static final byte ADJUSTMENT_PREFIX = BATCH_PREFIX + 2;
+  private static final byte PENDING_REFUND_PREFIX = BATCH_PREFIX + 3;
+  private static final byte PAID_REFUND_PREFIX = BATCH_PREFIX + 4;
 
-  private TableKeys() {}
+  private SettlementKeys() {}
 
   static byte[] createBatchKey(String acquirer, long batchId) {
     return createKey(BATCH_PREFIX, acquirer, batchId);
@@ -19,6 +22,27 @@ final class TableKeys {
 
   static byte[] createExceptionKey(ExceptionKey key) {
     return createKey(EXCEPTION_PREFIX, key.getAcquirer(), key.getSubject(), key.getKindValue());
+  }
+
+  static byte[] createAdjustmentKey(String acquirer, long batchId, long sequence) {
+    return createKey(ADJUSTMENT_PREFIX, acquirer, batchId, sequence);
+  }
+
+  static byte[] createPendingRefundKey(ExceptionKey key) {
+    return createKey(
+        PENDING_REFUND_PREFIX, key.getAcquirer(), key.getSubject(), key.getKindValue());
+  }
+
+  static byte[] getFirstPendingRefundKey(String acquirer) {
+    return createKey(PENDING_REFUND_PREFIX, acquirer);
+  }
+
+  static byte[] getEndPendingRefundKey(String acquirer) {
+    return createKey(PENDING_REFUND_PREFIX, acquirer, -1, -1);
+  }
+
+  static byte[] createPaidRefundKey(long reference) {
+    return createKey(PAID_REFUND_PREFIX, "", reference);
   }
 
   static byte[] getFirstExceptionKey() {

@@ -1,0 +1,169 @@
+package dev.lantern.payments.settlement;
+
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.resolution.proto.VoidEntry;
+import dev.lantern.payments.settlement.proto.ExceptionKey;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.ExceptionPage;
+import dev.lantern.payments.settlement.proto.ListPendingRefunds;
+import dev.lantern.payments.settlement.proto.RecordDifferences;
+import dev.lantern.payments.settlement.proto.RefundAttempt;
+import dev.lantern.payments.settlement.proto.Remedy;
+import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.shard.ShardState;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the differences that a gateway found, and decides in journal order which of them need no
+ * operator (S4, S5). Every command may be applied more than once.
+ */
+record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) {
+  private static final Set<Remedy> FINAL_REMEDIES =
+      Set.of(Remedy.ADOPTED, Remedy.RESUBMITTED, Remedy.SETTLED_IN_OTHER_BATCH);
+
+  void recordDifferences(RecordDifferences command) {
+    for (SettlementException exception : command.getExceptionsList()) {
+      ShardBatches batches = settlement.openBatches(exception.getKey().getAcquirer());
+      if (exception.getBatchId() != 0 && exception.getBatchId() != batches.getOldestBatchId()) {
+        continue;
+      }
+      SettlementException existing = exceptions.findException(exception.getKey());
+      if (exception.getKey().getKind() == ExceptionKind.UNRECORDED_TRANSACTION) {
+        recordUnrecordedTransaction(exception, existing);
+      } else if (existing == null || existing.getBatchId() < exception.getBatchId()) {
+        Remedy remedy = startRemedy(exception, batches, command.getRefundLimit());
+        boolean isClosed = FINAL_REMEDIES.contains(remedy);
+        exceptions.raiseException(exception.toBuilder().setRemedy(remedy).setIsClosed(isClosed));
+      }
+    }
+  }
+
+  void recordRefundAttempt(RefundAttempt attempt) {
+    SettlementException exception = exceptions.findException(attempt.getKey());
+    if (exception == null || exception.getRefundAttemptCount() + 1 != attempt.getAttemptNumber()) {
+      return;
+    }
+    var updated = exception.toBuilder().setRefundAttemptCount(attempt.getAttemptNumber());
+    if (attempt.getRemedy() != Remedy.REFUND_PENDING) {
+      updated.setRemedy(attempt.getRemedy());
+    }
+    // An operator ordered this refund, so nothing is left to review.
+    if (attempt.getRemedy() == Remedy.REFUNDED
+        && attempt.getKey().getKind() == ExceptionKind.UNRECORDED_TRANSACTION) {
+      updated.setIsClosed(true);
+    }
+    exceptions.putException(updated);
+  }
+
+  /** Ends the void of an unrecorded transaction, or turns it into a refund if {@code isTooLate}. */
+  void recordVoid(VoidEntry entry, boolean isTooLate) {
+    ExceptionKey key =
+        Transactions.createKey(
+            entry.getAcquirer(), ExceptionKind.UNRECORDED_TRANSACTION, entry.getTransactionId());
+    SettlementException exception = exceptions.findException(key);
+    if (!isTooLate) {
+      exceptions.closeException(key, Remedy.VOIDED);
+    } else if (exception != null && exception.getRemedy() == Remedy.VOID_PENDING) {
+      exceptions.putException(replaceLateVoid(exception.toBuilder()));
+    }
+  }
+
+  /** Leaves the pending refunds to an operator, because a lost history may have sent them. */
+  void withholdPendingRefunds(String acquirer) {
+    var request = ListPendingRefunds.newBuilder().setAcquirer(acquirer).build();
+    ExceptionPage page;
+    do {
+      page = exceptions.readPendingRefunds(request);
+      for (SettlementException exception : page.getExceptionsList()) {
+        exceptions.putException(exception.toBuilder().setRemedy(Remedy.REFUND_WITHHELD));
+      }
+    } while (!page.getNextCursor().isEmpty());
+  }
+
+  private Remedy startRemedy(SettlementException exception, ShardBatches batches, int refundLimit) {
+    ExceptionKind kind = exception.getKey().getKind();
+    if (kind == ExceptionKind.STRAY_CHARGE) {
+      return batches.reserveAutomaticRefund(refundLimit)
+          ? Remedy.REFUND_PENDING
+          : Remedy.REFUND_WITHHELD;
+    }
+    if (kind == ExceptionKind.UNEXPECTED_IN_REPORT && adoptQueuedCapture(exception, batches)) {
+      return Remedy.ADOPTED;
+    }
+    boolean isMissing = kind == ExceptionKind.MISSING_FROM_REPORT;
+    if ((isMissing && closeCounterpart(exception, ExceptionKind.UNEXPECTED_IN_REPORT))
+        || (isMissing && closeCounterpart(exception, ExceptionKind.STRAY_REFUND))
+        || (kind == ExceptionKind.UNEXPECTED_IN_REPORT
+            && closeCounterpart(exception, ExceptionKind.MISSING_FROM_REPORT))) {
+      return Remedy.SETTLED_IN_OTHER_BATCH;
+    }
+    if (isMissing && batches.isRecovered()) {
+      batches.resubmitLine(exception.getTransaction(), exception.getBatchId());
+      return Remedy.RESUBMITTED;
+    }
+    return Remedy.NO_REMEDY;
+  }
+
+  /** A capture that waits for another attempt has settled, so a later batch must not list it. */
+  private boolean adoptQueuedCapture(SettlementException exception, ShardBatches batches) {
+    ShardState shard = settlement.getShardState();
+    AcquirerTransaction line = exception.getTransaction();
+    Operation payment = shard.findOperation(line.getReference());
+    Operation capture =
+        payment == null || line.getKind() != TransactionKind.TRANSACTION_KIND_CAPTURE
+            ? null
+            : shard.getDeferredOperations().findOperation(shard.getCaptureReference(payment));
+    if (capture == null
+        || !capture.getAcquirer().equals(exception.getKey().getAcquirer())
+        || capture.getAmount() != line.getAmount()) {
+      return false;
+    }
+    Operation.Builder attempt = Attempts.createRequest(capture).toBuilder();
+    return batches.adoptApproval(attempt, exception.getBatchId(), line.getTransactionId());
+  }
+
+  /** Returns whether an earlier batch has the opposite difference, and closes that if so. */
+  private boolean closeCounterpart(SettlementException exception, ExceptionKind counterpartKind) {
+    SettlementException counterpart =
+        exceptions.findException(exception.getKey().toBuilder().setKind(counterpartKind).build());
+    if (counterpart == null
+        || counterpart.getRemedy() != Remedy.NO_REMEDY
+        || counterpart.getBatchId() == exception.getBatchId()) {
+      return false;
+    }
+    exceptions.putException(
+        counterpart.toBuilder().setRemedy(Remedy.SETTLED_IN_OTHER_BATCH).setIsClosed(true));
+    return true;
+  }
+
+  /** A transaction that was open when it was first listed can be captured, and then settle. */
+  private void recordUnrecordedTransaction(
+      SettlementException exception, @Nullable SettlementException existing) {
+    String acquirer = exception.getKey().getAcquirer();
+    AcquirerTransaction line = exception.getTransaction();
+    if (!Reconciliation.isUnrecorded(settlement.checkTransaction(acquirer, line, true))) {
+      return;
+    }
+    settlement.reserveReference(acquirer, line.getReference());
+    if (existing == null || existing.getRemedy() == Remedy.ADOPTED) {
+      exceptions.raiseException(exception.toBuilder());
+    } else if (existing.getBatchId() == 0) {
+      var updated = existing.toBuilder().setBatchId(exception.getBatchId()).setTransaction(line);
+      boolean isVoidLate = existing.getRemedy() == Remedy.VOID_PENDING && line.getIsSettled();
+      exceptions.putException(isVoidLate ? replaceLateVoid(updated) : updated);
+    }
+  }
+
+  private static SettlementException.Builder replaceLateVoid(
+      SettlementException.Builder exception) {
+    exception.getTransactionBuilder().setIsSettled(true);
+    return exception.setRemedy(
+        Transactions.isRefund(exception.getTransaction())
+            ? Remedy.VOID_TOO_LATE
+            : Remedy.REFUND_PENDING);
+  }
+}

@@ -1,0 +1,165 @@
+package dev.lantern.payments.settlement;
+
+import com.google.protobuf.ByteString;
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.operation.Records;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.settlement.proto.BatchAdjustment;
+import dev.lantern.payments.settlement.proto.BatchPage;
+import dev.lantern.payments.settlement.proto.ReadBatchPage;
+import dev.lantern.payments.shard.ShardState;
+import dev.lantern.replication.storage.ShardStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Reads one shard's part of an acquirer's batches: first the lines that were adopted or resubmitted
+ * into a batch, then the approvals in its range of sequence numbers.
+ */
+final class BatchPages {
+  /** The sequence numbers that one page covers. It bounds the time that a page holds the loop. */
+  private static final int PAGE_SEQUENCE_COUNT = 512;
+
+  /** Marks a cursor among the added lines. It is above every sequence number. */
+  private static final long ADJUSTMENT_CURSOR = 1L << 62;
+
+  private final ShardState shard;
+  private final ShardStorage storage;
+  private final String acquirer;
+
+  BatchPages(ShardState shard, String acquirer) {
+    this.shard = shard;
+    this.storage = shard.getStorage();
+    this.acquirer = acquirer;
+  }
+
+  void addLine(long batchId, AcquirerTransaction line, Operation owner) {
+    putAdjustment(
+        batchId,
+        getAdjustment(batchId, line).toBuilder().setIsAdded(true).setOwner(toOwner(owner)));
+  }
+
+  void removeLine(long batchId, AcquirerTransaction line) {
+    putAdjustment(batchId, getAdjustment(batchId, line).toBuilder().setIsRemoved(true));
+  }
+
+  BatchPage readPage(
+      ReadBatchPage request, long firstSequence, long endSequence, boolean isSettled) {
+    long cursor = request.getCursor();
+    if (cursor == 0 || cursor >= ADJUSTMENT_CURSOR) {
+      List<BatchAdjustment> adjustments =
+          scanAdjustments(request.getBatchId(), cursor % ADJUSTMENT_CURSOR, PAGE_SEQUENCE_COUNT);
+      if (!adjustments.isEmpty()) {
+        return createAdjustmentPage(request, adjustments, isSettled);
+      }
+    }
+    long startSequence = Math.max(cursor >= ADJUSTMENT_CURSOR ? 0 : cursor, firstSequence);
+    boolean hasRemovals = isSettled && !scanAdjustments(request.getBatchId(), 0, 1).isEmpty();
+    return scanRecords(request, startSequence, endSequence, hasRemovals);
+  }
+
+  private static BatchPage createAdjustmentPage(
+      ReadBatchPage request, List<BatchAdjustment> adjustments, boolean isSettled) {
+    BatchPage.Builder page = BatchPage.newBuilder();
+    for (BatchAdjustment adjustment : adjustments) {
+      if (adjustment.getIsAdded() && !(isSettled && adjustment.getIsRemoved())) {
+        page.addItems(adjustment.getLine());
+        if (request.getWithOwners()) {
+          page.addOwners(adjustment.getOwner());
+        }
+      }
+    }
+    long lastSequence = References.getSequence(adjustments.getLast().getLine().getReference());
+    return page.setNextCursor(ADJUSTMENT_CURSOR + lastSequence + 1).build();
+  }
+
+  /**
+   * Pages end at multiples of {@link #PAGE_SEQUENCE_COUNT}, and not after a number of records,
+   * since other acquirers' operations in the range can become final between two reads.
+   */
+  private BatchPage scanRecords(
+      ReadBatchPage request, long startSequence, long endSequence, boolean hasRemovals) {
+    long pageIndex = startSequence / PAGE_SEQUENCE_COUNT;
+    BatchPage.Builder page = BatchPage.newBuilder();
+    ByteString acquirerBytes = ByteString.copyFromUtf8(acquirer);
+    storage.scanRecords(
+        startSequence,
+        (sequence, record) -> {
+          if (sequence >= endSequence) {
+            return false;
+          }
+          if (sequence / PAGE_SEQUENCE_COUNT > pageIndex) {
+            page.setNextCursor(sequence);
+            return false;
+          }
+          if (Records.readAcquirer(record).equals(acquirerBytes)) {
+            addApproval(page, Records.parseOperation(record), request, hasRemovals);
+          }
+          return true;
+        });
+    return page.build();
+  }
+
+  private void addApproval(
+      BatchPage.Builder page, Operation operation, ReadBatchPage request, boolean hasRemovals) {
+    if (!Operations.isPosted(operation) || operation.getBatchId() != request.getBatchId()) {
+      return;
+    }
+    AcquirerTransaction line = Transactions.toTransaction(operation);
+    if (hasRemovals && getAdjustment(request.getBatchId(), line).getIsRemoved()) {
+      return;
+    }
+    page.addItems(line);
+    if (request.getWithOwners()) {
+      page.addOwners(toOwner(operation));
+    }
+  }
+
+  private List<BatchAdjustment> scanAdjustments(long batchId, long firstSequence, int limit) {
+    List<BatchAdjustment> adjustments = new ArrayList<>();
+    storage.scanEntries(
+        SettlementKeys.createAdjustmentKey(acquirer, batchId, firstSequence),
+        SettlementKeys.createAdjustmentKey(acquirer, batchId, ADJUSTMENT_CURSOR),
+        false,
+        (key, value) -> {
+          adjustments.add(Records.parseValue(BatchAdjustment.getDefaultInstance(), value));
+          return adjustments.size() < limit;
+        });
+    return adjustments;
+  }
+
+  private BatchAdjustment getAdjustment(long batchId, AcquirerTransaction line) {
+    byte[] value = storage.findEntry(createKey(batchId, line));
+    return value == null
+        ? BatchAdjustment.newBuilder().setLine(line).build()
+        : Records.parseValue(BatchAdjustment.getDefaultInstance(), value);
+  }
+
+  private void putAdjustment(long batchId, BatchAdjustment.Builder adjustment) {
+    storage.putEntry(createKey(batchId, adjustment.getLine()), adjustment.build().toByteArray());
+  }
+
+  private byte[] createKey(long batchId, AcquirerTransaction line) {
+    return SettlementKeys.createAdjustmentKey(
+        acquirer, batchId, References.getSequence(line.getReference()));
+  }
+
+  private BatchPage.Owner toOwner(Operation operation) {
+    Operation request =
+        Attempts.hasParent(operation)
+            ? Objects.requireNonNull(shard.findOperation(operation.getParentReference()))
+            : operation;
+    return BatchPage.Owner.newBuilder()
+        .setRefundReference(
+            operation.getKind() == OperationKind.REFUND ? operation.getParentReference() : 0)
+        .setMerchant(operation.getMerchant())
+        .setIdempotencyKey(request.getIdempotencyKey())
+        .setCreatedAtMs(operation.getCreatedAtMs())
+        .build();
+  }
+}

@@ -1,0 +1,136 @@
+package dev.lantern.payments.settlement;
+
+import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.proto.BatchStatus;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides how long one close waits for open operations and voids.
+ *
+ * <p>The cutoff ends every wait. A close on command, or one that missed its cutoff, can be a day
+ * away from the next, so each wait also has a timeout. Timeouts count only the time in which the
+ * acquirer answers: an outage must not make a host settle strays that it would void a moment later.
+ */
+final class CloseDeadlines {
+  private static final long PROBE_PERIOD_MS = 2_000;
+
+  /** Several times the longest backoff of a void. */
+  private static final long MIN_TIMEOUT_MS = 60_000;
+
+  private static final long STALL_TIMEOUT_MS = 20_000;
+
+  private final AcquirerSession session;
+  private final AcquirerClock clock;
+  private final CutoffSchedule schedule;
+  private final long cutoffMs;
+  private long waitedMs;
+  private boolean isProbing;
+  private boolean hasLateMismatch;
+
+  private long idleMs;
+  private long voidableCount;
+  private long captureCount;
+  private long holdVoidCount;
+  private long chargeVoidCount;
+  private long maxChargeVoidCount;
+  private long lastChangeMs;
+  private long voidStartMs;
+
+  CloseDeadlines(AcquirerSession session, AcquirerClock clock, long cutoffMs) {
+    this.session = session;
+    this.clock = clock;
+    this.schedule = new CutoffSchedule(session.getProfile());
+    this.cutoffMs = cutoffMs;
+  }
+
+  void observeProgress(BatchProgress progress) {
+    idleMs = progress.getIdleMs();
+    // In the previous format a capture cannot move, so it counts like any open operation.
+    captureCount =
+        progress.isFormatCurrent() ? progress.getBatchSum(BatchStatus::getOpenCaptureCount) : 0;
+    voidableCount = progress.getBatchSum(BatchStatus::getOpenCount) - captureCount;
+    holdVoidCount = progress.getBatchSum(BatchStatus::getHoldVoidCount);
+    long newCount = progress.getBatchSum(BatchStatus::getBatchVoidCount) - holdVoidCount;
+    if (newCount != chargeVoidCount || voidableCount > 0) {
+      lastChangeMs = waitedMs;
+    }
+    chargeVoidCount = newCount;
+    maxChargeVoidCount = Math.max(maxChargeVoidCount, chargeVoidCount);
+    // The timeout of the voids starts when the last of them can be known.
+    if (voidableCount > 0 || idleMs < schedule.getRequiredIdleMs()) {
+      voidStartMs = waitedMs;
+    }
+  }
+
+  /** Lets the timeouts advance, if the acquirer answers. */
+  void measureWait() {
+    if (isProbing) {
+      return;
+    }
+    isProbing = true;
+    session.schedule(
+        TimeUnit.MILLISECONDS.toNanos(PROBE_PERIOD_MS),
+        () ->
+            BatchInquiry.awaitAcquirer(
+                session,
+                () -> {
+                  waitedMs += PROBE_PERIOD_MS;
+                  isProbing = false;
+                }));
+  }
+
+  /** Returns the unconfirmed voids of sales and refunds, which settle unless they are voided. */
+  long getChargeVoidCount() {
+    return chargeVoidCount;
+  }
+
+  /** Inquiries save sales, so they continue for as long as voiding the rest still fits in. */
+  boolean mustVoidOpenOperations() {
+    return voidableCount > 0 && isCutoffNear(voidableCount + chargeVoidCount);
+  }
+
+  /** The resolver ends every other open operation, but a capture has no deadline of its own. */
+  boolean mustMoveCaptures() {
+    return captureCount > 0
+        && voidableCount == 0
+        && (isCutoffNear(0) || waitedMs >= MIN_TIMEOUT_MS);
+  }
+
+  boolean mustAwaitVoids() {
+    if (chargeVoidCount > 0) {
+      return !isOverdue();
+    }
+    long timeoutMs = MIN_TIMEOUT_MS + session.getProfile().recovery().minReversalAgeMs();
+    return holdVoidCount > 0 && !isCutoffNear(0) && waitedMs - voidStartMs < timeoutMs;
+  }
+
+  boolean areVoidsStalled() {
+    return chargeVoidCount > 0 && waitedMs - lastChangeMs >= STALL_TIMEOUT_MS;
+  }
+
+  /** Returns whether the close must proceed although strays may remain. */
+  boolean isOverdue() {
+    AcquirerProfile profile = session.getProfile();
+    long timeoutMs =
+        Math.max(MIN_TIMEOUT_MS, profile.settlement().drainMarginMs())
+            + profile.recovery().minReversalAgeMs()
+            + schedule.estimateVoidTimeMs(maxChargeVoidCount);
+    return clock.getNowMs() >= schedule.getVoidDeadlineMs(cutoffMs)
+        || waitedMs - voidStartMs >= timeoutMs;
+  }
+
+  /**
+   * Notes that the acquirer refused the totals, and returns whether it did so twice when overdue.
+   */
+  boolean recordMismatch() {
+    boolean isRepeated = hasLateMismatch;
+    hasLateMismatch = isOverdue();
+    return isRepeated;
+  }
+
+  private boolean isCutoffNear(long voidCount) {
+    return idleMs > session.getProfile().getCallTimeoutMs()
+        && clock.getNowMs() + schedule.estimateCloseTimeMs(voidCount) >= cutoffMs;
+  }
+}

@@ -1,0 +1,135 @@
+package dev.lantern.payments.settlement;
+
+import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.InquireCall;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.proto.BatchCommand;
+import dev.lantern.payments.settlement.proto.BatchStatus;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Raises an exception for each open transaction of an acquirer that lost journal entries recorded
+ * (S5). The match of a recovered batch finds those that have settled. It sends only inquiries.
+ *
+ * <p>An acquirer without a list is asked about the references that follow each shard's last one.
+ */
+final class GapSearch {
+  private static final Logger LOG = LoggerFactory.getLogger(GapSearch.class);
+
+  /**
+   * The unknown references after which a shard's search ends. An acquirer with a tenth of the
+   * traffic receives none of that many operations with a probability of 1 in 700,000.
+   */
+  private static final int MAX_MISS_COUNT = 128;
+
+  /** The inquiries start when no operation is in doubt, and leave the rest for new ones. */
+  private static final double RATE_SHARE = 0.5;
+
+  private static final long POLL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final Set<Status> INQUIRY_STATUSES =
+      Set.of(Status.APPROVED, Status.DECLINED, Status.REVERSED, Status.NOT_FOUND);
+
+  private final AcquirerSession session;
+  private final ShardRequests shards;
+  private final long startNanos;
+  private long nextInquiryNanos;
+  private boolean isRunning;
+
+  GapSearch(AcquirerSession session) {
+    this.session = session;
+    this.shards = new ShardRequests(session);
+    this.startNanos = session.getNowNanos();
+    this.nextInquiryNanos = startNanos;
+  }
+
+  /** Searches every gap that the shards have recorded, unless a search is running. */
+  void startSearch() {
+    if (isRunning) {
+      return;
+    }
+    isRunning = true;
+    // Entries are lost only at a change of epoch, and the lost history's leases ended before it.
+    AcquirerProfile profile = session.getProfile();
+    long lagMs = profile.getCallTimeoutMs() + profile.recovery().visibilityLagMs();
+    long delayNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(lagMs) - session.getNowNanos();
+    session.schedule(Math.max(0, delayNanos), () -> shards.readStatuses(this::searchGaps));
+  }
+
+  private void searchGaps(BatchProgress progress) {
+    Runnable onEnd = () -> finishSearch(progress);
+    if (new CutoffSchedule(session.getProfile()).hasList()) {
+      Reconciliation.reportDifferences(
+          session,
+          (differences, onHandled) ->
+              shards.recordUnrecorded(
+                  differences.stream()
+                      .filter(difference -> Reconciliation.isUnrecorded(difference.verdict()))
+                      .map(Reconciliation.Difference::transaction)
+                      .toList(),
+                  onHandled),
+          onEnd);
+    } else if (progress.getSum(BatchStatus::getInDoubtCount) > 0) {
+      session.schedule(POLL_PERIOD_NANOS, () -> shards.readStatuses(this::searchGaps));
+    } else {
+      ConcurrentSteps.runAll(
+          shards.getShards(),
+          (shard, onShardEnd) ->
+              ConcurrentSteps.runAll(
+                  progress.getStatus(shard).getUnsearchedGapSequencesList(),
+                  (sequence, onGapEnd) -> inquireReference(shard, sequence, 0, onGapEnd),
+                  onShardEnd),
+          onEnd);
+    }
+  }
+
+  private void inquireReference(int shard, long sequence, int missCount, Runnable onEnd) {
+    if (missCount == MAX_MISS_COUNT) {
+      onEnd.run();
+      return;
+    }
+    long reference = References.createReference(shard, sequence);
+    Consumer<AcquirerResult> handleResult =
+        result -> {
+          int newMissCount = result.getStatus() == Status.NOT_FOUND ? missCount + 1 : 0;
+          shards.recordUnrecorded(
+              result.getTransactionsList(),
+              () -> inquireReference(shard, sequence + 1, newMissCount, onEnd));
+        };
+    AcquirerCall.Builder call =
+        AcquirerCall.newBuilder().setInquire(InquireCall.newBuilder().setReference(reference));
+    session.schedule(
+        reserveInquiryDelayNanos(),
+        () -> session.callAcquirer(call, INQUIRY_STATUSES, handleResult));
+  }
+
+  private long reserveInquiryDelayNanos() {
+    long nowNanos = session.getNowNanos();
+    long delayNanos = Math.max(0, nextInquiryNanos - nowNanos);
+    double rate = RATE_SHARE * session.getProfile().recovery().inquiriesPerSecond();
+    nextInquiryNanos = nowNanos + delayNanos + (long) (TimeUnit.SECONDS.toNanos(1) / rate);
+    return delayNanos;
+  }
+
+  private void finishSearch(BatchProgress progress) {
+    ConcurrentSteps.runAll(
+        shards.getShards(),
+        (shard, onDone) -> {
+          BatchStatus status = progress.getStatus(shard);
+          int gapCount =
+              status.getState().getSearchedGapCount() + status.getUnsearchedGapSequencesCount();
+          shards.commitStep(shard, BatchCommand.newBuilder().setSearchedGapCount(gapCount), onDone);
+        },
+        () -> {
+          LOG.info("Searched for lost transactions: acquirer={}", session.getProfile().name());
+          isRunning = false;
+        });
+  }
+}

@@ -1,0 +1,276 @@
+package dev.lantern.payments.settlement;
+
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.resolution.proto.VoidResult;
+import dev.lantern.payments.settlement.proto.BatchStage;
+import dev.lantern.payments.settlement.proto.ExceptionKey;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.Remedy;
+import dev.lantern.payments.settlement.proto.ResolveException;
+import dev.lantern.payments.settlement.proto.ResolveException.Action;
+import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.settlement.proto.Verdict;
+import dev.lantern.payments.shard.ShardState;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+
+/**
+ * Applies operators' decisions about exceptions (S5). Each is checked in journal order, and a
+ * repeated one succeeds without a further effect.
+ */
+public final class OperatorRemedies {
+  private static final String NO_REFUSAL = "";
+
+  /** The most that one recovery hold skips, and so the farthest that a lost reference can be. */
+  private static final long MAX_SEQUENCE_LEAD = 1L << 32;
+
+  private final ShardSettlement settlement;
+  private final ShardState shard;
+  private final ExceptionTable exceptions;
+  private String lastRefusal = NO_REFUSAL;
+
+  OperatorRemedies(ShardSettlement settlement, ShardState shard, ExceptionTable exceptions) {
+    this.settlement = settlement;
+    this.shard = shard;
+    this.exceptions = exceptions;
+  }
+
+  /** Returns the actions that the kind and state of {@code exception} allow. */
+  public static List<Action> listActions(SettlementException exception) {
+    if (exception.getIsClosed()) {
+      return List.of();
+    }
+    ExceptionKind kind = exception.getKey().getKind();
+    Remedy remedy = exception.getRemedy();
+    if (kind == ExceptionKind.MISSING_FROM_REPORT) {
+      return List.of(Action.RESUBMIT);
+    }
+    if (kind == ExceptionKind.VOID_REFUSED || kind == ExceptionKind.CAPTURE_UNRESOLVED) {
+      return List.of(Action.MARK_APPROVED, Action.MARK_FAILED);
+    }
+    if (remedy == Remedy.REFUND_FAILED || remedy == Remedy.REFUND_WITHHELD) {
+      return List.of(Action.VOID);
+    }
+    if (kind != ExceptionKind.UNRECORDED_TRANSACTION
+        || (remedy != Remedy.NO_REMEDY && remedy != Remedy.VOID_TOO_LATE)) {
+      return List.of();
+    }
+    AcquirerTransaction line = exception.getTransaction();
+    return Transactions.isRefund(line) && line.getIsSettled()
+        ? List.of(Action.ADOPT)
+        : List.of(Action.ADOPT, Action.VOID);
+  }
+
+  /** Returns why the last applied decision had no effect, or an empty string. */
+  String getLastRefusal() {
+    return lastRefusal;
+  }
+
+  void resolveException(ResolveException command) {
+    SettlementException exception = exceptions.findException(command.getKey());
+    if (exception == null) {
+      lastRefusal = "it does not exist";
+    } else if (isRepetition(command.getAction(), exception.getRemedy())) {
+      lastRefusal = NO_REFUSAL;
+    } else if (!listActions(exception).contains(command.getAction())) {
+      lastRefusal = describeInvalidAction(exception);
+    } else {
+      lastRefusal =
+          switch (command.getAction()) {
+            case ADOPT -> adoptTransaction(exception, command);
+            case VOID -> voidTransaction(exception);
+            case RESUBMIT -> resubmitTransaction(exception);
+            case MARK_APPROVED -> markResult(exception, true);
+            case MARK_FAILED -> markResult(exception, false);
+            case UNRECOGNIZED -> throw new IllegalStateException("The action is of a newer format");
+          };
+    }
+  }
+
+  private static boolean isRepetition(Action action, Remedy remedy) {
+    return switch (remedy) {
+      case ADOPTED -> action == Action.ADOPT;
+      case RESUBMITTED -> action == Action.RESUBMIT;
+      case MARKED_APPROVED -> action == Action.MARK_APPROVED;
+      case MARKED_FAILED -> action == Action.MARK_FAILED;
+      case VOID_PENDING, VOIDED, REFUND_PENDING, REFUNDED -> action == Action.VOID;
+      default -> false;
+    };
+  }
+
+  private static String describeInvalidAction(SettlementException exception) {
+    return "it is %s with remedy=%s, and allows actions=%s"
+        .formatted(
+            exception.getIsClosed() ? "closed" : "open",
+            exception.getRemedy(),
+            listActions(exception))
+        .toLowerCase(Locale.ROOT);
+  }
+
+  /** Ends a void or a capture as if the acquirer had answered. */
+  private String markResult(SettlementException exception, boolean isApproved) {
+    ExceptionKey key = exception.getKey();
+    if (key.getKind() == ExceptionKind.VOID_REFUSED) {
+      VoidResult.Status status =
+          isApproved ? VoidResult.Status.ALREADY_SETTLED : VoidResult.Status.COMPLETED;
+      settlement
+          .getStuckItems()
+          .findVoid(key)
+          .ifPresent(entry ->
+              settlement.applyVoidResult(
+                  VoidResult.newBuilder().setEntry(entry).setStatus(status).build()));
+    } else if (!shard.decideCapture(key.getSubject(), isApproved)) {
+      return "the capture has a result";
+    }
+    exceptions.putException(
+        exception.toBuilder()
+            .setIsClosed(true)
+            .setRemedy(isApproved ? Remedy.MARKED_APPROVED : Remedy.MARKED_FAILED));
+    return NO_REFUSAL;
+  }
+
+  private String resubmitTransaction(SettlementException exception) {
+    settlement
+        .openBatches(exception.getKey().getAcquirer())
+        .resubmitLine(exception.getTransaction(), exception.getBatchId());
+    exceptions.closeException(exception.getKey(), Remedy.RESUBMITTED);
+    return NO_REFUSAL;
+  }
+
+  private String voidTransaction(SettlementException exception) {
+    String acquirer = exception.getKey().getAcquirer();
+    AcquirerTransaction line = exception.getTransaction();
+    Verdict verdict = settlement.checkTransaction(acquirer, line, true);
+    if (!Reconciliation.isUnrecorded(verdict) && !Reconciliation.isStray(verdict)) {
+      return "the ledger now holds the transaction";
+    }
+    boolean isSettled = line.getIsSettled() || exception.getBatchId() != 0;
+    if (!isSettled) {
+      if (line.getTransactionId() == 0) {
+        return "the acquirer reported no transaction id";
+      }
+      settlement.voidUnrecordedTransaction(acquirer, line);
+    }
+    exceptions.putException(
+        exception.toBuilder().setRemedy(isSettled ? Remedy.REFUND_PENDING : Remedy.VOID_PENDING));
+    return NO_REFUSAL;
+  }
+
+  private String adoptTransaction(SettlementException exception, ResolveException command) {
+    String acquirer = exception.getKey().getAcquirer();
+    AcquirerTransaction line = exception.getTransaction();
+    ShardBatches batches = settlement.openBatches(acquirer);
+    // A batch that is closing may already hold the transaction, and its content is fixed (S2).
+    if (exception.getBatchId() == 0
+        ? batches.getStage() != BatchStage.OPEN
+        : exception.getBatchId() >= batches.getOldestBatchId()) {
+      return "batch=" + batches.getOldestBatchId() + " is closing: repeat when it has settled";
+    }
+    Verdict verdict = settlement.checkTransaction(acquirer, line, true);
+    if (!Reconciliation.isUnrecorded(verdict)) {
+      return "the ledger holds another approval under its reference";
+    }
+    long batchId =
+        exception.getBatchId() == 0 ? batches.getOldestBatchId() : exception.getBatchId();
+    Adoption adoption = new Adoption(batches, acquirer, line, batchId);
+    String refusal =
+        verdict == Verdict.UNKNOWN_REFERENCE ? adoption.adoptOriginal(command) : NO_REFUSAL;
+    if (refusal.isEmpty() && line.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE) {
+      refusal = adoption.adoptCapture();
+    }
+    if (refusal.isEmpty()) {
+      exceptions.closeException(exception.getKey(), Remedy.ADOPTED);
+    }
+    return refusal;
+  }
+
+  /** Rebuilds the records of one listed transaction. Each method returns its refusal. */
+  private final class Adoption {
+    private final ShardBatches batches;
+    private final String acquirer;
+    private final AcquirerTransaction line;
+    private final long batchId;
+
+    private Adoption(
+        ShardBatches batches, String acquirer, AcquirerTransaction line, long batchId) {
+      this.batches = batches;
+      this.acquirer = acquirer;
+      this.line = line;
+      this.batchId = batchId;
+    }
+
+    private String adoptOriginal(ResolveException command) {
+      long reference = line.getReference();
+      if (!settlement.isOwnReference(reference)
+          || References.getSequence(reference) > shard.getNextSequence() + MAX_SEQUENCE_LEAD) {
+        return "this cluster cannot have issued its reference";
+      }
+      Operation.Builder request =
+          Operation.newBuilder()
+              .setReference(reference)
+              .setIdempotencyKey(command.getIdempotencyKey());
+      if (Transactions.isRefund(line)) {
+        return adoptRefund(request, command.getPaymentReference());
+      }
+      if (command.getMerchant() == 0) {
+        return "a payment needs its merchant";
+      }
+      boolean isSale = line.getKind() == TransactionKind.TRANSACTION_KIND_SALE;
+      return adoptOperation(
+          request
+              .setKind(isSale ? OperationKind.SALE : OperationKind.AUTHORIZATION)
+              .setMerchant(command.getMerchant()),
+          "the merchant has used the idempotency key for another request");
+    }
+
+    private String adoptRefund(Operation.Builder request, long paymentReference) {
+      Operation payment = shard.findOperation(paymentReference);
+      if (payment == null
+          || !payment.getAcquirer().equals(acquirer)
+          || !payment.getCurrency().equals(line.getCurrency())) {
+        return "a refund needs its payment, which must be in the ledger and in the refund's shard,"
+            + " with the same acquirer and currency";
+      }
+      // The lost history may have sent a refund that the ledger still has in its queue.
+      Operation.Builder refund =
+          shard.getDeferredOperations().getOperations().stream()
+              .filter(queued -> queued.getPaymentReference() == paymentReference)
+              .filter(queued -> queued.getKind() == OperationKind.REFUND)
+              .filter(queued -> queued.getAmount() == line.getAmount())
+              .findFirst()
+              .map(queued ->
+                  Attempts.createRequest(queued).toBuilder().setReference(line.getReference()))
+              .orElseGet(() -> createFollowUp(request, OperationKind.REFUND, payment));
+      return adoptOperation(
+          refund, "the payment does not allow a refund of amount=" + line.getAmount());
+    }
+
+    private String adoptCapture() {
+      Operation payment = Objects.requireNonNull(shard.findOperation(line.getReference()));
+      return adoptOperation(
+          createFollowUp(Operation.newBuilder(), OperationKind.CAPTURE, payment),
+          "the payment does not allow a capture of amount=" + line.getAmount());
+    }
+
+    private static Operation.Builder createFollowUp(
+        Operation.Builder request, OperationKind kind, Operation payment) {
+      return request
+          .setKind(kind)
+          .setMerchant(payment.getMerchant())
+          .setPaymentReference(payment.getReference());
+    }
+
+    private String adoptOperation(Operation.Builder request, String refusal) {
+      request.setAmount(line.getAmount()).setCurrency(line.getCurrency());
+      return batches.adoptApproval(request, batchId, line.getTransactionId())
+          ? NO_REFUSAL
+          : refusal;
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.lantern.payments.settlement;
+
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.resolution.VoidQueue;
+import dev.lantern.payments.resolution.proto.VoidEntry;
+import dev.lantern.payments.resolution.proto.VoidResult;
+import dev.lantern.payments.settlement.proto.ExceptionKey;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.GetRefundVoidStatus;
+import dev.lantern.payments.settlement.proto.RefundVoidStatus;
+import dev.lantern.payments.settlement.proto.Remedy;
+import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.shard.ShardState;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Raises an exception for each void and capture that cannot finish, closes it if they do, and lets
+ * an operator state their result (S6). These exist only in the current cluster format.
+ */
+record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) {
+  /** Observes {@code result} after the void queue has applied it. */
+  void recordVoidResult(VoidResult result) {
+    VoidEntry entry = result.getEntry();
+    Operation operation = shard.findOperation(entry.getReference());
+    if (result.getStatus() == VoidResult.Status.REFUSED) {
+      if (findVoid(createKey(entry)).isPresent()) {
+        raiseException(createKey(entry), entry.getBatchId(), toTransaction(entry, operation));
+      }
+      return;
+    }
+    boolean isTooLate = result.getStatus() == VoidResult.Status.ALREADY_SETTLED;
+    exceptions.closeException(createKey(entry), isTooLate ? Remedy.VOID_TOO_LATE : Remedy.VOIDED);
+    if (isTooLate && operation != null && operation.getKind() == OperationKind.STRAY_REFUND) {
+      shard
+          .getStorage()
+          .putEntry(SettlementKeys.createPaidRefundKey(entry.getReference()), new byte[0]);
+    }
+  }
+
+  RefundVoidStatus readRefundVoidStatus(GetRefundVoidStatus request) {
+    long reference = request.getReference();
+    return RefundVoidStatus.newBuilder()
+        .setIsUnconfirmed(
+            voids.getEntries().stream()
+                .anyMatch(entry -> entry.getReference() == reference && !entry.getIsWatched()))
+        .setIsPaid(
+            shard.getStorage().findEntry(SettlementKeys.createPaidRefundKey(reference)) != null)
+        .build();
+  }
+
+  /** Observes an open capture that leaves its batch without a result. Once is no exception. */
+  void recordMovedCapture(Operation attempt) {
+    if (Attempts.hasParent(attempt)) {
+      raiseException(createKey(attempt), attempt.getBatchId(), Transactions.toTransaction(attempt));
+    }
+  }
+
+  /** Observes the acquirer's decision of a capture. */
+  void recordCaptureDecision(Operation attempt) {
+    if (Attempts.hasParent(attempt)) {
+      exceptions.closeException(createKey(attempt), Remedy.RESOLVED);
+    }
+  }
+
+  /** Returns the queued void that the VOID_REFUSED exception with {@code key} concerns. */
+  Optional<VoidEntry> findVoid(ExceptionKey key) {
+    return voids.getEntries().stream().filter(entry -> isSubject(entry, key)).findFirst();
+  }
+
+  private void raiseException(ExceptionKey key, long batchId, AcquirerTransaction transaction) {
+    SettlementException existing = exceptions.findException(key);
+    // An operator who has closed the exception is not told again.
+    if (existing == null || existing.getRemedy() != Remedy.NO_REMEDY) {
+      exceptions.raiseException(
+          SettlementException.newBuilder()
+              .setKey(key)
+              .setBatchId(batchId)
+              .setTransaction(transaction));
+    }
+  }
+
+  private static AcquirerTransaction toTransaction(VoidEntry entry, @Nullable Operation operation) {
+    boolean isKnown = operation != null && operation.getKind() != OperationKind.TOMBSTONE;
+    return AcquirerTransaction.newBuilder()
+        .setKind(entry.getKind())
+        .setReference(entry.getReference())
+        .setTransactionId(entry.getTransactionId())
+        .setAmount(operation != null && isKnown ? operation.getAmount() : entry.getStrayAmount())
+        .setCurrency(operation == null ? "" : operation.getCurrency())
+        .build();
+  }
+
+  private static boolean isSubject(VoidEntry entry, ExceptionKey key) {
+    return getSubject(entry) == key.getSubject() && entry.getAcquirer().equals(key.getAcquirer());
+  }
+
+  private static long getSubject(VoidEntry entry) {
+    return entry.getTransactionId() == 0 ? entry.getReference() : entry.getTransactionId();
+  }
+
+  private static ExceptionKey createKey(VoidEntry entry) {
+    return Transactions.createKey(
+        entry.getAcquirer(), ExceptionKind.VOID_REFUSED, getSubject(entry));
+  }
+
+  private static ExceptionKey createKey(Operation capture) {
+    return Transactions.createKey(
+        capture.getAcquirer(),
+        ExceptionKind.CAPTURE_UNRESOLVED,
+        Attempts.getAcquirerReference(capture));
+  }
+}

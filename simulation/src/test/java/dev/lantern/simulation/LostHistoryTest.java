@@ -1,0 +1,345 @@
+package dev.lantern.simulation;
+
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REFUND;
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REVERSE;
+import static dev.lantern.simulation.AcquirerContract.ACQUIRER_NAME;
+import static dev.lantern.simulation.RecoveryScenarios.createFixture;
+import static dev.lantern.simulation.RecoveryScenarios.findApprovals;
+import static dev.lantern.simulation.RecoveryScenarios.submitFollowUps;
+import static dev.lantern.simulation.SettlementScenarios.auditLedger;
+import static dev.lantern.simulation.SettlementScenarios.closeUnrecordedBatch;
+import static dev.lantern.simulation.SettlementScenarios.createOperation;
+import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
+import static dev.lantern.simulation.SettlementScenarios.findRefundedIds;
+import static dev.lantern.simulation.SettlementScenarios.findUnsettled;
+import static dev.lantern.simulation.SettlementScenarios.readBalance;
+import static dev.lantern.simulation.SettlementScenarios.resolveException;
+import static dev.lantern.simulation.SettlementScenarios.restartGateways;
+import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedCall;
+import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
+import static dev.lantern.simulation.SettlementScenarios.sumSettledAmounts;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Empty;
+import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.common.runtime.Location;
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.acquirer.proto.AcquirerOperation;
+import dev.lantern.payments.acquirer.proto.CaptureCall;
+import dev.lantern.payments.acquirer.proto.RefundCall;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.Balance;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.settlement.proto.BatchCommand;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.ResolveException;
+import dev.lantern.payments.settlement.proto.ResolveException.Action;
+import dev.lantern.payments.settlement.proto.SettledBatch;
+import dev.lantern.payments.settlement.proto.SettlementCommand;
+import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.replication.proto.OperatorAction;
+import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The acquirer holds transactions and batches that the ledger lacks, as after a restore. */
+class LostHistoryTest {
+  @ParameterizedTest
+  @EnumSource(names = {"A", "B", "E"})
+  void showsTheWholeGapAndSettlesWhatTheOperatorAdopts(AcquirerContract contract) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1);
+    List<Operation> authorizations = fixture.createAuthorizations(6);
+    fixture.startPayments(20);
+    fixture.runFor(Duration.ofSeconds(3));
+    LostHistory history = new LostHistory(fixture);
+    long adoptedSettledId = history.sendSale();
+    long refundedId = history.sendSale();
+    long settledCaptureId = history.sendCapture(authorizations.get(0));
+    closeUnrecordedBatch(fixture, 1, true);
+    long secondBatchId = history.sendSale();
+    closeUnrecordedBatch(fixture, 2, true);
+    long adoptedOpenId = history.sendSale();
+    long voidedId = history.sendSale();
+    long openCaptureId = history.sendCapture(authorizations.get(1));
+    Operation sale = findApprovals(fixture, OperationKind.SALE).getFirst();
+    long refundId = history.sendRefund(sale, 40);
+
+    List<SettlementException> gap = searchGap(fixture);
+
+    assertThat(gap)
+        .allMatch(item -> item.getKey().getKind() == ExceptionKind.UNRECORDED_TRANSACTION)
+        .extracting(item -> item.getKey().getSubject() + "@" + item.getBatchId())
+        .containsExactlyInAnyOrder(
+            adoptedSettledId + "@1",
+            refundedId + "@1",
+            settledCaptureId + "@1",
+            secondBatchId + "@2",
+            adoptedOpenId + "@0",
+            voidedId + "@0",
+            openCaptureId + "@0",
+            refundId + "@0");
+    assertThat(fixture.getSentCalls(REVERSE)).isEmpty();
+    for (SettlementException item : gap) {
+      long id = item.getKey().getSubject();
+      var command =
+          ResolveException.newBuilder()
+              .setAction(id == refundedId || id == voidedId ? Action.VOID : Action.ADOPT)
+              .setMerchant(1)
+              .setPaymentReference(sale.getReference());
+      assertThat(resolveException(fixture, item, command)).isEmpty();
+      assertThat(resolveException(fixture, item, command)).as("a repetition").isEmpty();
+    }
+    auditLedger(fixture);
+    releaseHold(fixture);
+    fixture.startPayments(20);
+    fixture.runFor(Duration.ofSeconds(10));
+    fixture.closeBatch();
+
+    assertThat(findUnsettled(fixture)).isEmpty();
+    assertThat(fixture.acquirer.getTransactions().get((int) voidedId - 1).isLive()).isFalse();
+    assertThat(findRefundedIds(fixture))
+        .containsExactlyInAnyOrder(refundedId, sale.getDecision().getTransactionId());
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    assertBalanceIsSettled(fixture);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"B", "E"})
+  void neitherVoidsNorRefundsTheGapWithoutAnOperator(AcquirerContract contract) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1);
+    LostHistory history = new LostHistory(fixture);
+    history.sendSale();
+    closeUnrecordedBatch(fixture, 1, true);
+    history.sendSale();
+    searchGap(fixture);
+    releaseHold(fixture);
+
+    fixture.closeBatch();
+    fixture.closeBatch();
+
+    assertThat(fixture.getSentCalls(REVERSE)).isEmpty();
+    assertThat(fixture.getSentCalls(REFUND)).isEmpty();
+    List<SettlementException> gap = findOpenExceptions(fixture);
+    assertThat(gap).hasSize(2);
+    gap.forEach(item -> assertThat(resolveException(fixture, item, Action.ADOPT)).isEmpty());
+    fixture.closeBatch();
+    assertThat(readBalance(fixture).getAvailable()).isEqualTo(1_000);
+    assertBalanceIsSettled(fixture);
+  }
+
+  @Test
+  void sendsNoQueuedCaptureOrRefundAgainThatTheLostHistorySent() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    Operation authorization = fixture.createAuthorizations(3).getFirst();
+    fixture.startPayments(5);
+    fixture.runFor(Duration.ofSeconds(3));
+    Operation sale = findApprovals(fixture, OperationKind.SALE).getFirst();
+    fixture.acquirer.setMode(Mode.DOWN);
+    submitFollowUps(fixture, OperationKind.CAPTURE, List.of(authorization));
+    submitFollowUps(fixture, OperationKind.REFUND, List.of(sale));
+    fixture.runFor(Duration.ofSeconds(5));
+    Runnable healLinks =
+        fixture.cluster.getAcquirerLinks().addCut(node -> node.location() != Location.THIRD, false);
+    LostHistory history = new LostHistory(fixture);
+    setHold(fixture);
+    fixture.acquirer.setMode(Mode.NORMAL);
+    history.sendCapture(authorization, 900);
+    history.sendRefund(sale, sale.getAmount());
+    closeUnrecordedBatch(fixture, 1, true);
+    healLinks.run();
+    SettlementException refund = searchGap(fixture).getFirst();
+    releaseHold(fixture);
+    fixture.runFor(Duration.ofMinutes(2));
+
+    var command = ResolveException.newBuilder().setPaymentReference(sale.getReference());
+    assertThat(resolveException(fixture, refund, command)).isEmpty();
+    fixture.closeBatch();
+
+    assertThat(fixture.getSentCalls(REFUND)).isEmpty();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    fixture.checkSettlement();
+    assertBalanceIsSettled(fixture);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"A", "B", "E"})
+  void settlesNewPaymentsAfterTheLedgerLostAClose(AcquirerContract contract) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1);
+    closeUnrecordedBatch(fixture, 1, false);
+    fixture.startPayments(40);
+    fixture.runFor(Duration.ofSeconds(3));
+
+    fixture.closeBatch();
+    assertThat(readBalance(fixture).getAvailable()).isZero();
+    auditLedger(fixture);
+    fixture.cluster.restartStores(List.of(fixture.acquirer.getProfile()));
+    fixture.closeBatch();
+
+    fixture.checkSettlement();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    assertBalanceIsSettled(fixture);
+  }
+
+  /** Shards are archived independently, so either can lack the last steps of a close. */
+  @ParameterizedTest
+  @CsvSource({"3, 2", "3, 1", "3, 0", "2, 3", "1, 3", "0, 3", "2, 0"})
+  void settlesTheNextBatchAfterAShardLostStepsOfAClose(int homeStepCount, int otherStepCount) {
+    SettlementFixture fixture =
+        createFixture(
+            AcquirerContract.B,
+            Duration.ofHours(12),
+            topology -> topology.getPaymentShardCount() == 2);
+    fixture.startPayments(20);
+    fixture.runFor(Duration.ofSeconds(3));
+    closeUnrecordedBatch(fixture, 1, true);
+    fixture.acquirer.setMode(Mode.DOWN);
+    commitSteps(fixture, 2, otherStepCount);
+    commitSteps(fixture, 1, homeStepCount);
+    restartGateways(fixture);
+    fixture.acquirer.setMode(Mode.NORMAL);
+    fixture.runFor(Duration.ofSeconds(20));
+    fixture.startPayments(40);
+
+    fixture.closeBatch();
+
+    fixture.checkSettlement();
+    assertThat(fixture.readProgress().getBatchId()).isEqualTo(3);
+    assertThat(fixture.readExceptions()).isEmpty();
+    assertBalanceIsSettled(fixture);
+  }
+
+  @Test
+  void refundsNoApprovalOfTheLedgerAfterAnAcquirerIsRenamed() {
+    SettlementFixture fixture =
+        new SettlementFixture(AcquirerContract.B, 1, Duration.ofMinutes(10));
+    fixture.startPayments(40);
+    fixture.runFor(Duration.ofSeconds(3));
+    fixture.closeBatch();
+    fixture.startPayments(10);
+    fixture.runFor(Duration.ofSeconds(3));
+    AcquirerProfile profile = fixture.acquirer.getProfile();
+    List<AcquirerProfile> renamedProfiles =
+        List.of(
+            new AcquirerProfile(
+                "renamed",
+                profile.weight(),
+                profile.maxLatencyMs(),
+                profile.maxRequestAgeMs(),
+                profile.connection(),
+                profile.recovery(),
+                profile.settlement()));
+    fixture.cluster.getAcquirerLinks().setProfiles(renamedProfiles);
+    restartGateways(fixture);
+    fixture.cluster.restartStores(renamedProfiles);
+
+    fixture.runUntilMs(fixture.cutoffMs);
+
+    assertThat(fixture.getSentCalls(REFUND)).isEmpty();
+    assertThat(fixture.getSentCalls(REVERSE)).isEmpty();
+    assertThat(findOpenExceptions(fixture))
+        .extracting(exception -> exception.getKey().getKind())
+        .containsOnly(ExceptionKind.UNEXPECTED_IN_REPORT);
+  }
+
+  private static void assertBalanceIsSettled(SettlementFixture fixture) {
+    Balance.Amounts balance = readBalance(fixture);
+    assertThat(balance.getPending()).isZero();
+    assertThat(balance.getAvailable()).isEqualTo(sumSettledAmounts(fixture));
+    auditLedger(fixture);
+  }
+
+  private static void setHold(SettlementFixture fixture) {
+    fixture.cluster.submitCommand(OperatorAction.OPERATOR_ACTION_SET_HOLD, "", () -> {});
+    fixture.runFor(Duration.ofSeconds(2));
+  }
+
+  private static List<SettlementException> searchGap(SettlementFixture fixture) {
+    if (!fixture.readProgress().isHeld()) {
+      setHold(fixture);
+    }
+    restartGateways(fixture);
+    fixture.waitUntil(
+        "the gap is searched",
+        () -> !fixture.readProgress().hasUnsearchedGap(),
+        Duration.ofMinutes(1));
+    return findOpenExceptions(fixture);
+  }
+
+  private static void releaseHold(SettlementFixture fixture) {
+    fixture.cluster.submitCommand(OperatorAction.OPERATOR_ACTION_RELEASE_HOLD, "", () -> {});
+    fixture.runFor(Duration.ofSeconds(2));
+  }
+
+  private static void commitSteps(SettlementFixture fixture, int shard, int stepCount) {
+    var drain =
+        BatchCommand.Drain.newBuilder()
+            .setDrainedAtMs(fixture.getNowMs())
+            .setCutoffAtMs(fixture.cutoffMs);
+    List<BatchCommand.Builder> steps =
+        List.of(
+            BatchCommand.newBuilder().setDrain(drain),
+            BatchCommand.newBuilder().setMarkSubmitted(true),
+            BatchCommand.newBuilder().setSettle(SettledBatch.getDefaultInstance()));
+    for (BatchCommand.Builder step : steps.subList(0, stepCount)) {
+      fixture.callShard(
+          shard,
+          SettlementCommand.newBuilder()
+              .setBatch(step.setAcquirer(ACQUIRER_NAME).setBatchId(1))
+              .build(),
+          Empty.getDefaultInstance());
+    }
+  }
+
+  /** Sends operations under the references that the shards would assign next. */
+  private static final class LostHistory {
+    private final SettlementFixture fixture;
+    private final Map<Integer, Long> lastSequences = new HashMap<>();
+
+    private LostHistory(SettlementFixture fixture) {
+      this.fixture = fixture;
+    }
+
+    private long sendSale() {
+      return sendUnrecordedSale(fixture, assignReference(1));
+    }
+
+    private long sendCapture(Operation authorization) {
+      return sendCapture(authorization, 700);
+    }
+
+    private long sendCapture(Operation authorization, long amount) {
+      var capture =
+          CaptureCall.newBuilder()
+              .setOperation(createFollowUp(authorization, amount))
+              .setAuthorizationTransactionId(authorization.getDecision().getTransactionId());
+      return sendUnrecordedCall(fixture, AcquirerCall.newBuilder().setCapture(capture))
+          .getTransactionId();
+    }
+
+    private long sendRefund(Operation sale, long amount) {
+      var refund =
+          RefundCall.newBuilder()
+              .setOperation(createFollowUp(sale, amount))
+              .setChargeTransactionId(sale.getDecision().getTransactionId());
+      return sendUnrecordedCall(fixture, AcquirerCall.newBuilder().setRefund(refund))
+          .getTransactionId();
+    }
+
+    private AcquirerOperation createFollowUp(Operation payment, long amount) {
+      return createOperation(
+          fixture, assignReference(References.getShard(payment.getReference())), amount);
+    }
+
+    /** No shard of these tests has 50 operations. */
+    private long assignReference(int shard) {
+      return References.createReference(shard, 50 + lastSequences.merge(shard, 1L, Long::sum));
+    }
+  }
+}

@@ -1,0 +1,243 @@
+package dev.lantern.simulation;
+
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CLOSE_BATCH;
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.LIST_SETTLED;
+import static dev.lantern.simulation.AcquirerContract.DRAIN_MARGIN_MS;
+import static dev.lantern.simulation.RecoveryScenarios.countSettledStrays;
+import static dev.lantern.simulation.RecoveryScenarios.createAuthorizations;
+import static dev.lantern.simulation.RecoveryScenarios.runPastCutoff;
+import static dev.lantern.simulation.RecoveryScenarios.submitFollowUps;
+import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
+import static dev.lantern.simulation.SettlementScenarios.findRefundedIds;
+import static dev.lantern.simulation.SettlementScenarios.resolveException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.payments.proto.GetShardStatistics;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.ShardStatistics;
+import dev.lantern.payments.settlement.proto.BatchStatus;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.GetBatchStatus;
+import dev.lantern.payments.settlement.proto.Remedy;
+import dev.lantern.payments.settlement.proto.ResolveException.Action;
+import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Closes in which a void, a capture or a refund cannot finish. */
+class StuckCloseTest {
+  @Test
+  void voidsDuplicatesBeforeTheCutoffWhileOneCancellationIsRefused() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1, Duration.ofMinutes(7));
+    submitRefusedCancellation(fixture);
+    createDuplicatedSales(fixture);
+
+    runPastCutoff(fixture);
+
+    fixture.readOutcomes();
+    assertThat(countSettledStrays(fixture)).isZero();
+    assertThat(listOpenKinds(fixture)).containsExactly(ExceptionKind.VOID_REFUSED);
+  }
+
+  @Test
+  void voidsDuplicatesBeforeTheCutoffBehindABacklogOfCancellations() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1, Duration.ofMinutes(7));
+    List<Operation> authorizations = createAuthorizations(fixture, 22_000);
+    createDuplicatedSales(fixture);
+    fixture.runUntilMs(fixture.cutoffMs - DRAIN_MARGIN_MS - 15_000);
+    submitFollowUps(fixture, OperationKind.CANCEL, authorizations);
+
+    runPastCutoff(fixture);
+
+    fixture.readOutcomes();
+    assertThat(countSettledStrays(fixture)).isZero();
+    assertThat(fixture.getSentCalls(CLOSE_BATCH).getFirst().timeMs()).isLessThan(fixture.cutoffMs);
+  }
+
+  @Test
+  void endsACloseOnCommandWhileOneCancellationIsRefused() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1);
+    submitRefusedCancellation(fixture);
+    fixture.runFor(Duration.ofSeconds(3));
+
+    fixture.startClose();
+
+    fixture.waitUntil("the batch settles", fixture::isCloseFinished, Duration.ofSeconds(90));
+    fixture.startPayments(1);
+    SettlementException refusal = findOpenExceptions(fixture).getFirst();
+    assertThat(refusal.getTransaction().getAmount()).isEqualTo(900);
+    assertThat(resolveException(fixture, refusal, Action.MARK_FAILED)).isEmpty();
+    assertThat(fixture.readProgress().getSum(BatchStatus::getVoidCount)).isZero();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+  }
+
+  @Test
+  void refundsOnlyTheDuplicateWhoseVoidIsRefusedAfterACloseOnCommand() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1);
+    fixture.acquirer.getIrreversibleIds().addAll(List.of(1L, 2L));
+    createDuplicatedSales(fixture);
+
+    fixture.startClose();
+
+    fixture.waitUntil("the batch settles", fixture::isCloseFinished, Duration.ofMinutes(7));
+    fixture.readOutcomes();
+    assertThat(countSettledStrays(fixture)).isEqualTo(1);
+    assertThat(findRefundedIds(fixture)).singleElement().isIn(1L, 2L);
+    assertThat(listOpenKinds(fixture)).contains(ExceptionKind.VOIDS_OVERDUE);
+  }
+
+  @Test
+  void letsNoStraySettleBecauseOfAnOutageDuringACloseOnCommand() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1);
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    fixture.startPayments(300);
+    fixture.runFor(Duration.ofSeconds(2));
+    fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
+    fixture.startClose();
+    fixture.runFor(Duration.ofSeconds(10));
+    fixture.acquirer.setMode(Mode.DOWN);
+    fixture.runFor(Duration.ofMinutes(20));
+    fixture.acquirer.setMode(Mode.NORMAL);
+
+    fixture.waitUntil("the batch settles", fixture::isCloseFinished, Duration.ofMinutes(2));
+
+    fixture.checkSettlement();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+  }
+
+  @Test
+  void letsAnOperatorEndACaptureThatNeverGetsAResult() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    Operation authorization = fixture.createAuthorizations(3).getFirst();
+    fixture.setCallListener(call ->
+        fixture.acquirer.setMode(
+            call.hasCapture() || call.hasInquire() ? Mode.DROP_RESPONSES : Mode.NORMAL));
+    fixture.acquirer.getUncapturableIds().add(authorization.getDecision().getTransactionId());
+    submitFollowUps(fixture, OperationKind.CAPTURE, List.of(authorization));
+    fixture.runFor(Duration.ofSeconds(3));
+    fixture.closeBatch();
+    fixture.runFor(Duration.ofSeconds(10));
+    fixture.closeBatch();
+
+    SettlementException capture = findOpenExceptions(fixture).getFirst();
+    assertThat(capture.getKey().getKind()).isEqualTo(ExceptionKind.CAPTURE_UNRESOLVED);
+    assertThat(resolveException(fixture, capture, Action.MARK_FAILED)).isEmpty();
+
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    fixture.checkSettlement();
+  }
+
+  @Test
+  void refundsStrayChargesAfterATenSecondOutage() {
+    SettlementFixture fixture = createFixtureWithUnvoidableSales(30);
+    fixture.setCallListener(call -> {
+      if (call.hasRefund() && fixture.acquirer.getMode() == Mode.REJECT_RECOVERY) {
+        fixture.acquirer.setMode(Mode.DOWN);
+        fixture.world.schedule(
+            Duration.ofSeconds(10).toNanos(), () -> fixture.acquirer.setMode(Mode.NORMAL));
+      }
+    });
+
+    runPastCutoff(fixture);
+
+    assertThat(findStrayCharges(fixture))
+        .hasSameSizeAs(findRefundedIds(fixture))
+        .extracting(SettlementException::getRemedy)
+        .containsOnly(Remedy.REFUNDED);
+  }
+
+  @Test
+  void refundsStrayChargesAfterAnOutageThatFollowsTheFinalReport() {
+    SettlementFixture fixture = createFixtureWithUnvoidableSales(30);
+    fixture.setCallListener(call -> {
+      if (call.hasListSettled() && fixture.getSentCalls(LIST_SETTLED).size() == 2) {
+        fixture.acquirer.setMode(Mode.DOWN);
+        fixture.world.schedule(
+            Duration.ofSeconds(10).toNanos(), () -> fixture.acquirer.setMode(Mode.NORMAL));
+      }
+    });
+
+    runPastCutoff(fixture);
+
+    assertThat(findStrayCharges(fixture))
+        .extracting(SettlementException::getRemedy)
+        .containsOnly(Remedy.REFUNDED);
+  }
+
+  @Test
+  void leavesTheRefundsAboveTheBatchsLimitToAnOperator() {
+    SettlementFixture fixture = createFixtureWithUnvoidableSales(1_300);
+
+    runPastCutoff(fixture);
+
+    int automaticCount = findRefundedIds(fixture).size();
+    assertThat(automaticCount).isBetween(990, 1_000);
+    List<SettlementException> withheld =
+        findStrayCharges(fixture).stream()
+            .filter(stray -> stray.getRemedy() == Remedy.REFUND_WITHHELD)
+            .toList();
+    assertThat(withheld).hasSize((int) countSettledStrays(fixture) - automaticCount).isNotEmpty();
+    withheld.forEach(stray -> assertThat(resolveException(fixture, stray, Action.VOID)).isEmpty());
+    fixture.runFor(Duration.ofSeconds(30));
+    assertThat(findRefundedIds(fixture))
+        .hasSize((int) countSettledStrays(fixture))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void startsANewAcquirersFirstBatchAtTheEndOfTheLedger() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.startPayments(200);
+
+    BatchStatus status =
+        fixture.callShard(
+            1,
+            GetBatchStatus.newBuilder().setAcquirer("new").build(),
+            BatchStatus.getDefaultInstance());
+
+    ShardStatistics statistics =
+        fixture.callShard(
+            1, GetShardStatistics.getDefaultInstance(), ShardStatistics.getDefaultInstance());
+    assertThat(status.getState().getFirstSequence())
+        .isPositive()
+        .isEqualTo(statistics.getOperationCount());
+  }
+
+  private static SettlementFixture createFixtureWithUnvoidableSales(int saleCount) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1, Duration.ofMinutes(6));
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    fixture.startPayments(saleCount);
+    fixture.runFor(Duration.ofSeconds(2));
+    fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
+    return fixture;
+  }
+
+  private static void submitRefusedCancellation(SettlementFixture fixture) {
+    Operation authorization = fixture.createAuthorizations(3).getFirst();
+    fixture.acquirer.getIrreversibleIds().add(authorization.getDecision().getTransactionId());
+    submitFollowUps(fixture, OperationKind.CANCEL, List.of(authorization));
+  }
+
+  /** Only reconciliation can find the copies whose responses are lost. */
+  private static void createDuplicatedSales(SettlementFixture fixture) {
+    fixture.acquirer.setMode(Mode.DUPLICATE_REQUESTS);
+    fixture.startPayments(100);
+    fixture.runFor(Duration.ofMillis(700));
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    fixture.runFor(Duration.ofSeconds(2));
+    fixture.acquirer.setMode(Mode.NORMAL);
+  }
+
+  private static List<SettlementException> findStrayCharges(SettlementFixture fixture) {
+    return fixture.readExceptions().stream()
+        .filter(exception -> exception.getKey().getKind() == ExceptionKind.STRAY_CHARGE)
+        .toList();
+  }
+
+  private static List<ExceptionKind> listOpenKinds(SettlementFixture fixture) {
+    return findOpenExceptions(fixture).stream().map(open -> open.getKey().getKind()).toList();
+  }
+}
