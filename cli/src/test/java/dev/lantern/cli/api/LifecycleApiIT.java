@@ -11,6 +11,7 @@ import dev.lantern.cli.api.MerchantClient.Response;
 import dev.lantern.cli.fixture.TestCluster;
 import dev.lantern.common.Json;
 import java.io.IOException;
+import java.net.http.HttpRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -131,6 +132,31 @@ final class LifecycleApiIT {
         .isEqualTo(merchant.get(REFUNDS + "?limit=2").listTexts("/id"));
     assertThat(merchant.get("/v1/balance_transactions").listTexts("/net"))
         .containsExactly("-600", "-600", "-600", "2000");
+  }
+
+  @Test
+  void acceptsACaptureAndARefundDuringAnOutageAndSendsThemAfterIt() throws IOException {
+    String capturePath =
+        PAYMENTS + "/" + merchant.post(PAYMENTS, AUTHORIZATION).getId() + "/capture";
+    String refundForm = "payment_intent=" + merchant.post(PAYMENTS, SALE).getId();
+    List<HttpRequest.Builder> requests =
+        List.of(
+            merchant.createPost(capturePath, "").header("Idempotency-Key", createKey()),
+            merchant.createPost(REFUNDS, refundForm).header("Idempotency-Key", createKey()));
+    CLUSTER.injectFault("acquirer all down");
+    try {
+      assertThat(requests)
+          .allSatisfy(request -> assertThat(merchant.sendOnce(request).getStatus()).isEqualTo(202));
+    } finally {
+      CLUSTER.injectFault("acquirer all normal");
+    }
+
+    assertThat(requests)
+        .map(request -> merchant.sendUntilFinal(request).getText("/status"))
+        .containsOnly("succeeded");
+    assertThat(merchant.get(REFUNDS).listTexts("/status")).containsExactly("succeeded");
+    assertThat(merchant.get("/v1/balance_transactions").listTexts("/net"))
+        .containsExactlyInAnyOrder("2000", "2000", "-2000");
   }
 
   @Test

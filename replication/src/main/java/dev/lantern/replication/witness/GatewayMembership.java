@@ -11,7 +11,8 @@ import java.util.stream.Collectors;
 
 /**
  * Lists the active site's gateways in the view. A gateway is isolated when it persistently reaches
- * fewer shard leaders than its best peer, so a store that is dead for all drains none of them (E3).
+ * fewer shard leaders than its best peer, or no acquirer while such a peer reaches one. A fault
+ * that all share drains none of them (E3).
  */
 final class GatewayMembership {
   /** Gateways notice a dead store up to a few probe periods apart. */
@@ -23,9 +24,7 @@ final class GatewayMembership {
 
   GatewayMembership(ClusterHealth health) {
     this.health = health;
-    this.acquirerExclusions =
-        new AcquirerExclusions(gateway ->
-            health.getNode(gateway).getReport().getGateway().getReachableAcquirersList());
+    this.acquirerExclusions = new AcquirerExclusions(this::getReachableAcquirers);
   }
 
   void updateGateways(ClusterView.Builder next) {
@@ -33,9 +32,15 @@ final class GatewayMembership {
     Set<String> leaders =
         next.getShardsList().stream().map(s -> s.getLeader().getNode()).collect(Collectors.toSet());
     long bestCount = gateways.stream().mapToLong(g -> countUnreachable(g, leaders)).min().orElse(0);
+    boolean canAnyServe =
+        gateways.stream()
+            .anyMatch(g ->
+                countUnreachable(g, leaders) == bestCount && !getReachableAcquirers(g).isEmpty());
     List<String> laggingGateways =
         gateways.stream()
-            .filter(gateway -> countUnreachable(gateway, leaders) > bestCount)
+            .filter(gateway ->
+                countUnreachable(gateway, leaders) > bestCount
+                    || (canAnyServe && getReachableAcquirers(gateway).isEmpty()))
             .toList();
     isolationStartMillisByGateway.keySet().retainAll(laggingGateways);
     next.clearLiveGateways().addAllLiveGateways(gateways).clearIsolatedGateways();
@@ -49,6 +54,10 @@ final class GatewayMembership {
     if (ClusterFormat.isCurrent(next.build())) {
       acquirerExclusions.updateExclusions(next, g -> countUnreachable(g, leaders), nowMillis);
     }
+  }
+
+  private List<String> getReachableAcquirers(String gateway) {
+    return health.getNode(gateway).getReport().getGateway().getReachableAcquirersList();
   }
 
   private long countUnreachable(String gateway, Set<String> stores) {

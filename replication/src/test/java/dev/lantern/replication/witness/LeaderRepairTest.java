@@ -85,6 +85,17 @@ class LeaderRepairTest {
   }
 
   @Test
+  void drainsOnlyTheGatewayThatReachesNoAcquirer() {
+    cluster.getGateway("a-gateway-1").reachableAcquirers = List.of();
+
+    cluster.waitUntil(() -> !isReady("a-gateway-1"), 1000);
+    assertThat(isReady("a-gateway-2")).isTrue();
+    cluster.getGateway("a-gateway-1").reachableAcquirers = ModelGateway.ACQUIRERS;
+    cluster.waitUntil(() -> isReady("a-gateway-1"), 500);
+    assertThat(cluster.getView().getEpoch()).isEqualTo(1);
+  }
+
+  @Test
   void keepsTermsWhileAllDisksStall() {
     long termSum = cluster.sumTerms();
     List<String> stores = cluster.findNodes("").stream().filter(n -> n.contains("store")).toList();
