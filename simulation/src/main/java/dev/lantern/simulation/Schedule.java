@@ -1,5 +1,7 @@
 package dev.lantern.simulation;
 
+import java.util.random.RandomGenerator;
+import dev.lantern.simulation.machine.MachineSpeed;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.simulation.acquirer.ModelAcquirer;
@@ -13,6 +15,9 @@ import java.util.function.Consumer;
 /** One seeded run: random faults under load, then recovery, then the final checks. */
 public final class Schedule {
   private static final long FAULT_PHASE_NANOS = TimeUnit.SECONDS.toNanos(25);
+
+  /** A schedule's cost grows with its shards, so only one in this many has 4 to 128. */
+  private static final int LARGE_CLUSTER_INTERVAL = 100;
 
   /** What a run that passed has exercised. */
   public record Result(
@@ -40,12 +45,21 @@ public final class Schedule {
 
   private Schedule(long seed, Consumer<String> trace) {
     this.world = new SimulatedWorld(seed);
-    this.cluster = new SimulatedCluster(world, trace);
+    this.cluster = new SimulatedCluster(world, trace, drawShardCount(world.getRandom()));
+    if (world.getRandom().nextBoolean()) {
+      cluster.getMachines().forEach(m -> m.setSpeed(MachineSpeed.draw(world.getRandom(), m.getNode().role())));
+    }
   }
 
   /** Runs the schedule of {@code seed}, and throws if the product fails or breaks an invariant. */
   public static Result runSchedule(long seed, Consumer<String> trace) {
     return new Schedule(seed, trace).run();
+  }
+
+  private static int drawShardCount(RandomGenerator random) {
+    return random.nextInt(LARGE_CLUSTER_INTERVAL) == 0
+        ? 128 >> random.nextInt(6)
+        : random.nextInt(1, 3);
   }
 
   private Result run() {

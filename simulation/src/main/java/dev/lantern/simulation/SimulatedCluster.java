@@ -1,5 +1,6 @@
 package dev.lantern.simulation;
 
+import java.util.function.IntSupplier;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Location;
@@ -67,13 +68,15 @@ final class SimulatedCluster {
   private BiConsumer<GatewayMachine, AcquirerCall> callObserver = (_, _) -> {};
   private Consumer<Message> messageObserver = _ -> {};
 
-  SimulatedCluster(SimulatedWorld world, Consumer<String> trace) {
+  SimulatedCluster(SimulatedWorld world, Consumer<String> trace, int paymentShardCount) {
     this(
         world,
         trace,
         List.of(
             ModelProfiles.drawProfile("x", world.getRandom()),
-            ModelProfiles.drawProfile("y", world.getRandom())));
+            ModelProfiles.drawProfile("y", world.getRandom())),
+        Purpose.REPLICATION,
+        () -> paymentShardCount);
   }
 
   SimulatedCluster(SimulatedWorld world, Consumer<String> trace, List<AcquirerProfile> profiles) {
@@ -85,13 +88,22 @@ final class SimulatedCluster {
       Consumer<String> trace,
       List<AcquirerProfile> profiles,
       Purpose purpose) {
+    this(world, trace, profiles, purpose, () -> world.getRandom().nextInt(1, 3));
+  }
+
+  private SimulatedCluster(
+      SimulatedWorld world,
+      Consumer<String> trace,
+      List<AcquirerProfile> profiles,
+      Purpose purpose,
+      IntSupplier paymentShardCount) {
     this.world = world;
     this.purpose = purpose;
     this.trace = trace;
     this.storeProfiles = profiles;
     RandomGenerator random = world.getRandom();
     this.replicasPerSite = random.nextInt(1, 3);
-    this.topology = createTopology(random);
+    this.topology = createTopology(random, paymentShardCount);
     this.network = new FaultyNetwork(world, topology);
     this.journalCheckers =
         IntStream.rangeClosed(0, topology.getPaymentShardCount())
@@ -273,7 +285,7 @@ final class SimulatedCluster {
         () -> protocolChecker.observeErasure(node, shard));
   }
 
-  private Topology createTopology(RandomGenerator random) {
+  private Topology createTopology(RandomGenerator random, IntSupplier paymentShardCount) {
     List<Topology.Node> nodes = new ArrayList<>();
     int storeCount = replicasPerSite + random.nextInt(2);
     int gatewayCount = random.nextInt(1, 3) + (purpose == Purpose.SETTLEMENT ? 1 : 0);
@@ -283,7 +295,7 @@ final class SimulatedCluster {
     }
     addNodes(nodes, Role.WITNESS, Location.THIRD, 3);
     addNodes(nodes, Role.LOG_REPLICA, Location.THIRD, random.nextInt(1, 3));
-    return new Topology(nodes, random.nextInt(1, 3));
+    return new Topology(nodes, paymentShardCount.getAsInt());
   }
 
   private static void addNodes(List<Topology.Node> nodes, Role role, Location location, int count) {

@@ -18,9 +18,6 @@ final class PeerMonitor {
   /** How long a failure lasts before it is logged, in units of the silence limit. */
   private static final int LOG_DELAY_FACTOR = 2;
 
-  /** A peer that has never answered is probed less often, since all nodes may be starting. */
-  private static final int FIRST_PROBE_INTERVAL_TICKS = 10;
-
   private final Link link;
   private long seenPongCount;
   private long seenConnectionCount;
@@ -49,8 +46,8 @@ final class PeerMonitor {
 
     int silenceLimitTicks = MISSED_PING_LIMIT * pingIntervalTicks;
     isReachable = link.isConnected() && silentTicks < silenceLimitTicks;
-    if (!isReachable
-        && (seenConnectionCount > 0 || silentTicks % FIRST_PROBE_INTERVAL_TICKS == 1)) {
+    // A peer that has never answered is probed less often, since all nodes may be starting.
+    if (!isReachable && (seenConnectionCount > 0 || silentTicks % pingIntervalTicks == 1)) {
       link.probePeer();
     }
     if (++ticksSincePing >= pingIntervalTicks || isNewConnection) {

@@ -1,5 +1,6 @@
 package dev.lantern.simulation.machine;
 
+import dev.lantern.common.runtime.Role;
 import java.util.random.RandomGenerator;
 
 /**
@@ -13,14 +14,19 @@ import java.util.random.RandomGenerator;
 public record MachineSpeed(long diskNanosPerByte, long cpuNanosPerByte, long receiveDelayNanos) {
   public static final MachineSpeed UNLIMITED = new MachineSpeed(0, 0, 0);
 
-  private static final double MAX_DISK_NANOS_PER_BYTE = 30_000;
-  private static final double MAX_CPU_NANOS_PER_BYTE = 200_000;
 
-  /** Draws the times for each byte log-uniformly from 1 ns up. */
-  public static MachineSpeed draw(RandomGenerator random) {
+  /**
+   * Draws each time log-uniformly. Only log replicas get a delay: a store that is always late would
+   * rightly never rejoin, and the schedule could not end.
+   */
+  public static MachineSpeed draw(RandomGenerator random, Role role) {
     return new MachineSpeed(
-        (long) StrictMath.pow(MAX_DISK_NANOS_PER_BYTE, random.nextDouble()),
-        (long) StrictMath.pow(MAX_CPU_NANOS_PER_BYTE, random.nextDouble()),
-        0);
+        drawNanos(random, 1, 30_000),
+        drawNanos(random, 1, 200_000),
+        role == Role.LOG_REPLICA ? drawNanos(random, 1_000_000, 2_000_000_000) : 0);
+  }
+
+  private static long drawNanos(RandomGenerator random, double minNanos, double maxNanos) {
+    return (long) (minNanos * StrictMath.pow(maxNanos / minNanos, random.nextDouble()));
   }
 }

@@ -1,0 +1,57 @@
+package dev.lantern.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.common.runtime.Location;
+import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.simulation.machine.Machine;
+import dev.lantern.simulation.machine.MachineSpeed;
+import dev.lantern.testkit.SimulatedWorld;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The standby returns after a long absence, just as the active site is destroyed (R4, R5). */
+class StaleSiteTakeoverTest {
+  @ParameterizedTest(name = "shardCount={0} diskNanosPerByte={1} cpuNanosPerByte={2} seed={3}")
+  @CsvSource({"128, 20000, 0, 2", "72, 25000, 20000, 3"})
+  void copiesATailThatTakesSecondsInOneTerm(
+      int shardCount, long diskNanosPerByte, long cpuNanosPerByte, long seed) {
+    SimulatedWorld world = new SimulatedWorld(seed);
+    SimulatedCluster cluster = new SimulatedCluster(world, _ -> {}, shardCount);
+    ClusterWaiter waiter = new ClusterWaiter(cluster);
+    waiter.requireCondition("the cluster serves", cluster::isFullyRedundant);
+    findMachines(cluster, Location.B).forEach(Machine::kill);
+    Merchants merchants = new Merchants(cluster);
+    merchants.start();
+    world.runFor(SECONDS.toNanos(90));
+    merchants.stop();
+    ClusterView before = cluster.getView();
+
+    findMachines(cluster, Location.THIRD)
+        .forEach(machine -> machine.setSpeed(new MachineSpeed(diskNanosPerByte, 0, 0)));
+    findMachines(cluster, Location.B)
+        .forEach(machine -> machine.setSpeed(new MachineSpeed(0, cpuNanosPerByte, 0)));
+    findMachines(cluster, Location.A).forEach(Machine::kill);
+    findMachines(cluster, Location.B).forEach(Machine::start);
+    long startNanos = world.getNowNanos();
+    waiter.requireCondition("site b serves", () -> isInstalledInEpoch2(cluster.getView()));
+
+    // Without a tail the takeover takes 4.5 s, most of it the wait for a stable standby.
+    assertThat(world.getNowNanos() - startNanos).isBetween(SECONDS.toNanos(8), SECONDS.toNanos(15));
+    assertThat(cluster.getView().getShardsList())
+        .allMatch(shard -> shard.getTerm() == before.getShards(shard.getShard()).getTerm() + 1);
+    merchants.replayAllKeys();
+    waiter.requireCondition("every key is replayed", merchants::isFinished);
+  }
+
+  private static List<Machine> findMachines(SimulatedCluster cluster, Location site) {
+    return cluster.getMachines().stream().filter(m -> m.getNode().location() == site).toList();
+  }
+
+  private static boolean isInstalledInEpoch2(ClusterView view) {
+    return view.getEpoch() == 2
+        && view.getShardsList().stream().allMatch(s -> s.getInstalledTerm() == s.getTerm());
+  }
+}
