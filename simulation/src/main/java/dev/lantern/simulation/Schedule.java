@@ -1,16 +1,16 @@
 package dev.lantern.simulation;
 
-import java.util.random.RandomGenerator;
-import dev.lantern.simulation.machine.MachineSpeed;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.simulation.acquirer.ModelAcquirer;
 import dev.lantern.simulation.check.FaultHistory;
 import dev.lantern.simulation.check.SettlementChecker;
+import dev.lantern.simulation.machine.MachineSpeed;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** One seeded run: random faults under load, then recovery, then the final checks. */
 public final class Schedule {
@@ -47,7 +47,9 @@ public final class Schedule {
     this.world = new SimulatedWorld(seed);
     this.cluster = new SimulatedCluster(world, trace, drawShardCount(world.getRandom()));
     if (world.getRandom().nextBoolean()) {
-      cluster.getMachines().forEach(m -> m.setSpeed(MachineSpeed.draw(world.getRandom(), m.getNode().role())));
+      cluster
+          .getMachines()
+          .forEach(m -> m.setSpeed(MachineSpeed.draw(world.getRandom(), m.getNode().role())));
     }
   }
 

@@ -14,7 +14,6 @@ import java.util.random.RandomGenerator;
 public record MachineSpeed(long diskNanosPerByte, long cpuNanosPerByte, long receiveDelayNanos) {
   public static final MachineSpeed UNLIMITED = new MachineSpeed(0, 0, 0);
 
-
   /**
    * Draws each time log-uniformly. Only log replicas get a delay: a store that is always late would
    * rightly never rejoin, and the schedule could not end.
