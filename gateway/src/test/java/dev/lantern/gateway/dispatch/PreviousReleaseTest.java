@@ -15,7 +15,9 @@ import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.proto.PaymentState;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.testkit.SimulatedWorld;
 import java.nio.charset.StandardCharsets;
@@ -93,6 +95,34 @@ final class PreviousReleaseTest {
         .isEqualTo(expectedBalanceAmount);
     sendRequest("POST", "/v1/refunds", "amount=1234&payment_intent=pi_" + id);
     assertThat(gateway.submissions).map(Operation::getAmount).containsExactly(1234L);
+  }
+
+  @Test
+  void aDeclinedCaptureHasAnEventWithItsErrorOnlyInTheCurrentFormat() {
+    storePayment("", "usd");
+    Operation.Builder payment =
+        gateway.findResponse.getView().getOperation().toBuilder()
+            .setKind(OperationKind.AUTHORIZATION);
+    Operation.Builder capture =
+        Operation.newBuilder()
+            .setKind(OperationKind.CAPTURE)
+            .setReference(REFERENCE)
+            .setOutcome(Outcome.DECLINED);
+    FindOperationResponse.Builder found = FindOperationResponse.newBuilder();
+    found.getViewBuilder().setOperation(capture).setPayment(payment);
+    String path = "/v1/events/" + References.formatId("evt_", REFERENCE);
+    gateway.findResponse = found.build();
+    sendRequest("GET", path, "");
+    capture.getDecisionBuilder().setPaymentState(PaymentState.getDefaultInstance());
+    found.getViewBuilder().setOperation(capture);
+    gateway.findResponse = found.build();
+    JsonNode event = sendRequest("GET", path, "");
+
+    assertThat(gateway.getStatuses()).containsExactly(404, 200);
+    assertThat(event.path("type").asString()).isEqualTo("payment_intent.payment_failed");
+    assertThat(event.at("/data/object/status").asString()).isEqualTo("requires_capture");
+    assertThat(event.at("/data/object/last_payment_error/code").asString())
+        .isEqualTo("card_declined");
   }
 
   /** Makes the shard answer with a sale of 5,000 minor units that {@code form} created. */
