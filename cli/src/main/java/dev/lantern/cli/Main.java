@@ -44,6 +44,7 @@ public final class Main {
       List.of(
           DemoCommand.class,
           InitCommand.class,
+          EdgeCommand.class,
           GatewayCommand.class,
           StoreCommand.class,
           WitnessCommand.class,

@@ -2,24 +2,19 @@ package dev.lantern.gateway;
 
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.replication.cluster.GatewayWitnessClient;
-import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
-import java.util.Map;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The Prometheus metrics of the merchant API. Safe to use from any thread. */
 final class GatewayMetrics {
   private final PrometheusRegistry registry;
   private final List<GatewayWorker> workers;
-  private final Counter responses;
-  private final Map<Integer, CounterDataPoint> responsesByStatus;
+  private final ResponseCounter responses;
   private final Counter replays;
   private final Histogram addedLatency;
 
@@ -30,17 +25,10 @@ final class GatewayMetrics {
     this.registry = registry;
     this.workers = workers;
     responses =
-        Counter.builder()
-            .name("lantern_gateway_responses_total")
-            .help("Responses that this gateway produced, by HTTP status")
-            .labelNames("status")
-            .withoutExemplars()
-            .register(registry);
-    responsesByStatus =
-        Stream.of(200, 202, 400, 401, 402, 404, 429, 500, 503)
-            .collect(
-                Collectors.toUnmodifiableMap(
-                    status -> status, status -> responses.labelValues(status.toString())));
+        new ResponseCounter(
+            registry,
+            "lantern_gateway_responses_total",
+            "Responses that this gateway produced, by HTTP status");
     replays =
         Counter.builder()
             .name("lantern_gateway_replays_total")
@@ -85,9 +73,7 @@ final class GatewayMetrics {
   }
 
   void recordResponse(MerchantResponse response, long durationNanos) {
-    int status = response.getStatus();
-    CounterDataPoint counter = responsesByStatus.get(status);
-    (counter == null ? responses.labelValues(Integer.toString(status)) : counter).inc();
+    responses.countResponse(response.getStatus());
     if (response.hasHeader(MerchantResponse.SERVER_TIMING)) {
       addedLatency.observe(durationNanos / 1e9 - response.getAcquirerMicros() / 1e6);
     } else if (response.hasHeader(MerchantResponse.IDEMPOTENT_REPLAYED)) {

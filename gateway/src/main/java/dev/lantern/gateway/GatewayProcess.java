@@ -7,12 +7,10 @@ import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.security.CardKeyRing;
 import dev.lantern.common.security.Sha256;
-import dev.lantern.common.security.TlsContexts;
 import dev.lantern.common.warmup.ClassPreloader;
 import dev.lantern.common.warmup.WarmUpRunner;
 import dev.lantern.gateway.api.ApiSettings;
 import dev.lantern.gateway.card.CardKeyWatcher;
-import dev.lantern.gateway.http.MerchantListener;
 import dev.lantern.gateway.ledger.LedgerRoutes;
 import dev.lantern.gateway.merchants.MerchantRoutes;
 import dev.lantern.gateway.settlement.SettlementRoutes;
@@ -26,15 +24,9 @@ import dev.lantern.replication.cluster.Lease;
 import dev.lantern.replication.cluster.LocalSettings;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeSettings;
-import io.netty.handler.ssl.ApplicationProtocolNames;
-import io.netty.handler.ssl.SslContext;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,22 +36,15 @@ import org.slf4j.LoggerFactory;
 public final class GatewayProcess {
   private static final Logger LOGGER = LoggerFactory.getLogger(GatewayProcess.class);
 
-  /** The time that a load balancer gets to notice that {@code GET /ready} fails. */
-  private static final Duration LOAD_BALANCER_DELAY = Duration.ofSeconds(2);
-
-  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
-  private static final Duration DRAIN_POLL_PERIOD = Duration.ofMillis(50);
-
   /** About twice the invocations after which HotSpot applies its optimizing compiler. */
   private static final int WARM_REQUEST_COUNT = 30_000;
 
   private final List<GatewayWorker> workers = new CopyOnWriteArrayList<>();
   private final ApiSettings apiSettings;
-  private final SslContext tlsContext;
+  private final MerchantPort port;
   private final GatewayMetrics metrics;
   private final AcquirerMetrics acquirerMetrics;
   private final GatewayWitnessClient witnessClient;
-  private volatile boolean isStopping;
 
   /** Attaches a gateway to {@code runtime} and opens the merchant port. */
   public static void start(NodeRuntime runtime) {
@@ -86,11 +71,7 @@ public final class GatewayProcess {
             runtime.getSecrets().deriveKey("request fingerprint"),
             configuration.paymentShardCount(),
             !configuration.sandbox());
-    tlsContext =
-        TlsContexts.createServerContext(
-            runtime.getSecrets().getMerchantIdentity(),
-            ApplicationProtocolNames.HTTP_2,
-            ApplicationProtocolNames.HTTP_1_1);
+    port = new MerchantPort(runtime);
     NodeLoop controlLoop = runtime.getControlLoop();
     witnessClient =
         controlLoop.callAndWait(() ->
@@ -111,8 +92,8 @@ public final class GatewayProcess {
     return apiSettings;
   }
 
-  SslContext getTlsContext() {
-    return tlsContext;
+  MerchantPort getPort() {
+    return port;
   }
 
   AcquirerMetrics getAcquirerMetrics() {
@@ -124,7 +105,7 @@ public final class GatewayProcess {
   }
 
   boolean isReady() {
-    return witnessClient.isReady() && !isStopping;
+    return witnessClient.isReady() && !isStopping();
   }
 
   boolean reachesWitnesses() {
@@ -132,7 +113,7 @@ public final class GatewayProcess {
   }
 
   boolean isStopping() {
-    return isStopping;
+    return port.isStopping();
   }
 
   private void startServices(NodeRuntime runtime) {
@@ -153,14 +134,10 @@ public final class GatewayProcess {
     runtime
         .getAdminServer()
         .addRoute("GET", CardKeyRing.ADMIN_PATH, _ -> apiSettings.cardKeys().get().createSummary());
-    MerchantListener listener =
-        new MerchantListener(
-            Objects.requireNonNull(runtime.getNode().merchant()).listen().toSocketAddress(),
-            workers.stream().map(GatewayWorker::getConnections).toList());
-    runtime.addShutdownHook(() -> drainRequests(listener));
+    port.startListening(this::isReady, () -> workers.stream().allMatch(GatewayProcess::isDrained));
     Path certificateFile = runtime.getSecrets().getMerchantIdentity().certificateFile();
     WarmUpRunner.startThread(
-        () -> new WarmUp(tlsContext, certificateFile),
+        () -> new WarmUp(port.getTlsContext(), certificateFile),
         this::isStandby,
         () -> getRequestCount() >= WARM_REQUEST_COUNT);
   }
@@ -173,45 +150,13 @@ public final class GatewayProcess {
   private boolean isStandby() {
     return apiSettings.merchants().isLoaded()
         && witnessClient.getMode() == GatewayMode.STANDBY
-        && !isStopping;
+        && !isStopping();
   }
 
-  /** Stops taking requests, and waits until no payment would be left in doubt. */
-  private void drainRequests(MerchantListener listener) {
-    boolean wasReady = isReady();
-    isStopping = true;
-    if (wasReady) {
-      waitUntil(() -> false, LOAD_BALANCER_DELAY);
-    }
-    listener.close();
-    // Repeated, for connections whose handshake was not complete.
-    for (GatewayWorker worker : workers) {
-      NodeLoop loop = worker.getLoop();
-      loop.runAndWait(() ->
-          loop.schedulePeriodically(
-              DRAIN_POLL_PERIOD.toNanos(), worker.getConnections()::closeConnections));
-    }
-    if (!waitUntil(() -> workers.stream().allMatch(GatewayProcess::isDrained), DRAIN_TIMEOUT)) {
-      LOGGER.warn("Stopping with open requests after timeout={}", DRAIN_TIMEOUT);
-    }
-  }
-
+  /** Returns whether stopping would leave no payment of {@code worker} in doubt. */
   private static boolean isDrained(GatewayWorker worker) {
     GatewayWorker.Statistics statistics = worker.getStatistics();
-    return worker.getConnections().getConnectionCount() == 0
-        && statistics.unansweredCount() == 0
-        && statistics.inFlightCount() == 0;
-  }
-
-  private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    do {
-      LockSupport.parkNanos(DRAIN_POLL_PERIOD.toNanos());
-      if (condition.getAsBoolean()) {
-        return true;
-      }
-    } while (System.nanoTime() - deadlineNanos < 0);
-    return false;
+    return statistics.unansweredCount() == 0 && statistics.inFlightCount() == 0;
   }
 
   private final class WitnessHost implements GatewayHost {

@@ -15,8 +15,9 @@ import dev.lantern.gateway.api.WebhookEndpoints;
 import dev.lantern.gateway.card.CardCipher;
 import dev.lantern.gateway.dispatch.RequestDispatcher;
 import dev.lantern.gateway.dispatch.RequestForwarder;
+import dev.lantern.gateway.edge.EdgeService;
+import dev.lantern.gateway.edge.GatewayEdgeHost;
 import dev.lantern.gateway.http.ConnectionGroup;
-import dev.lantern.gateway.http.HttpLimits;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.webhook.HttpWebhookSender;
 import dev.lantern.gateway.webhook.WebhookSigner;
@@ -59,6 +60,7 @@ public final class GatewayWorker {
   private final @Nullable WebhookService webhooks;
   private final MerchantApi api;
   private final RequestDispatcher dispatcher;
+  private final EdgeService edges;
   private final ConnectionGroup connections;
   private volatile Statistics statistics = new Statistics(0, 0, 0, 0, 0);
 
@@ -89,13 +91,8 @@ public final class GatewayWorker {
         new PaymentClient(loop, shardClient, topology, lease, acquirers, acquirers.getRouter());
     ports = new GatewayPorts(loop, topology, shardClient, lease, acquirers, paymentClient);
     settlement = new GatewaySettlement(address, ports, runtime.getConfiguration().acquirers());
-    api =
-        new MerchantApi(
-            loop,
-            process.getApiSettings(),
-            paymentClient,
-            new PaymentQueries(shardClient, topology),
-            admission);
+    PaymentQueries queries = new PaymentQueries(shardClient, topology);
+    api = new MerchantApi(loop, process.getApiSettings(), paymentClient, queries, admission);
     WebhookSigner signer = new WebhookSigner(runtime.getSecrets().deriveKey("webhook secret"));
     new WebhookEndpoints(loop, shardClient, process.getApiSettings(), signer)
         .addRoutes(api.getRouter());
@@ -113,13 +110,10 @@ public final class GatewayWorker {
     dispatcher =
         new RequestDispatcher(
             loop, site, lease, api, forwarder, maxRequestCount, new DispatchHost(process));
-    connections =
-        new ConnectionGroup(
-            loop.getEventLoop(),
-            process.getTlsContext(),
-            HttpLimits.createDefaults(runtime.getNode().workerCount()),
-            dispatcher,
-            admission.getRateLimiter());
+    edges =
+        new EdgeService(
+            loop, loop.getNetwork(), new GatewayEdgeHost(dispatcher, admission, queries));
+    connections = process.getPort().addLoop(loop, dispatcher, admission.getRateLimiter());
     loop.schedulePeriodically(PUBLISH_PERIOD_NANOS, this::publishStatistics);
   }
 
@@ -163,11 +157,13 @@ public final class GatewayWorker {
       webhooks.updateView(view);
     }
     dispatcher.updateEpoch(view.getEpoch());
+    edges.updateView(view);
   }
 
   /** Publishes at once, so that a drain is never judged by a count from before it began (E4). */
   void updateMode(GatewayMode mode) {
     dispatcher.updateMode(mode);
+    edges.publishStatus();
     if (mode == GatewayMode.STANDBY) {
       admission.refuseWaitingRequests();
       paymentClient.abandonWaitingAttempts();

@@ -123,6 +123,7 @@ final class SimulatedCluster {
                 new ReplicaMachine(world, topology, node, this::buildStateMachine, protocolChecker);
             case WITNESS ->
                 new WitnessMachine(world, topology, node, replicasPerSite, this::addTrace);
+            case EDGE -> throw new IllegalArgumentException("The simulated cluster has no edges");
             case GATEWAY ->
                 new GatewayMachine(world, topology, node, acquirerLinks, this::observeCall);
           });

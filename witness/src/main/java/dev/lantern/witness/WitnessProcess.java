@@ -8,7 +8,6 @@ import dev.lantern.replication.witness.WitnessNode;
 import dev.lantern.replication.witness.WitnessTimings;
 import java.net.InetAddress;
 import java.net.http.HttpClient;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,7 +60,7 @@ public final class WitnessProcess {
                     runtime.getSecrets().getCaCertificateFile()))
             .build();
     NodeLoop loop = runtime.getControlLoop();
-    for (Location site : List.of(Location.A, Location.B)) {
+    for (Location site : runtime.getConfiguration().sites().keySet()) {
       IngressProbe probe =
           new IngressProbe(
               client,

@@ -21,6 +21,7 @@ import java.util.Optional;
  *
  * @param sandbox enables test cards and tokens; never true in production
  * @param paymentShardCount fixed when the cluster is initialized
+ * @param sites the addresses at which merchants bypass the edges; empty if they do not
  */
 public record ClusterConfiguration(
     boolean sandbox,
@@ -39,15 +40,19 @@ public record ClusterConfiguration(
     requirePresent("secrets_directory", secretsDirectory);
     requireRange("payment_shard_count", paymentShardCount, 1, MAX_PAYMENT_SHARD_COUNT);
     requireRange("replicas_per_site", replicasPerSite, 1, 3);
-    requirePresent("sites", sites);
+
     requirePresent("nodes", nodes);
     requirePresent("acquirers", acquirers);
     requireUnique("nodes: name", nodes.stream().map(NodeConfiguration::name).toList());
     requireUnique(
         "nodes: peer address", nodes.stream().map(node -> node.peer().advertised()).toList());
     requireUnique("acquirers: name", acquirers.stream().map(AcquirerProfile::name).toList());
+    sites = sites == null || sites.isEmpty() ? Map.of() : new EnumMap<>(sites);
+    boolean hasEdges = nodes.stream().anyMatch(node -> node.role() == Role.EDGE);
     for (Location site : List.of(Location.A, Location.B)) {
-      requirePresent("sites." + site.getLabel(), sites.get(site));
+      require(
+          sites.containsKey(site) || (hasEdges && sites.isEmpty()),
+          "sites." + site.getLabel() + " is required, unless there are edges and no sites");
       requireNodes(nodes, Role.GATEWAY, site, 1);
       requireNodes(nodes, Role.STORE, site, replicasPerSite);
     }
@@ -56,7 +61,6 @@ public record ClusterConfiguration(
     require(
         witnessCount == WITNESS_COUNT,
         "nodes must include exactly " + WITNESS_COUNT + " witnesses, got " + witnessCount);
-    sites = new EnumMap<>(sites);
     nodes = List.copyOf(nodes);
     acquirers = List.copyOf(acquirers);
   }

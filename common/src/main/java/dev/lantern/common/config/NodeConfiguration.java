@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param workerCount event loops besides the control loop; a witness needs none
  * @param peer the port for other nodes; outbound connections bind to its listen host
- * @param merchant the merchant API, present exactly on gateways
+ * @param merchant the merchant API, present exactly on gateways and edges
  */
 public record NodeConfiguration(
     String name,
@@ -40,11 +40,14 @@ public record NodeConfiguration(
     boolean belongsToSite = role == Role.GATEWAY || role == Role.STORE;
     require(
         belongsToSite == (location != Location.THIRD),
-        "location must be " + (belongsToSite ? "a or b" : "third") + " for a " + role.getLabel());
-    if (role == Role.GATEWAY) {
+        "location must be "
+            + (belongsToSite ? "a or b" : "third")
+            + (role == Role.EDGE ? " for an " : " for a ")
+            + role.getLabel());
+    if (role == Role.GATEWAY || role == Role.EDGE) {
       requirePresent("merchant", merchant);
     } else {
-      require(merchant == null, "merchant is valid only for a gateway");
+      require(merchant == null, "merchant is valid only for a gateway or an edge");
     }
   }
 

@@ -7,7 +7,8 @@ public enum Role {
   GATEWAY,
   STORE,
   WITNESS,
-  LOG_REPLICA;
+  LOG_REPLICA,
+  EDGE;
 
   /** Returns the name of the command that runs this role, such as {@code log-replica}. */
   public String getLabel() {

@@ -28,6 +28,14 @@ final class ExpectedLinks {
     return isExpected ? List.of(new Address(peer.name(), 1)) : List.of();
   }
 
+  /** Returns whether nodes with these roles ever exchange a message. */
+  static boolean arePeers(Role first, Role second) {
+    Role other = first == Role.EDGE ? second : first;
+    return (first != Role.EDGE && second != Role.EDGE)
+        || other == Role.GATEWAY
+        || other == Role.WITNESS;
+  }
+
   private static boolean hostsShards(Topology.Node node) {
     return node.role() == Role.STORE || node.role() == Role.LOG_REPLICA;
   }

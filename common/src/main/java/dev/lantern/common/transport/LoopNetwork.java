@@ -24,7 +24,13 @@ import org.slf4j.LoggerFactory;
 final class LoopNetwork implements Network {
   private static final Logger LOG = LoggerFactory.getLogger(LoopNetwork.class);
 
-  private record Handler(Message prototype, BiConsumer<Address, Message> receiver) {}
+  /**
+   * An edge faces the Internet, so its certificate permits only the messages of this package (I5).
+   */
+  private static final String EDGE_PACKAGE = "lantern.v1.edge";
+
+  private record Handler(
+      Message prototype, BiConsumer<Address, Message> receiver, boolean acceptsEdges) {}
 
   private final PeerTransport transport;
   private final Address localAddress;
@@ -89,7 +95,10 @@ final class LoopNetwork implements Network {
     Handler previous =
         handlersByTypeId.put(
             MessageTypes.getTypeId(prototype),
-            new Handler(prototype, (BiConsumer<Address, Message>) handler));
+            new Handler(
+                prototype,
+                (BiConsumer<Address, Message>) handler,
+                prototype.getDescriptorForType().getFile().getPackage().equals(EDGE_PACKAGE)));
     if (previous != null) {
       throw new IllegalStateException(
           localAddress + " already has a handler for " + prototype.getClass().getName());
@@ -147,9 +156,13 @@ final class LoopNetwork implements Network {
   /**
    * A worker loop reaches all workers of a peer over one connection, whose reader passes messages
    * on. A connection for each pair of loops would leave too few messages to share a socket write.
+   * An edge has one all the same, because it measures and avoids each busy loop of a gateway (I4).
    */
   private Address selectReader(Address destination) {
-    if (localAddress.loopIndex() == 0 || destination.loopIndex() == 0) {
+    if (localAddress.loopIndex() == 0
+        || destination.loopIndex() == 0
+        || transport.isEdge(localAddress.node())
+        || transport.isEdge(destination.node())) {
       return destination;
     }
     int workerCount = transport.getWorkerCount(destination.node());
@@ -189,7 +202,7 @@ final class LoopNetwork implements Network {
   void receiveFrame(Address source, int typeId, byte[] payload)
       throws InvalidProtocolBufferException {
     Handler handler = handlersByTypeId.get(typeId);
-    if (handler != null) {
+    if (handler != null && (handler.acceptsEdges() || !transport.isEdge(source.node()))) {
       Message message = handler.prototype().getParserForType().parseFrom(payload);
       FatalErrors.runOrHalt(() -> handler.receiver().accept(source, message));
     }

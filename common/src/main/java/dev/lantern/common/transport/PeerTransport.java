@@ -5,6 +5,7 @@ import dev.lantern.common.OperationException;
 import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Network;
+import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.common.security.Secrets;
 import dev.lantern.common.security.TlsContexts;
@@ -144,6 +145,14 @@ public final class PeerTransport {
         1, peers.getTopology().findNode(peer).map(Topology.Node::workerCount).orElse(1));
   }
 
+  boolean isEdge(String peer) {
+    return peers
+        .getTopology()
+        .findNode(peer)
+        .filter(found -> found.role() == Role.EDGE)
+        .isPresent();
+  }
+
   Dialer getDialer() {
     return dialer;
   }
@@ -177,7 +186,7 @@ public final class PeerTransport {
     List<Topology.Node> nodes = peers.getTopology().getNodes();
     int pingIntervalTicks = Math.max(MIN_PING_INTERVAL_TICKS, nodes.size() / MAX_PINGS_PER_TICK);
     for (Topology.Node peer : nodes) {
-      if (!peer.name().equals(node.name())) {
+      if (!peer.name().equals(node.name()) && ExpectedLinks.arePeers(node.role(), peer.role())) {
         monitorsByPeer
             .computeIfAbsent(
                 peer.name(),

@@ -9,7 +9,9 @@ import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.parameters.ParameterTree;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.payments.merchants.Merchant;
+import dev.lantern.payments.proto.Operation;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +29,7 @@ public final class ApiCall {
 
   private final Merchant merchant;
   private final String pathId;
+  private final int callTag;
   private final Permit permit;
   private final Consumer<MerchantResponse> responder;
   private MerchantRequest.@Nullable Head head;
@@ -42,6 +45,8 @@ public final class ApiCall {
     this.merchant = merchant;
     this.head = head;
     this.pathId = pathId;
+    this.callTag =
+        head.callId() instanceof UUID callId ? (int) callId.getLeastSignificantBits() | 1 : 0;
     this.permit = permit;
     this.responder = responder;
   }
@@ -102,6 +107,15 @@ public final class ApiCall {
    */
   public <T> Consumer<T> guardCallback(Consumer<T> callback) {
     return value -> runGuarded(() -> callback.accept(value));
+  }
+
+  int getCallTag() {
+    return callTag;
+  }
+
+  /** Returns whether an earlier attempt of the same merchant call created {@code operation}. */
+  boolean isCreatorOf(Operation operation) {
+    return callTag != 0 && callTag == operation.getCallTag();
   }
 
   Permit getPermit() {

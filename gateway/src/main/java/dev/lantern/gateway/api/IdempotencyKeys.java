@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.http.MerchantRequest;
 import java.nio.charset.StandardCharsets;
+import java.util.Objects;
 import java.util.UUID;
 
 /** The rules for the Idempotency-Key header. A key is the header's bytes, compared exactly. */
@@ -46,9 +47,14 @@ public final class IdempotencyKeys {
     return key;
   }
 
-  /** Returns the key of a request that is harmless to repeat, or a random key if it has none. */
+  /**
+   * Returns the key of a request that is harmless to repeat. One that has none gets a random key,
+   * which an edge's replays share (I2).
+   */
   static String getOrGenerateKey(MerchantRequest.Head head) {
-    return head.idempotencyKey() == null ? UUID.randomUUID().toString() : requireKey(head);
+    return head.idempotencyKey() == null
+        ? Objects.requireNonNullElseGet(head.callId(), UUID::randomUUID).toString()
+        : requireKey(head);
   }
 
   static ByteString encodeKey(String key) {

@@ -8,6 +8,7 @@ import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.OperationErrors;
 import dev.lantern.payments.client.SubmissionResult;
+import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Rejection;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -34,7 +35,8 @@ record Submission(
       case SubmissionResult.Pending(OperationView view) ->
           createObjectResponse(202, view)
               .addHeader(HttpHeaderNames.RETRY_AFTER, "1")
-              .addHeader(MerchantResponse.SHOULD_RETRY, "true");
+              .addHeader(MerchantResponse.SHOULD_RETRY, "true")
+              .setPendingOperation(describePending(view.getOperation()));
       case SubmissionResult.Rejected(Rejection rejection) ->
           describeRejection(rejection).createResponse();
       case SubmissionResult.Unavailable(SubmissionResult.Reason reason) ->
@@ -50,9 +52,15 @@ record Submission(
             ? createObjectResponse(200, view)
             : error.createResponse(
                 json -> writer.accept(json.writeName(resultType.getLabel()), view));
-    return answer.isReplay()
+    return answer.isReplay() && !call.isCreatorOf(view.getOperation())
         ? response.addHeader(MerchantResponse.IDEMPOTENT_REPLAYED, "true")
         : response.addServerTiming(answer.acquirerMicros());
+  }
+
+  /** A deferred capture or refund can wait for its acquirer for hours. */
+  private MerchantResponse.PendingOperation describePending(Operation operation) {
+    return new MerchantResponse.PendingOperation(
+        operation.getReference(), call.isCreatorOf(operation) && !operation.hasDeferral());
   }
 
   private MerchantResponse createObjectResponse(int status, OperationView view) {

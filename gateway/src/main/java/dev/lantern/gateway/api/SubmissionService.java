@@ -48,6 +48,7 @@ final class SubmissionService {
     ApiCall call = submission.call();
     operation
         .setMerchant(call.getMerchant().number())
+        .setCallTag(call.getCallTag())
         .setIdempotencyKey(IdempotencyKeys.encodeKey(submission.idempotencyKey()))
         .setFingerprint(computeFingerprint(submission));
     call.releaseRequest();

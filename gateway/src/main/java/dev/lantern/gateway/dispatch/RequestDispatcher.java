@@ -10,7 +10,6 @@ import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.replication.cluster.GatewayMode;
 import dev.lantern.replication.cluster.Lease;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -41,8 +40,6 @@ public final class RequestDispatcher implements MerchantHandler {
     void recordResponse(MerchantResponse response, long durationNanos);
   }
 
-  private static final String READINESS_PATH = "/ready";
-  private static final byte[] READY_BODY = "{\"ready\":true}".getBytes(StandardCharsets.UTF_8);
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long HOLD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -125,12 +122,9 @@ public final class RequestDispatcher implements MerchantHandler {
 
   @Override
   public void handleRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
-    if (request.getHead().getPath().equals(READINESS_PATH)) {
-      MerchantResponse response =
-          host.isReady() && api.isLoaded()
-              ? new MerchantResponse(200, READY_BODY)
-              : ApiError.NOT_ACTIVE.createResponse();
-      responder.accept(headers.addHeaders(response, null));
+    if (Readiness.isCheck(request)) {
+      responder.accept(
+          headers.addHeaders(Readiness.createResponse(host.isReady() && api.isLoaded()), null));
     } else {
       requestCount++;
       hasMisdirectedConnections |= isOtherSitePreferred();
@@ -143,6 +137,25 @@ public final class RequestDispatcher implements MerchantHandler {
     MerchantResponse response = ApiError.ofStatus(status, message).createResponse();
     host.recordResponse(response, 0);
     return headers.addHeaders(response, null);
+  }
+
+  /** Returns whether the edges should send their requests here. */
+  public boolean isServing() {
+    return canServe(lease.getValidEpoch()) && host.isReady();
+  }
+
+  /**
+   * Serves or refuses a request from an edge, which does its own holding and can reach both sites.
+   */
+  public void handleEdgeRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
+    requestCount++;
+    Consumer<MerchantResponse> finisher = trackRequest(request, responder);
+    long epoch = lease.getValidEpoch();
+    if (canServe(epoch)) {
+      serveRequest(request, finisher, epoch);
+    } else {
+      finisher.accept(ApiError.NOT_ACTIVE.createResponse());
+    }
   }
 
   /** Returns how many API requests have arrived from merchants, refused ones included. */
@@ -163,22 +176,32 @@ public final class RequestDispatcher implements MerchantHandler {
     return mode == GatewayMode.STANDBY || mode == GatewayMode.OUTGOING;
   }
 
-  private void acceptRequest(
-      MerchantRequest request, Consumer<MerchantResponse> responder, boolean isForwarded) {
+  private boolean canServe(long epoch) {
+    return mode == GatewayMode.SERVING && epoch != Lease.NO_EPOCH && api.isLoaded();
+  }
+
+  /** Counts {@code request} as unanswered until the returned responder runs. */
+  private Consumer<MerchantResponse> trackRequest(
+      MerchantRequest request, Consumer<MerchantResponse> responder) {
     long arrivalNanos = scheduler.getMonotonicNanos();
     String idempotencyKey = request.getHead().idempotencyKey();
     unansweredCount++;
-    Consumer<MerchantResponse> finisher =
-        response -> {
-          unansweredCount--;
-          if (!response.hasHeader(MerchantResponse.LANTERN_SITE)) {
-            host.recordResponse(response, scheduler.getMonotonicNanos() - arrivalNanos);
-          }
-          responder.accept(headers.addHeaders(response, idempotencyKey));
-        };
+    return response -> {
+      unansweredCount--;
+      if (!response.hasHeader(MerchantResponse.LANTERN_SITE)) {
+        host.recordResponse(response, scheduler.getMonotonicNanos() - arrivalNanos);
+      }
+      responder.accept(headers.addHeaders(response, idempotencyKey));
+    };
+  }
+
+  private void acceptRequest(
+      MerchantRequest request, Consumer<MerchantResponse> responder, boolean isForwarded) {
+    Consumer<MerchantResponse> finisher = trackRequest(request, responder);
     long timeoutNanos = isForwarded ? FORWARDED_HOLD_TIMEOUT_NANOS : HOLD_TIMEOUT_NANOS;
     HeldRequests.Entry entry =
-        new HeldRequests.Entry(request, finisher, isForwarded, mode, arrivalNanos + timeoutNanos);
+        new HeldRequests.Entry(
+            request, finisher, isForwarded, mode, scheduler.getMonotonicNanos() + timeoutNanos);
     if (!dispatchRequest(entry) && !heldRequests.holdRequest(entry)) {
       finisher.accept(ApiError.NOT_ACTIVE.createResponse());
     }
@@ -187,7 +210,7 @@ public final class RequestDispatcher implements MerchantHandler {
   /** Returns false if {@code entry} should wait. */
   private boolean dispatchRequest(HeldRequests.Entry entry) {
     long epoch = lease.getValidEpoch();
-    if (mode == GatewayMode.SERVING && epoch != Lease.NO_EPOCH && api.isLoaded()) {
+    if (canServe(epoch)) {
       serveRequest(entry.request(), entry.responder(), epoch);
       return true;
     }

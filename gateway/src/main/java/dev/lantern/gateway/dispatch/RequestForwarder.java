@@ -1,6 +1,5 @@
 package dev.lantern.gateway.dispatch;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import dev.lantern.common.rpc.Rpc;
@@ -18,11 +17,9 @@ import dev.lantern.gateway.proto.ForwardResponse;
 import dev.lantern.gateway.proto.ForwardedContent;
 import dev.lantern.gateway.proto.ForwardingProbe;
 import dev.lantern.gateway.proto.ForwardingProbeResponse;
-import io.netty.util.AsciiString;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -92,10 +89,10 @@ public final class RequestForwarder {
     nextDestinationIndex = (nextDestinationIndex + 1) % liveDestinations.size();
     rpc.call(
         liveDestinations.get(nextDestinationIndex),
-        encodeRequest(request),
+        encryptRequest(request),
         ForwardResponse.getDefaultInstance(),
         FORWARD_TIMEOUT_NANOS,
-        response -> finisher.accept(decodeResponse(response)),
+        response -> finisher.accept(ForwardingCodec.decodeResponse(response)),
         () -> finisher.accept(ApiError.UNAVAILABLE.createResponse()));
     return true;
   }
@@ -129,54 +126,16 @@ public final class RequestForwarder {
       content = ForwardedContent.parseFrom(cipher.decryptBytes(message.getEncryptedContent()));
     } catch (GeneralSecurityException | InvalidProtocolBufferException e) {
       // A new card key has not reached this gateway yet.
-      responder.accept(encodeResponse(ApiError.UNAVAILABLE.createResponse()));
+      responder.accept(ForwardingCodec.encodeResponse(ApiError.UNAVAILABLE.createResponse()));
       return;
     }
-    MerchantRequest.Head head =
-        new MerchantRequest.Head(
-            content.getMethod(),
-            content.getTarget(),
-            content.hasAuthorization() ? content.getAuthorization() : null,
-            content.hasIdempotencyKey() ? content.getIdempotencyKey() : null,
-            content.hasContentType() ? content.getContentType() : null,
-            content.hasStripeVersion() ? content.getStripeVersion() : null);
     receiver.accept(
-        new MerchantRequest(head, content.getBody().toByteArray()),
-        response -> responder.accept(encodeResponse(response)));
+        ForwardingCodec.decodeRequest(content),
+        response -> responder.accept(ForwardingCodec.encodeResponse(response)));
   }
 
-  private ForwardRequest encodeRequest(MerchantRequest request) {
-    MerchantRequest.Head head = request.getHead();
-    ForwardedContent.Builder content =
-        ForwardedContent.newBuilder()
-            .setMethod(head.method())
-            .setTarget(head.target())
-            .setBody(ByteString.copyFrom(request.getBody()));
-    Optional.ofNullable(head.authorization()).ifPresent(content::setAuthorization);
-    Optional.ofNullable(head.idempotencyKey()).ifPresent(content::setIdempotencyKey);
-    Optional.ofNullable(head.contentType()).ifPresent(content::setContentType);
-    Optional.ofNullable(head.stripeVersion()).ifPresent(content::setStripeVersion);
-    return ForwardRequest.newBuilder()
-        .setEncryptedContent(cipher.encryptBytes(content.build().toByteArray()))
-        .build();
-  }
-
-  private static ForwardResponse encodeResponse(MerchantResponse response) {
-    ForwardResponse.Builder message =
-        ForwardResponse.newBuilder()
-            .setStatus(response.getStatus())
-            .setBody(ByteString.copyFrom(response.getBody()));
-    for (AsciiString text : response.getHeaderNamesAndValues()) {
-      message.addHeaderNamesAndValues(ByteString.copyFrom(text.toByteArray()));
-    }
-    return message.build();
-  }
-
-  private static MerchantResponse decodeResponse(ForwardResponse message) {
-    List<AsciiString> headers = new ArrayList<>();
-    for (ByteString text : message.getHeaderNamesAndValuesList()) {
-      headers.add(new AsciiString(text.toByteArray(), false));
-    }
-    return new MerchantResponse(message.getStatus(), message.getBody().toByteArray(), headers);
+  private ForwardRequest encryptRequest(MerchantRequest request) {
+    byte[] content = ForwardingCodec.encodeRequest(request).build().toByteArray();
+    return ForwardRequest.newBuilder().setEncryptedContent(cipher.encryptBytes(content)).build();
   }
 }

@@ -62,7 +62,8 @@ final class Exchange {
   MerchantRequest startProcessing() {
     PartialRequest received = getRequest();
     enterPhase(Phase.PROCESSING, 0);
-    return new MerchantRequest(received.head(), received.body().takeBody());
+    return new MerchantRequest(
+        received.head(), received.body().takeBody(), () -> phase == Phase.FINISHED);
   }
 
   /**

@@ -141,13 +141,11 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   private void startRequest(HttpRequest request) {
     List<String> keys = request.headers().getAll(MerchantResponse.IDEMPOTENCY_KEY);
     MerchantRequest.Head head =
-        new MerchantRequest.Head(
+        MerchantRequest.Head.readHead(
             request.method().name(),
             request.uri(),
-            request.headers().get(HttpHeaderNames.AUTHORIZATION),
             keys.isEmpty() ? null : keys.getFirst(),
-            request.headers().get(HttpHeaderNames.CONTENT_TYPE),
-            request.headers().get(MerchantRequest.STRIPE_VERSION));
+            request.headers()::get);
     exchange = new Exchange(head, budget, System.nanoTime());
     isReceivingHead = false;
     isKeepAlive &=

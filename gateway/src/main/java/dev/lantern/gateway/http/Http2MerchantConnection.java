@@ -3,7 +3,6 @@ package dev.lantern.gateway.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Connection;
@@ -192,13 +191,11 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
   private void startRequest(Http2Stream stream, Http2Headers headers, boolean isComplete) {
     Iterator<CharSequence> keys = headers.valueIterator(MerchantResponse.IDEMPOTENCY_KEY);
     MerchantRequest.Head head =
-        new MerchantRequest.Head(
+        MerchantRequest.Head.readHead(
             Objects.toString(headers.method(), ""),
             Objects.toString(headers.path(), ""),
-            Objects.toString(headers.get(HttpHeaderNames.AUTHORIZATION), null),
             keys.hasNext() ? keys.next().toString() : null,
-            Objects.toString(headers.get(HttpHeaderNames.CONTENT_TYPE), null),
-            Objects.toString(headers.get(MerchantRequest.STRIPE_VERSION), null));
+            headers::get);
     Exchange exchange = new Exchange(head, budget, System.nanoTime());
     stream.setProperty(exchangeKey, exchange);
     transferringCount++;

@@ -1,6 +1,11 @@
 package dev.lantern.gateway.http;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A complete request, independent of the HTTP version. It holds secrets: never log it. */
@@ -8,13 +13,18 @@ public final class MerchantRequest {
   static final AsciiString STRIPE_VERSION = AsciiString.cached("stripe-version");
   static final AsciiString STRIPE_ACCOUNT = AsciiString.cached("stripe-account");
 
+  static final AsciiString PREFER = AsciiString.cached("prefer");
+
   private final Head head;
+  private final BooleanSupplier isAbandoned;
   private final byte[] body;
 
   /**
    * The request line and the headers that the API reads, decoded as ISO 8859-1.
    *
    * @param target the path and query, still percent-encoded
+   * @param preference the Prefer header, which only an edge reads
+   * @param callId what an edge gives to every attempt of one merchant call
    */
   public record Head(
       String method,
@@ -22,7 +32,37 @@ public final class MerchantRequest {
       @Nullable String authorization,
       @Nullable String idempotencyKey,
       @Nullable String contentType,
-      @Nullable String stripeVersion) {
+      @Nullable String stripeVersion,
+      @Nullable String preference,
+      @Nullable UUID callId) {
+    /** Creates the head of a request that has no Prefer header and came through no edge. */
+    public Head(
+        String method,
+        String target,
+        @Nullable String authorization,
+        @Nullable String idempotencyKey,
+        @Nullable String contentType,
+        @Nullable String stripeVersion) {
+      this(method, target, authorization, idempotencyKey, contentType, stripeVersion, null, null);
+    }
+
+    /** Reads the headers other than the key with {@code headers}, which returns null for none. */
+    static Head readHead(
+        String method,
+        String target,
+        @Nullable String idempotencyKey,
+        Function<AsciiString, @Nullable CharSequence> headers) {
+      return new Head(
+          method,
+          target,
+          Objects.toString(headers.apply(HttpHeaderNames.AUTHORIZATION), null),
+          idempotencyKey,
+          Objects.toString(headers.apply(HttpHeaderNames.CONTENT_TYPE), null),
+          Objects.toString(headers.apply(STRIPE_VERSION), null),
+          Objects.toString(headers.apply(PREFER), null),
+          null);
+    }
+
     /** Returns {@code target} without its query. */
     public String getPath() {
       int queryIndex = target.indexOf('?');
@@ -46,7 +86,8 @@ public final class MerchantRequest {
           + getLength(authorization)
           + getLength(idempotencyKey)
           + getLength(contentType)
-          + getLength(stripeVersion);
+          + getLength(stripeVersion)
+          + getLength(preference);
     }
 
     private static int getLength(@Nullable String header) {
@@ -55,8 +96,18 @@ public final class MerchantRequest {
   }
 
   public MerchantRequest(Head head, byte[] body) {
+    this(head, body, () -> false);
+  }
+
+  public MerchantRequest(Head head, byte[] body, BooleanSupplier isAbandoned) {
     this.head = head;
     this.body = body;
+    this.isAbandoned = isAbandoned;
+  }
+
+  /** Returns whether the merchant has closed the request's connection or stream. */
+  public boolean isAbandoned() {
+    return isAbandoned.getAsBoolean();
   }
 
   public Head getHead() {

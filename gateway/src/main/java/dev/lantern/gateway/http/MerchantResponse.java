@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A response with a JSON body, independent of the HTTP version. */
 public final class MerchantResponse {
@@ -16,10 +17,19 @@ public final class MerchantResponse {
   public static final AsciiString SERVER_TIMING = AsciiString.cached("server-timing");
   public static final AsciiString SHOULD_RETRY = AsciiString.cached("stripe-should-retry");
 
+  /**
+   * What a 202 is about, for an edge.
+   *
+   * @param isAwaited whether this call submitted the operation, and a decision is to be expected
+   *     soon
+   */
+  public record PendingOperation(long reference, boolean isAwaited) {}
+
   private final int status;
   private final byte[] body;
   private final List<AsciiString> headerNamesAndValues;
   private long acquirerMicros;
+  private @Nullable PendingOperation pendingOperation;
 
   /** Creates a response that has only a Content-Type header. */
   public MerchantResponse(int status, byte[] body) {
@@ -45,6 +55,15 @@ public final class MerchantResponse {
   public MerchantResponse addServerTiming(long micros) {
     acquirerMicros = micros;
     return addHeader(SERVER_TIMING, "acquirer;dur=" + micros / 1_000 + "." + micros % 1_000 / 100);
+  }
+
+  public MerchantResponse setPendingOperation(PendingOperation operation) {
+    pendingOperation = operation;
+    return this;
+  }
+
+  public @Nullable PendingOperation getPendingOperation() {
+    return pendingOperation;
   }
 
   public long getAcquirerMicros() {

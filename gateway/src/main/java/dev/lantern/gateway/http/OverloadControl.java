@@ -2,6 +2,23 @@ package dev.lantern.gateway.http;
 
 /** Admission control, as the connections of one event loop see it. Called only on that loop. */
 public interface OverloadControl {
+  /** For a loop that admits every request. */
+  OverloadControl NONE =
+      new OverloadControl() {
+        @Override
+        public long getRequestCount() {
+          return 0;
+        }
+
+        @Override
+        public long getRefusalCount() {
+          return 0;
+        }
+
+        @Override
+        public void recordReadBacklog(long durationNanos) {}
+      };
+
   /** Returns the number of admission decisions so far. */
   long getRequestCount();
 

@@ -15,6 +15,8 @@ import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
+import dev.lantern.payments.proto.WatchOperation;
+import dev.lantern.payments.proto.WatchOperationResponse;
 import dev.lantern.replication.shard.ShardClient;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,7 @@ import java.util.stream.Stream;
  */
 public final class PaymentQueries {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long WATCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final ShardClient shardClient;
   private final int paymentShardCount;
@@ -40,6 +43,22 @@ public final class PaymentQueries {
   public PaymentQueries(ShardClient shardClient, Topology topology) {
     this.shardClient = shardClient;
     this.paymentShardCount = topology.getPaymentShardCount();
+  }
+
+  /** Runs {@code onOver} when the operation is no longer pending, or after half a minute. */
+  public void watchOperation(long reference, Runnable onOver) {
+    int shard = References.getShard(reference);
+    if (shard < 1 || shard > paymentShardCount) {
+      onOver.run();
+      return;
+    }
+    shardClient.call(
+        shard,
+        WatchOperation.newBuilder().setReference(reference).build(),
+        WatchOperationResponse.getDefaultInstance(),
+        WATCH_TIMEOUT_NANOS,
+        _ -> onOver.run(),
+        onOver);
   }
 
   /** Finds an operation. A query with a merchant other than 0 finds only that merchant's. */

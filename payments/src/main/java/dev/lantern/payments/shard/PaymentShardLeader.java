@@ -18,11 +18,13 @@ import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.GetBalance;
 import dev.lantern.payments.proto.GetShardStatistics;
 import dev.lantern.payments.proto.ListOperations;
+import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.ReadEvents;
 import dev.lantern.payments.proto.ReadOperations;
 import dev.lantern.payments.proto.RecordOutcome;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.proto.StartAudit;
+import dev.lantern.payments.proto.WatchOperation;
 import dev.lantern.payments.webhook.proto.PollWebhookWork;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.shard.Leadership;
@@ -46,6 +48,7 @@ final class PaymentShardLeader implements ShardLeader {
   private final SettlementLeader settlement;
   private final InDoubtTracker inDoubtTracker;
   private final OutcomeService outcomes;
+  private final DecisionWatchers watchers;
   private final AuthorizationExpirer expirer;
   private final AcquirerUsageTracker usageTracker;
   private Cancellable sweepTimer;
@@ -77,12 +80,14 @@ final class PaymentShardLeader implements ShardLeader {
             topology.getPaymentShardCount());
     this.outcomes =
         new OutcomeService(state.getOperations(), leadership, proposer, inDoubtTracker, intents);
+    this.watchers = new DecisionWatchers(state.getOperations());
     this.expirer = new AuthorizationExpirer(scheduler, state, leadership, proposer);
     this.usageTracker = new AcquirerUsageTracker(state, environment);
     this.sweepTimer = scheduler.schedule(0, this::sweepOperations);
     leadership.registerHandler(BeginIntent.getDefaultInstance(), intents::handleBeginIntent);
     leadership.registerHandler(RecordOutcome.getDefaultInstance(), outcomes::handleRecordOutcome);
     leadership.registerHandler(AbandonAttempt.getDefaultInstance(), outcomes::handleAbandonAttempt);
+    leadership.registerHandler(WatchOperation.getDefaultInstance(), watchers::handleWatch);
     leadership.registerHandler(StartAudit.getDefaultInstance(), this::handleStartAudit);
     leadership.registerHandler(PollWebhookWork.getDefaultInstance(), this::handleWebhookPoll);
     registerQueries(new QueryService(state, leadership, inDoubtTracker));
@@ -116,7 +121,11 @@ final class PaymentShardLeader implements ShardLeader {
   /** Applies this term's oldest proposal, which is already decoded, and runs its callback. */
   void applyNextProposal(long journalIndex, long epoch) {
     Proposer.Proposal proposal = proposer.takeProposal();
-    proposal.callback().handleApplied(state.applyCommand(journalIndex, epoch, proposal.command()));
+    Operation operation = state.applyCommand(journalIndex, epoch, proposal.command());
+    proposal.callback().handleApplied(operation);
+    if (operation != null) {
+      watchers.notifyIfDecided(operation.getReference());
+    }
   }
 
   void stop() {
@@ -203,6 +212,7 @@ final class PaymentShardLeader implements ShardLeader {
           ShardCommand.newBuilder().setSkippedSequenceCount(count), unused -> {});
     }
     inDoubtTracker.sweepOperations(scheduler.getMonotonicNanos());
+    watchers.sweepWatchers();
     usageTracker.publishUsage();
   }
 }

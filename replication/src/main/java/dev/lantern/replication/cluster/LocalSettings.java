@@ -19,7 +19,7 @@ public final class LocalSettings {
       Topology topology, List<AcquirerProfile> acquirers) {
     NodeSettings.Builder settings = NodeSettings.newBuilder();
     topology.getNodes().stream()
-        .filter(node -> node.role() != Role.WITNESS)
+        .filter(node -> node.role() != Role.WITNESS && node.role() != Role.EDGE)
         .forEach(node -> settings.putWorkerCounts(node.name(), node.workerCount()));
     for (AcquirerProfile profile : acquirers) {
       AcquirerProfile.Connection connection = profile.connection();

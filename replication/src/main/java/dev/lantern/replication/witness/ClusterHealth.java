@@ -4,8 +4,10 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.EdgeReport;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.WitnessObservation;
+import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -100,9 +102,10 @@ final class ClusterHealth {
   }
 
   /**
-   * Returns false if two witnesses' probes of {@code site} fail and merchant requests stay away.
-   * Arriving requests tell an overloaded site from one that is cut off, unless nearly all go to the
-   * other site: a few clients may bypass a failed load balancer.
+   * Returns false if the edges cannot reach {@code site}, or if two witnesses' probes of {@code
+   * site} fail and merchant requests stay away. Arriving requests tell an overloaded site from one
+   * that is cut off, unless nearly all go to the other site: a few clients may bypass a failed load
+   * balancer.
    */
   boolean isIngressReachable(Location site) {
     long failedProbeCount =
@@ -110,7 +113,24 @@ final class ClusterHealth {
             .filter(this::isFresh)
             .filter(it -> it.message().getUnreachableSitesList().contains(site.getLabel()))
             .count();
-    return failedProbeCount < 2 || (receivesRequests(site) && !isTrafficDiverted(site));
+    return !isCutOffFromEdges(site)
+        && (failedProbeCount < 2 || (receivesRequests(site) && !isTrafficDiverted(site)));
+  }
+
+  /** Returns whether more than half of the running edges reach no gateway of {@code site} (I6). */
+  private boolean isCutOffFromEdges(Location site) {
+    List<String> gateways =
+        topology.getNodes(Role.GATEWAY, site).stream().map(Topology.Node::name).toList();
+    List<EdgeReport> reports =
+        topology.getNodes(Role.EDGE).stream()
+            .filter(edge -> getProcessCondition(edge.name()) != NodeCondition.FAILED)
+            .map(edge -> getNode(edge.name()).getReport().getEdge())
+            .toList();
+    long cutOffCount =
+        reports.stream()
+            .filter(report -> Collections.disjoint(report.getReachableGatewaysList(), gateways))
+            .count();
+    return 2 * cutOffCount > reports.size();
   }
 
   private boolean isTrafficDiverted(Location site) {

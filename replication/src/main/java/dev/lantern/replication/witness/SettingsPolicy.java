@@ -52,7 +52,8 @@ final class SettingsPolicy {
   void updateSettings(ClusterView.Builder next) {
     List<Voter> voters = new ArrayList<>();
     for (Topology.Node node : topology.getNodes()) {
-      if (health.getProcessCondition(node.name()) != NodeCondition.FAILED) {
+      if (node.role() != Role.EDGE
+          && health.getProcessCondition(node.name()) != NodeCondition.FAILED) {
         Ballot ballot = ballotsByNode.get(node.name());
         if (ballot == null
             || ballot.incarnation() != health.getNode(node.name()).getReport().getIncarnation()) {
@@ -96,7 +97,8 @@ final class SettingsPolicy {
 
   private void updateWorkerCounts(
       ClusterSettings.Builder settings, List<Voter> voters, String activeSite) {
-    Electorate nodes = createElectorate(voters, role -> role != Role.WITNESS, activeSite);
+    Electorate nodes =
+        createElectorate(voters, role -> role != Role.WITNESS && role != Role.EDGE, activeSite);
     Map<String, Integer> counts = new TreeMap<>();
     for (Topology.Node node : topology.getNodes()) {
       String name = node.name();

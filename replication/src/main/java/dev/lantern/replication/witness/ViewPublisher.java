@@ -44,7 +44,7 @@ final class ViewPublisher {
     if (isLeader) {
       ViewUpdate update = createUpdate(previousView.getRevision());
       for (Topology.Node node : topology.getNodes()) {
-        if (node.role() != Role.WITNESS) {
+        if (node.role() != Role.WITNESS && node.role() != Role.EDGE) {
           network.send(Address.ofControlLoop(node.name()), update);
         }
       }

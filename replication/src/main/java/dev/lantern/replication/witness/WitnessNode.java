@@ -11,6 +11,7 @@ import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.consensus.WitnessDisk;
 import dev.lantern.replication.consensus.WitnessGroup;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.EdgeReport;
 import dev.lantern.replication.proto.MembershipChange;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.NodeReportResponse;
@@ -90,6 +91,7 @@ public final class WitnessNode {
     this.group = new WitnessGroup(scheduler, network, peers, disk, this::handleCommit);
     this.lastTickNanos = scheduler.getMonotonicNanos();
     network.register(NodeReport.getDefaultInstance(), this::handleReport);
+    network.register(EdgeReport.getDefaultInstance(), this::handleEdgeReport);
     network.register(MembershipChange.getDefaultInstance(), this::handleChange);
     network.register(WitnessObservation.getDefaultInstance(), this::handleObservation);
     scheduler.schedulePeriodically(
@@ -213,6 +215,22 @@ public final class WitnessNode {
           source, response.toBuilder().setAgreedTimeMillis(clocks.getAgreedMillis()).build());
       publisher.repairNode(report);
       relayToLeader(report);
+    }
+  }
+
+  /**
+   * Only health reads an edge's report, so an edge has no say in leases, clocks or settings (I1).
+   */
+  private void handleEdgeReport(Address source, EdgeReport report) {
+    if (topology.findNode(source.node()).filter(node -> node.role() == Role.EDGE).isPresent()) {
+      health.recordReport(
+          NodeReport.newBuilder()
+              .setNode(source.node())
+              .setIncarnation(report.getIncarnation())
+              .setSentNanos(report.getSentNanos())
+              .setFormatVersion(report.getFormatVersion())
+              .setEdge(report)
+              .build());
     }
   }
 

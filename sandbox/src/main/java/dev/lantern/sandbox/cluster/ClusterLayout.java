@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Names, addresses and ports, as a pure function of the settings.
@@ -35,12 +36,15 @@ final class ClusterLayout {
   private static final int WITNESS_COUNT = 3;
 
   // Offsets from the base port, on 127.0.0.1.
-  private static final int EDGE_PORT = 0;
+  private static final int GLOBAL_PORT = 0;
   private static final int FIRST_SITE_PORT = 1;
   private static final int NETWORK_CONTROL_PORT = 3;
   private static final int ACQUIRER_CONTROL_PORT = 4;
   private static final int FIRST_ACQUIRER_PORT = 10;
   private static final int FIRST_PROXIED_ACQUIRER_PORT = 20;
+  private static final int FIRST_EDGE_PORT = 34;
+  private static final int FIRST_PROXIED_EDGE_PORT =
+      FIRST_EDGE_PORT + ClusterSettings.MAX_EDGE_COUNT;
   private static final int FIRST_PROXIED_GATEWAY_PORT = 50;
 
   // Offsets from the base port, on each node's own address.
@@ -66,6 +70,11 @@ final class ClusterLayout {
         Location.THIRD,
         settings.logReplicaCount(),
         Math.ceilDiv(settings.storeWorkerCount(), 2));
+    addNodes(
+        Role.EDGE,
+        Location.THIRD,
+        settings.edgeCount(),
+        Math.ceilDiv(settings.gatewayWorkerCount(), 2));
   }
 
   List<NodeConfiguration> getNodes() {
@@ -76,8 +85,8 @@ final class ClusterLayout {
     return new Secrets(directory.getSecretsDirectory()).getCaCertificateFile();
   }
 
-  Endpoint getEdgeEndpoint() {
-    return getLocalEndpoint(EDGE_PORT);
+  Endpoint getGlobalEndpoint() {
+    return getLocalEndpoint(GLOBAL_PORT);
   }
 
   Endpoint getSiteEndpoint(Location site) {
@@ -92,6 +101,13 @@ final class ClusterLayout {
             output.accept(merchant.advertised());
           }
         })
+        .toList();
+  }
+
+  /** Returns the edges' own ports, which no stand-in relays. */
+  List<Endpoint> getEdgeEndpoints() {
+    return IntStream.range(0, settings.edgeCount())
+        .mapToObj(index -> getLocalEndpoint(FIRST_EDGE_PORT + index))
         .toList();
   }
 
@@ -150,15 +166,15 @@ final class ClusterLayout {
       hostsByAddress.put(node.peer().listen().host(), host);
       routes.add(createRoute(node.peer(), host));
       if (node.merchant() instanceof ServiceAddress merchant) {
-        routes.add(
-            createRoute(merchant, new Host(node.name(), Host.Kind.MERCHANT_API, node.location())));
+        Host.Kind kind = node.role() == Role.EDGE ? Host.Kind.EDGE_API : Host.Kind.MERCHANT_API;
+        routes.add(createRoute(merchant, new Host(node.name(), kind, node.location())));
       }
     }
     for (String acquirer : SimulatedAcquirers.NAMES) {
       Host host = new Host("acquirer-" + acquirer, Host.Kind.ACQUIRER, null);
       routes.add(createRoute(getAcquirerAddress(acquirer), host));
     }
-    List<Balancer> balancers = new ArrayList<>(List.of(new Balancer(getEdgeEndpoint(), null)));
+    List<Balancer> balancers = new ArrayList<>(List.of(new Balancer(getGlobalEndpoint(), null)));
     SITES.forEach(site -> balancers.add(new Balancer(getSiteEndpoint(site), site)));
     return new NetworkConfiguration(
         settings.siteLatencyMs(),
@@ -191,6 +207,11 @@ final class ClusterLayout {
             new ServiceAddress(
                 getEndpoint(host, MERCHANT_PORT),
                 getLocalEndpoint(FIRST_PROXIED_GATEWAY_PORT + gatewayIndex));
+      } else if (role == Role.EDGE) {
+        merchant =
+            new ServiceAddress(
+                getEdgeEndpoints().get(number - 1),
+                getLocalEndpoint(FIRST_PROXIED_EDGE_PORT + number - 1));
       }
       nodes.add(
           new NodeConfiguration(

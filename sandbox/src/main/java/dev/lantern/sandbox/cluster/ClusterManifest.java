@@ -7,11 +7,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The content of {@code cluster.json}: what a client or a test needs to know about a sandbox.
  *
- * @param url the edge
+ * @param url the load balancer in front of the edges
+ * @param edgeUrls the edges themselves, as DNS would list them
  * @param standIns the processes that are not part of the product
  */
 public record ClusterManifest(
     String url,
+    List<String> edgeUrls,
     String caCertificate,
     String merchantsFile,
     Map<String, Site> sites,

@@ -3,6 +3,8 @@ package dev.lantern.sandbox.cluster;
 import static dev.lantern.common.config.ConfigurationChecks.require;
 import static dev.lantern.common.config.ConfigurationChecks.requireRange;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.sun.management.OperatingSystemMXBean;
 import dev.lantern.common.config.ClusterConfiguration;
 import java.lang.management.ManagementFactory;
@@ -28,7 +30,11 @@ public record ClusterSettings(
     boolean acquirerAgeLimit,
     int acquirerCutoffSeconds,
     boolean machineFaults,
-    boolean directLinks) {
+    boolean directLinks,
+    // A directory of release 0.1.0 has no such setting, and so no edge.
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int edgeCount) {
+  static final int MAX_EDGE_COUNT = 8;
+
   private static final int MAX_NODES_PER_GROUP = 100;
 
   /** With fewer cores, the optimizing compilers of 17 JVMs starve the event loops for minutes. */
@@ -41,6 +47,7 @@ public record ClusterSettings(
     requireRange("--gateways-per-site", gatewaysPerSite, 1, MAX_NODES_PER_GROUP);
     requireRange("--stores-per-site", storesPerSite, 1, MAX_NODES_PER_GROUP);
     requireRange("--log-replicas", logReplicaCount, 1, MAX_NODES_PER_GROUP);
+    requireRange("--edges", edgeCount, 0, MAX_EDGE_COUNT);
     requireRange("--shards", shardCount, 1, ClusterConfiguration.MAX_PAYMENT_SHARD_COUNT);
     requireRange("--replicas-per-site", replicasPerSite, 1, Math.min(3, storesPerSite));
     requireRange("--gateway-workers", gatewayWorkerCount, 1, 64);
@@ -83,6 +90,7 @@ public record ClusterSettings(
         /* machineFaults= */ false,
         // Off because three of the cuts need the proxy on every link. Turn it on to measure the
         // product without that hop; journal/stand-in-cost.md has the gain.
-        /* directLinks= */ false);
+        /* directLinks= */ false,
+        /* edgeCount= */ 0);
   }
 }

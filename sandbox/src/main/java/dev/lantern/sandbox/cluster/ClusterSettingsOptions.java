@@ -14,7 +14,7 @@ public final class ClusterSettingsOptions {
   @Option(
       names = "--base-port",
       paramLabel = "P",
-      description = "The first of fewer than 500 ports; the edge listens on it. Default: 8443.")
+      description = "The first of fewer than 500 ports; merchants connect to it. Default: 8443.")
   private @Nullable Integer basePort;
 
   @Option(
@@ -29,6 +29,12 @@ public final class ClusterSettingsOptions {
       description =
           "One-way delay between the sites; half of it to the third location. Default: 30.")
   private @Nullable Double siteLatencyMs;
+
+  @Option(
+      names = "--edges",
+      paramLabel = "N",
+      description = "With 0, merchants' connections end at the gateways. Default: 0.")
+  private @Nullable Integer edgeCount;
 
   @Option(names = "--gateways-per-site", paramLabel = "N", description = "Default: 2.")
   private @Nullable Integer gatewaysPerSite;
@@ -61,7 +67,8 @@ public final class ClusterSettingsOptions {
   @Option(
       names = "--gateway-workers",
       paramLabel = "N",
-      description = "Worker loops of a gateway. Default: from the core count.")
+      description =
+          "Worker loops of a gateway; an edge has half as many. Default: from the core count.")
   private @Nullable Integer gatewayWorkerCount;
 
   @Option(
@@ -74,13 +81,13 @@ public final class ClusterSettingsOptions {
       names = "--stand-in-threads",
       paramLabel = "N",
       description =
-          "Event loops of the link proxy, the edge and the simulators. Default: from the core count.")
+          "Event loops of the link proxy, the load balancers and the simulators. Default: from the core count.")
   private @Nullable Integer standInThreadCount;
 
   @Option(
       names = "--gateway-heap-mb",
       paramLabel = "MB",
-      description = "Maximum heap of a gateway. Default: from the memory size.")
+      description = "Maximum heap of a gateway or an edge. Default: from the memory size.")
   private @Nullable Integer gatewayHeapMb;
 
   @Option(
@@ -191,7 +198,8 @@ public final class ClusterSettingsOptions {
           requireNonNullElse(acquirerAgeLimit, base.acquirerAgeLimit()),
           requireNonNullElse(acquirerCutoffSeconds, base.acquirerCutoffSeconds()),
           requireNonNullElse(machineFaults, base.machineFaults()),
-          requireNonNullElse(directLinks, base.directLinks()));
+          requireNonNullElse(directLinks, base.directLinks()),
+          requireNonNullElse(edgeCount, base.edgeCount()));
     } catch (IllegalArgumentException e) {
       throw new OperationException(String.valueOf(e.getMessage()));
     }

@@ -129,7 +129,8 @@ final class ProcessTable {
               layout.getGatewayEndpoints(site).stream().map(ClusterLayout::formatUrl).toList()));
     }
     return new ClusterManifest(
-        ClusterLayout.formatUrl(layout.getEdgeEndpoint()),
+        ClusterLayout.formatUrl(layout.getGlobalEndpoint()),
+        layout.getEdgeEndpoints().stream().map(ClusterLayout::formatUrl).toList(),
         layout.getCaCertificateFile().toString(),
         directory.getMerchantsFile().toString(),
         sites,
@@ -170,7 +171,7 @@ final class ProcessTable {
   private ManagedProcess createNode(NodeConfiguration node) {
     List<String> javaOptions =
         switch (node.role()) {
-          case GATEWAY -> createHeapOptions(settings.gatewayHeapMb());
+          case GATEWAY, EDGE -> createHeapOptions(settings.gatewayHeapMb());
           case STORE -> createHeapOptions(settings.storeHeapMb());
           case LOG_REPLICA -> List.of("-Xmx" + Math.max(128, settings.storeHeapMb() / 2) + "m");
           case WITNESS -> List.of();

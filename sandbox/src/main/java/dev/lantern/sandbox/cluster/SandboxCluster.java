@@ -183,7 +183,8 @@ public final class SandboxCluster {
           READY_TIMEOUT,
           () -> {
             processes.getAll().forEach(ManagedProcess::requireAlive);
-            return !findReadySite(probe).isEmpty();
+            return !findReadySite(probe).isEmpty()
+                && layout.getEdgeEndpoints().stream().allMatch(probe::isReady);
           });
     }
   }

@@ -4,7 +4,7 @@ import dev.lantern.sandbox.network.NetworkConfiguration.Route;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** One gateway as the load balancers see it. Usable from any thread. */
+/** One edge or gateway as the load balancers see it. Usable from any thread. */
 final class Backend {
   /** The result of the last health check, from worst to best. */
   enum Health {
@@ -18,7 +18,7 @@ final class Backend {
 
   /** Which kind of load balancer forwarded a connection. */
   enum Origin {
-    EDGE,
+    GLOBAL,
     SITE
   }
 
@@ -58,7 +58,7 @@ final class Backend {
 
   /**
    * Closes the connections of one kind of load balancer. A site's load balancer is behind the
-   * site's ingress link, so its close does not cross a cut; the edge's always arrives.
+   * site's ingress link, so its close does not cross a cut; the global one's always arrives.
    */
   void closeConnections(Origin origin) {
     originsByRelay.forEach((relay, relayOrigin) -> {

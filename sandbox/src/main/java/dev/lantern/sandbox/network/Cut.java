@@ -69,7 +69,9 @@ public record Cut(Type type, String target, String peer, Direction direction, Re
       case WITNESS -> inside.isInSite(target) && outside.kind() == Kind.WITNESS;
       case SITES -> inside.location() == Location.A && outside.location() == Location.B;
       case ACQUIRERS -> inside.isInSite(target) && outside.kind() == Kind.ACQUIRER;
-      case INGRESS -> inside.isInSite(target) && inside.kind() == Kind.MERCHANT_API;
+      case INGRESS ->
+          inside.isInSite(target)
+              && (inside.kind() == Kind.MERCHANT_API || outside.kind() == Kind.EDGE);
       case NODE -> inside.name().equals(target);
       case LINK ->
           inside.name().equals(target)

@@ -12,13 +12,15 @@ public record Host(String name, Kind kind, @Nullable Location location) {
   /** The source of every connection that does not come from a node's address. */
   static final Host MERCHANT = new Host("merchant", Kind.MERCHANT, null);
 
-  /** What a cut can select. A gateway's merchant port is a host of its own. */
+  /** What a cut can select. The merchant port of a gateway or an edge is a host of its own. */
   public enum Kind {
     GATEWAY,
     MERCHANT_API,
     STORE,
     WITNESS,
     LOG_REPLICA,
+    EDGE,
+    EDGE_API,
     ACQUIRER,
     MERCHANT
   }

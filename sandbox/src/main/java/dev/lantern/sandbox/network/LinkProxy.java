@@ -51,7 +51,8 @@ final class LinkProxy implements AutoCloseable {
     this.conditions = new LinkConditions(configuration.siteLatencyMs());
     int threadCount = configuration.threadCount();
     this.linkLoops = createLoops("link", threadCount, MAX_POLL_PERIOD);
-    this.merchantLoops = createLoops("edge", Math.ceilDiv(threadCount, 2), MAX_POLL_PERIOD);
+    this.merchantLoops =
+        createLoops("merchant-link", Math.ceilDiv(threadCount, 2), MAX_POLL_PERIOD);
     this.acquirerLoop = createLoops("acquirer-link", 1, MAX_ACQUIRER_POLL_PERIOD);
   }
 
@@ -60,7 +61,7 @@ final class LinkProxy implements AutoCloseable {
     for (Route route : configuration.routes()) {
       EventLoopGroup loops =
           switch (route.host().kind()) {
-            case MERCHANT_API -> merchantLoops;
+            case MERCHANT_API, EDGE_API, EDGE -> merchantLoops;
             case ACQUIRER -> acquirerLoop;
             default -> linkLoops;
           };

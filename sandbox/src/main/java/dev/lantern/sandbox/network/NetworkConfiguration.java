@@ -7,7 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The input of the process that holds the link proxy and the edge.
+ * The input of the process that holds the link proxy and the load balancers.
  *
  * @param siteLatencyMs the one-way delay between the sites; the third location is half as far
  * @param threadCount event loops for the links; merchant connections get half as many
@@ -29,7 +29,7 @@ public record NetworkConfiguration(
   /**
    * A load balancer over the merchant API routes.
    *
-   * @param site the only site that it serves, or null for the global edge
+   * @param site the only site that it serves, or null for the global load balancer
    */
   public record Balancer(Endpoint listen, @Nullable Location site) {}
 }

@@ -27,7 +27,7 @@ public final class NetworkProcess {
     ReadinessCheck check =
         new ReadinessCheck(
             TlsContexts.createJdkClientContext(Path.of(configuration.caCertificate())));
-    new Edge(configuration, proxy, check::checkHealth).start();
+    new LoadBalancers(configuration, proxy, check::checkHealth).start();
     // Without an executor the server has one thread, which serializes the changes.
     HttpServer server = HttpServer.create(configuration.control().toSocketAddress(), 0);
     server.createContext(NetworkControl.CUTS_PATH, exchange -> changeCuts(proxy, exchange));

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-final class EdgeTest {
+final class LoadBalancersTest {
   private static final Host GATEWAY_A1 =
       new Host("a-gateway-1", Host.Kind.MERCHANT_API, Location.A);
   private static final Host GATEWAY_A2 =
@@ -31,19 +31,21 @@ final class EdgeTest {
   private final Map<Host, Integer> checkCountsByHost = new ConcurrentHashMap<>();
   private final NetworkFixture network;
   private final LinkProxy proxy;
-  private final Endpoint edgeEndpoint;
+  private final Endpoint globalEndpoint;
   private final Endpoint siteEndpoint;
   private volatile @Nullable Host checkDelayedHost;
 
-  EdgeTest() throws IOException {
+  LoadBalancersTest() throws IOException {
     network = new NetworkFixture(GATEWAY_A1, GATEWAY_A2, GATEWAY_B);
-    edgeEndpoint = network.getBalancerEndpoint(0);
+    globalEndpoint = network.getBalancerEndpoint(0);
     siteEndpoint = network.getBalancerEndpoint(1);
     NetworkConfiguration configuration =
         network.createConfiguration(
-            30, new Balancer(edgeEndpoint, null), new Balancer(siteEndpoint, Location.B));
+            30, new Balancer(globalEndpoint, null), new Balancer(siteEndpoint, Location.B));
     proxy = network.register(new LinkProxy(configuration));
-    network.register(new Edge(configuration, proxy, route -> checkHealth(route.host()))).start();
+    network
+        .register(new LoadBalancers(configuration, proxy, route -> checkHealth(route.host())))
+        .start();
   }
 
   @AfterEach
@@ -56,7 +58,7 @@ final class EdgeTest {
     setHealth(GATEWAY_A1, Health.READY);
     setHealth(GATEWAY_A2, Health.READY);
     for (int index = 0; index < 4; index++) {
-      network.connectAsMerchant(edgeEndpoint).getOutputStream().write(1);
+      network.connectAsMerchant(globalEndpoint).getOutputStream().write(1);
     }
     for (Host gateway : List.of(GATEWAY_A1, GATEWAY_A1, GATEWAY_A2, GATEWAY_A2)) {
       assertThat(network.accept(gateway).getInputStream().read()).isEqualTo(1);
@@ -65,7 +67,7 @@ final class EdgeTest {
 
   @Test
   void holdsAConnectionUntilAGatewayIsReady() throws IOException {
-    Socket client = network.connectAsMerchant(edgeEndpoint);
+    Socket client = network.connectAsMerchant(globalEndpoint);
     client.getOutputStream().write(1);
     assertThat(isSilent(client)).isTrue();
     setHealth(GATEWAY_B, Health.READY);
@@ -75,9 +77,9 @@ final class EdgeTest {
   @Test
   void spreadsHeldConnectionsOverGatewaysThatAreSeenReadyOneAfterTheOther() throws IOException {
     for (int index = 0; index < 3; index++) {
-      network.connectAsMerchant(edgeEndpoint).getOutputStream().write(1);
+      network.connectAsMerchant(globalEndpoint).getOutputStream().write(1);
     }
-    Socket lastClient = network.connectAsMerchant(edgeEndpoint);
+    Socket lastClient = network.connectAsMerchant(globalEndpoint);
     lastClient.getOutputStream().write(1);
     assertThat(isSilent(lastClient)).isTrue();
     checkDelayedHost = GATEWAY_A2;
@@ -90,7 +92,7 @@ final class EdgeTest {
   @Test
   void keepsConnectionsToADrainingGatewayAndClosesThemWhenItStopsAnswering() throws IOException {
     setHealth(GATEWAY_A1, Health.READY);
-    Socket client = network.connectAsMerchant(edgeEndpoint);
+    Socket client = network.connectAsMerchant(globalEndpoint);
     network.accept(GATEWAY_A1);
     setHealth(GATEWAY_A1, Health.NOT_READY);
     setHealth(GATEWAY_A1, Health.REFUSING);
@@ -102,7 +104,7 @@ final class EdgeTest {
   @Test
   void keepsConnectionsToAGatewayThatMissesChecksForAsLongAsItResponds() throws IOException {
     setHealth(GATEWAY_A1, Health.READY);
-    Socket client = network.connectAsMerchant(edgeEndpoint);
+    Socket client = network.connectAsMerchant(globalEndpoint);
     Socket server = network.accept(GATEWAY_A1);
     relayResponse(server, client);
     healthByHost.put(GATEWAY_A1, Health.SILENT);
@@ -116,7 +118,7 @@ final class EdgeTest {
   @Test
   void ignoresResponsesThatACutBlocks() throws IOException {
     setHealth(GATEWAY_A1, Health.READY);
-    Socket client = network.connectAsMerchant(edgeEndpoint);
+    Socket client = network.connectAsMerchant(globalEndpoint);
     Socket server = network.accept(GATEWAY_A1);
     cutIngress("a");
     server.getOutputStream().write(1);

@@ -12,19 +12,24 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The global load balancer and the two site load balancers. They work at the TCP level and give
- * each new connection to the healthiest gateway with the fewest connections.
+ * each new connection to the healthiest backend with the fewest connections. The global one serves
+ * the edges, or all gateways if there is no edge.
  */
-final class Edge implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Edge.class);
+final class LoadBalancers implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LoadBalancers.class);
 
   private static final Duration CHECK_PERIOD = Duration.ofMillis(100);
 
-  /** How long the edge holds a new connection for a ready gateway before it accepts any. */
+  /**
+   * How long the global load balancer holds a new connection for a ready gateway before it accepts
+   * any.
+   */
   private static final Duration HOLD_TIMEOUT = Duration.ofSeconds(3);
 
   private static final Duration HOLD_POLL_PERIOD = Duration.ofMillis(20);
@@ -43,29 +48,29 @@ final class Edge implements AutoCloseable {
   private final NetworkConfiguration configuration;
   private final LinkProxy proxy;
   private final Function<NetworkConfiguration.Route, Health> healthCheck;
-  private final List<Backend> backends;
+  private final List<Backend> gateways;
+  private final List<Backend> edges;
+  private final List<Backend> globalBackends;
   private final Queue<HeldConnection> heldConnections = new ConcurrentLinkedQueue<>();
   private final ExecutorService checkThreads = Executors.newVirtualThreadPerTaskExecutor();
 
-  /** Creates an edge whose {@code healthCheck} blocks for a bounded time. */
-  Edge(
+  /** Creates load balancers whose {@code healthCheck} blocks for a bounded time. */
+  LoadBalancers(
       NetworkConfiguration configuration,
       LinkProxy proxy,
       Function<NetworkConfiguration.Route, Health> healthCheck) {
     this.configuration = configuration;
     this.proxy = proxy;
     this.healthCheck = healthCheck;
-    this.backends =
-        configuration.routes().stream()
-            .filter(route -> route.host().kind() == Host.Kind.MERCHANT_API)
-            .map(Backend::new)
-            .toList();
+    this.gateways = createBackends(Host.Kind.MERCHANT_API);
+    this.edges = createBackends(Host.Kind.EDGE_API);
+    this.globalBackends = edges.isEmpty() ? gateways : edges;
   }
 
   void start() {
     for (Balancer balancer : configuration.balancers()) {
       List<Backend> siteBackends =
-          backends.stream()
+          gateways.stream()
               .filter(backend -> backend.getRoute().host().location() == balancer.site())
               .toList();
       proxy.listenForMerchants(
@@ -74,7 +79,8 @@ final class Edge implements AutoCloseable {
               ? this::acceptConnection
               : client -> forwardConnection(client, siteBackends, Origin.SITE));
     }
-    backends.forEach(backend -> checkThreads.execute(() -> monitorBackend(backend)));
+    Stream.concat(gateways.stream(), edges.stream())
+        .forEach(backend -> checkThreads.execute(() -> monitorBackend(backend)));
     checkThreads.execute(this::releaseConnections);
   }
 
@@ -83,9 +89,16 @@ final class Edge implements AutoCloseable {
     checkThreads.shutdownNow();
   }
 
+  private List<Backend> createBackends(Host.Kind kind) {
+    return configuration.routes().stream()
+        .filter(route -> route.host().kind() == kind)
+        .map(Backend::new)
+        .toList();
+  }
+
   private void acceptConnection(Channel client) {
     if (hasReadyBackend() && heldConnections.isEmpty()) {
-      forwardConnection(client, backends, Origin.EDGE);
+      forwardConnection(client, globalBackends, Origin.GLOBAL);
     } else {
       heldConnections.add(new HeldConnection(client, System.nanoTime() + HOLD_TIMEOUT.toNanos()));
     }
@@ -107,7 +120,10 @@ final class Edge implements AutoCloseable {
         while (heldConnections.peek() instanceof HeldConnection(Channel client, long deadlineNanos)
             && (isReady || nowNanos - deadlineNanos >= 0)) {
           heldConnections.remove();
-          client.eventLoop().submit(() -> forwardConnection(client, backends, Origin.EDGE)).await();
+          client
+              .eventLoop()
+              .submit(() -> forwardConnection(client, globalBackends, Origin.GLOBAL))
+              .await();
         }
         Thread.sleep(HOLD_POLL_PERIOD);
       }
@@ -130,7 +146,7 @@ final class Edge implements AutoCloseable {
   }
 
   private boolean hasReadyBackend() {
-    return backends.stream().anyMatch(backend -> backend.getHealth() == Health.READY);
+    return globalBackends.stream().anyMatch(backend -> backend.getHealth() == Health.READY);
   }
 
   /**
@@ -151,10 +167,11 @@ final class Edge implements AutoCloseable {
       while (true) {
         Health health = checkHealth(backend);
         if (health != backend.getHealth()) {
-          LOG.info("gateway={} is {}", backend.getRoute().host().name(), health);
+          LOG.info("backend={} is {}", backend.getRoute().host().name(), health);
           backend.setHealth(health);
         }
-        if (health == Health.READY || !hasReadyBackend()) {
+        // An edge closes its own connections, once it has answered on them.
+        if (health == Health.READY || !hasReadyBackend() || !edges.isEmpty()) {
           drainStartNanos = System.nanoTime();
         }
         if (health == Health.SILENT) {
@@ -162,12 +179,12 @@ final class Edge implements AutoCloseable {
         }
         if (health == Health.SILENT
             || System.nanoTime() - drainStartNanos > DRAIN_TIMEOUT.toNanos()) {
-          backend.closeConnections(Origin.EDGE);
+          backend.closeConnections(Origin.GLOBAL);
         }
         Thread.sleep(CHECK_PERIOD);
       }
     } catch (InterruptedException e) {
-      LOG.debug("Stopped checking gateway={}", backend.getRoute().host().name());
+      LOG.debug("Stopped checking backend={}", backend.getRoute().host().name());
     }
   }
 }

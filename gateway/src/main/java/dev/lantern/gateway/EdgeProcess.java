@@ -1,0 +1,140 @@
+package dev.lantern.gateway;
+
+import dev.lantern.common.node.NodeLoop;
+import dev.lantern.common.node.NodeRuntime;
+import dev.lantern.common.warmup.ClassPreloader;
+import dev.lantern.gateway.admission.RequestBudget;
+import dev.lantern.gateway.edge.EdgeDispatcher;
+import dev.lantern.gateway.http.ConnectionGroup;
+import dev.lantern.gateway.http.OverloadControl;
+import dev.lantern.replication.cluster.EdgeReporter;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+
+/** Assembles an edge: an {@link EdgeDispatcher} on each worker loop, and its health reports. */
+public final class EdgeProcess {
+  private static final long PUBLISH_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final MerchantPort port;
+  private final List<Worker> workers = new CopyOnWriteArrayList<>();
+  private final ResponseCounter responses;
+
+  /** Attaches an edge to {@code runtime} and opens the merchant port. */
+  public static void start(NodeRuntime runtime) {
+    // A takeover would otherwise load its classes while requests wait.
+    ClassPreloader.initializeJars(EdgeProcess.class, NodeLoop.class);
+    new EdgeProcess(runtime).startServices(runtime);
+  }
+
+  private EdgeProcess(NodeRuntime runtime) {
+    port = new MerchantPort(runtime);
+    responses =
+        new ResponseCounter(
+            runtime.getMetrics(),
+            "lantern_edge_responses_total",
+            "Responses to merchants, by HTTP status");
+  }
+
+  private void startServices(NodeRuntime runtime) {
+    for (NodeLoop loop : runtime.getWorkerLoops()) {
+      workers.add(loop.callAndWait(() -> new Worker(runtime, loop)));
+    }
+    NodeLoop controlLoop = runtime.getControlLoop();
+    controlLoop.runAndWait(() ->
+        EdgeReporter.startReporting(
+            controlLoop,
+            controlLoop.getNetwork(),
+            runtime.getTopology(),
+            this::listReachableGateways));
+    registerMetrics(runtime.getMetrics());
+    port.startListening(() -> true, () -> sumStatistics(EdgeDispatcher.Statistics::openCount) == 0);
+  }
+
+  /** A gateway counts while any loop reaches it: one busy loop is not a broken link. */
+  private List<String> listReachableGateways() {
+    return workers.stream()
+        .flatMap(worker -> worker.statistics.reachableGateways().stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private long sumStatistics(ToLongFunction<EdgeDispatcher.Statistics> value) {
+    return workers.stream().map(worker -> worker.statistics).mapToLong(value).sum();
+  }
+
+  private void registerMetrics(PrometheusRegistry registry) {
+    registerGauge(registry, "connections", "Open merchant connections", port::getConnectionCount);
+    registerGauge(
+        registry,
+        "open_requests",
+        "Requests without a response",
+        () -> sumStatistics(EdgeDispatcher.Statistics::openCount));
+    registerGauge(
+        registry,
+        "held_requests",
+        "Requests that wait for a serving gateway",
+        () -> sumStatistics(EdgeDispatcher.Statistics::heldCount));
+    registerGauge(
+        registry,
+        "waiting_requests",
+        "Requests that wait for the decision on an operation in doubt",
+        () -> sumStatistics(EdgeDispatcher.Statistics::waitingCount));
+    registerGauge(
+        registry,
+        "reachable_gateways",
+        "Gateways of either site that respond",
+        () -> listReachableGateways().size());
+    CounterWithCallback.builder()
+        .name("lantern_edge_replays_total")
+        .help("Requests that were sent to a gateway again")
+        .callback(
+            counter -> counter.call((double) sumStatistics(EdgeDispatcher.Statistics::replayCount)))
+        .register(registry);
+  }
+
+  private static void registerGauge(
+      PrometheusRegistry registry, String name, String help, LongSupplier value) {
+    GaugeWithCallback.builder()
+        .name("lantern_edge_" + name)
+        .help(help)
+        .callback(gauge -> gauge.call((double) value.getAsLong()))
+        .register(registry);
+  }
+
+  private final class Worker implements EdgeDispatcher.Host {
+    private final ConnectionGroup connections;
+    private volatile EdgeDispatcher.Statistics statistics;
+
+    private Worker(NodeRuntime runtime, NodeLoop loop) {
+      int maxRequestCount = RequestBudget.computeMaxCount(runtime.getNode().workerCount());
+      EdgeDispatcher dispatcher =
+          new EdgeDispatcher(loop, loop.getNetwork(), runtime.getTopology(), maxRequestCount, this);
+      connections = port.addLoop(loop, dispatcher, OverloadControl.NONE);
+      statistics = dispatcher.getStatistics();
+      loop.schedulePeriodically(
+          PUBLISH_PERIOD_NANOS, () -> statistics = dispatcher.getStatistics());
+    }
+
+    @Override
+    public boolean isStopping() {
+      return port.isStopping();
+    }
+
+    @Override
+    public void closeConnections() {
+      connections.closeConnections();
+    }
+
+    @Override
+    public void recordResponse(int status) {
+      responses.countResponse(status);
+    }
+  }
+}

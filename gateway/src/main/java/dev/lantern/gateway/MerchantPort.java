@@ -1,0 +1,105 @@
+package dev.lantern.gateway;
+
+import dev.lantern.common.node.NodeLoop;
+import dev.lantern.common.node.NodeRuntime;
+import dev.lantern.common.security.TlsContexts;
+import dev.lantern.gateway.http.ConnectionGroup;
+import dev.lantern.gateway.http.HttpLimits;
+import dev.lantern.gateway.http.MerchantHandler;
+import dev.lantern.gateway.http.MerchantListener;
+import dev.lantern.gateway.http.OverloadControl;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The merchant port of a gateway or an edge: its TLS settings, its listener and its drain. */
+final class MerchantPort {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MerchantPort.class);
+
+  /** The time that a load balancer gets to notice that {@code GET /ready} fails. */
+  private static final Duration LOAD_BALANCER_DELAY = Duration.ofSeconds(2);
+
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration DRAIN_POLL_PERIOD = Duration.ofMillis(50);
+
+  private final NodeRuntime runtime;
+  private final SslContext tlsContext;
+  private final Map<NodeLoop, ConnectionGroup> groupsByLoop = new ConcurrentHashMap<>();
+  private volatile boolean isStopping;
+
+  MerchantPort(NodeRuntime runtime) {
+    this.runtime = runtime;
+    this.tlsContext =
+        TlsContexts.createServerContext(
+            runtime.getSecrets().getMerchantIdentity(),
+            ApplicationProtocolNames.HTTP_2,
+            ApplicationProtocolNames.HTTP_1_1);
+  }
+
+  SslContext getTlsContext() {
+    return tlsContext;
+  }
+
+  boolean isStopping() {
+    return isStopping;
+  }
+
+  /** Returns the connections of {@code loop}, which {@code handler} serves. */
+  ConnectionGroup addLoop(NodeLoop loop, MerchantHandler handler, OverloadControl overloadControl) {
+    HttpLimits limits = HttpLimits.createDefaults(runtime.getNode().workerCount());
+    ConnectionGroup group =
+        new ConnectionGroup(loop.getEventLoop(), tlsContext, limits, handler, overloadControl);
+    groupsByLoop.put(loop, group);
+    return group;
+  }
+
+  /**
+   * Listens until the process stops, and then waits until {@code isIdle} and no connection is left.
+   */
+  void startListening(BooleanSupplier isReady, BooleanSupplier isIdle) {
+    MerchantListener listener =
+        new MerchantListener(
+            Objects.requireNonNull(runtime.getNode().merchant()).listen().toSocketAddress(),
+            runtime.getWorkerLoops().stream()
+                .map(loop -> Objects.requireNonNull(groupsByLoop.get(loop)))
+                .toList());
+    runtime.addShutdownHook(() -> drainRequests(listener, isReady.getAsBoolean(), isIdle));
+  }
+
+  int getConnectionCount() {
+    return groupsByLoop.values().stream().mapToInt(ConnectionGroup::getConnectionCount).sum();
+  }
+
+  private void drainRequests(MerchantListener listener, boolean wasReady, BooleanSupplier isIdle) {
+    isStopping = true;
+    if (wasReady) {
+      waitUntil(() -> false, LOAD_BALANCER_DELAY);
+    }
+    listener.close();
+    // Repeated, for connections whose handshake was not complete.
+    groupsByLoop.forEach((loop, group) ->
+        loop.runAndWait(
+            () -> loop.schedulePeriodically(DRAIN_POLL_PERIOD.toNanos(), group::closeConnections)));
+    if (!waitUntil(() -> getConnectionCount() == 0 && isIdle.getAsBoolean(), DRAIN_TIMEOUT)) {
+      LOGGER.warn("Stopping with open requests after timeout={}", DRAIN_TIMEOUT);
+    }
+  }
+
+  private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    do {
+      LockSupport.parkNanos(DRAIN_POLL_PERIOD.toNanos());
+      if (condition.getAsBoolean()) {
+        return true;
+      }
+    } while (System.nanoTime() - deadlineNanos < 0);
+    return false;
+  }
+}

@@ -1,0 +1,21 @@
+package dev.lantern.gateway.dispatch;
+
+import dev.lantern.gateway.errors.ApiError;
+import dev.lantern.gateway.http.MerchantRequest;
+import dev.lantern.gateway.http.MerchantResponse;
+import java.nio.charset.StandardCharsets;
+
+/** {@code GET /ready}, by which a load balancer chooses among gateways or edges. */
+public final class Readiness {
+  private static final byte[] READY_BODY = "{\"ready\":true}".getBytes(StandardCharsets.UTF_8);
+
+  private Readiness() {}
+
+  public static boolean isCheck(MerchantRequest request) {
+    return request.getHead().getPath().equals("/ready");
+  }
+
+  public static MerchantResponse createResponse(boolean isReady) {
+    return isReady ? new MerchantResponse(200, READY_BODY) : ApiError.NOT_ACTIVE.createResponse();
+  }
+}

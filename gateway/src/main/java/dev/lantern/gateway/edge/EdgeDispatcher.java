@@ -1,0 +1,258 @@
+package dev.lantern.gateway.edge;
+
+import dev.lantern.common.collections.SequenceMap;
+import dev.lantern.common.runtime.Network;
+import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.common.runtime.Topology;
+import dev.lantern.gateway.admission.RequestBudget;
+import dev.lantern.gateway.dispatch.ForwardingCodec;
+import dev.lantern.gateway.dispatch.Readiness;
+import dev.lantern.gateway.errors.ApiError;
+import dev.lantern.gateway.http.MerchantHandler;
+import dev.lantern.gateway.http.MerchantRequest;
+import dev.lantern.gateway.http.MerchantResponse;
+import dev.lantern.gateway.proto.ForwardResponse;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Passes the requests of one edge loop to the gateways, and holds, repeats or waits on each until
+ * it has an answer that is worth giving (I2, I3).
+ *
+ * <p>A new request goes out at once if a gateway has room. Held requests follow oldest first, at
+ * the pace that the gateways grant, so a backlog delays only itself.
+ */
+public final class EdgeDispatcher implements MerchantHandler {
+  /** The process around a dispatcher. Called on the dispatcher's loop. */
+  public interface Host {
+    boolean isStopping();
+
+    /** Closes this loop's merchant connections once their open requests are answered. */
+    void closeConnections();
+
+    void recordResponse(int status);
+  }
+
+  /**
+   * A recent state of the loop.
+   *
+   * @param heldCount requests that wait for a gateway
+   * @param waitingCount requests that wait for the decision on their operation
+   * @param replayCount attempts after a request's first, since the start
+   */
+  public record Statistics(
+      int openCount,
+      int heldCount,
+      int waitingCount,
+      long replayCount,
+      List<String> reachableGateways) {}
+
+  /** The longest outage that Lantern promises. A merchant is better served by an error after it. */
+  private static final long HOLD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Ends every call before the process has to exit. */
+  private static final long STOPPING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** About 4.5 s in all: enough for the witnesses to notice a site that refuses everything. */
+  private static final int MAX_REFUSAL_COUNT = 7;
+
+  private static final long FIRST_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final Scheduler scheduler;
+  private final Host host;
+  private final GatewayPool gateways;
+  private final RequestBudget budget;
+  private final long instanceId;
+  private final SequenceMap<MerchantCall> openCalls = new SequenceMap<>();
+  private final Queue<MerchantCall> heldCalls =
+      new PriorityQueue<>(Comparator.comparingLong(call -> call.number));
+  private long callCount;
+  private long replayCount;
+  private int waitingCount;
+
+  public EdgeDispatcher(
+      Scheduler scheduler, Network network, Topology topology, int maxRequestCount, Host host) {
+    this.scheduler = scheduler;
+    this.host = host;
+    this.budget = new RequestBudget(maxRequestCount);
+    this.instanceId = scheduler.getRandom().nextLong();
+    this.gateways =
+        new GatewayPool(scheduler, network, topology, new SessionListener(), this::releaseCalls);
+    scheduler.schedulePeriodically(SWEEP_PERIOD_NANOS, this::sweepCalls);
+  }
+
+  @Override
+  public void handleRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
+    if (Readiness.isCheck(request)) {
+      responder.accept(
+          Readiness.createResponse(gateways.reachesActiveSite() && !host.isStopping()));
+    } else if (gateways.isCutOff()) {
+      responder.accept(recordResponse(ApiError.NOT_ACTIVE.createResponse()));
+    } else if (budget.tryAcquire(request.getSizeBytes())) {
+      startCall(request, responder);
+    } else {
+      responder.accept(recordResponse(ApiError.OVERLOADED.createResponse()));
+    }
+  }
+
+  @Override
+  public MerchantResponse createRefusal(int status, String message) {
+    return recordResponse(ApiError.ofStatus(status, message).createResponse());
+  }
+
+  public Statistics getStatistics() {
+    return new Statistics(
+        openCalls.size(),
+        heldCalls.size(),
+        waitingCount,
+        replayCount,
+        gateways.listReachableGateways());
+  }
+
+  private void startCall(MerchantRequest request, Consumer<MerchantResponse> responder) {
+    UUID id = new UUID(instanceId, scheduler.getRandom().nextLong());
+    MerchantCall call =
+        new MerchantCall(callCount++, id, request, responder, scheduler.getMonotonicNanos());
+    openCalls.add(call.number, call);
+    if (gateways.selectSession() instanceof GatewaySession session) {
+      session.sendRequest(call);
+    } else {
+      heldCalls.add(call);
+    }
+  }
+
+  private void releaseCalls(GatewaySession session) {
+    while (heldCalls.peek() instanceof MerchantCall call) {
+      if (call.isFinished || call.request.isAbandoned()) {
+        heldCalls.remove();
+        dropCall(call);
+      } else if (session.tryRelease()) {
+        heldCalls.remove();
+        replayCount += call.attemptNumber == 0 ? 0 : 1;
+        session.sendRequest(call);
+      } else {
+        return;
+      }
+    }
+  }
+
+  private void handlePending(MerchantCall call, ForwardResponse response) {
+    call.pendingResponse = response;
+    if (getAgeNanos(call) >= call.getWaitNanos(response)) {
+      finishCall(call, ForwardingCodec.decodeResponse(response));
+    } else if (gateways.selectSession() instanceof GatewaySession session) {
+      session.sendWatch(call, response.getPendingReference());
+    } else {
+      heldCalls.add(call);
+    }
+  }
+
+  private void handleRefusal(
+      MerchantCall call, ForwardResponse response, boolean isGatewayServing) {
+    call.refusal = response;
+    // A gateway also answers 503 when it loses its lease or a shard after it wrote the intent.
+    call.hasUnknownResult = true;
+    if (!isGatewayServing) {
+      heldCalls.add(call);
+    } else if (call.refusalCount < MAX_REFUSAL_COUNT || call.pendingResponse != null) {
+      long delayNanos = FIRST_RETRY_DELAY_NANOS << Math.min(call.refusalCount++, MAX_REFUSAL_COUNT);
+      scheduler.schedule(Math.min(delayNanos, MAX_RETRY_DELAY_NANOS), () -> heldCalls.add(call));
+    } else {
+      finishCall(call, ForwardingCodec.decodeResponse(response));
+    }
+  }
+
+  private void sweepCalls() {
+    List<MerchantCall> endedCalls = new ArrayList<>();
+    long nowNanos = scheduler.getMonotonicNanos();
+    waitingCount = 0;
+    for (MerchantCall call : openCalls.values()) {
+      if (call.request.isAbandoned() || isOverdue(call, nowNanos - call.arrivalNanos)) {
+        endedCalls.add(call);
+      } else if (call.pendingResponse != null) {
+        waitingCount++;
+      }
+    }
+    for (MerchantCall call : endedCalls) {
+      ForwardResponse latest = call.pendingResponse != null ? call.pendingResponse : call.refusal;
+      if (call.request.isAbandoned()) {
+        dropCall(call);
+      } else {
+        ApiError error = call.attemptNumber == 0 ? ApiError.NOT_ACTIVE : ApiError.UNAVAILABLE;
+        finishCall(
+            call, latest == null ? error.createResponse() : ForwardingCodec.decodeResponse(latest));
+      }
+    }
+    if (!endedCalls.isEmpty()) {
+      // A finished call holds a card number (I5).
+      heldCalls.removeIf(call -> call.isFinished);
+    }
+    if (gateways.isCutOff()) {
+      host.closeConnections();
+    }
+  }
+
+  /** A request at a gateway that responds is left to that gateway's own timeouts. */
+  private boolean isOverdue(MerchantCall call, long ageNanos) {
+    if (gateways.isCutOff() || (host.isStopping() && ageNanos >= STOPPING_TIMEOUT_NANOS)) {
+      return true;
+    }
+    return call.pendingResponse instanceof ForwardResponse pending
+        ? ageNanos >= call.getWaitNanos(pending)
+        : call.session == null && ageNanos >= HOLD_TIMEOUT_NANOS;
+  }
+
+  private long getAgeNanos(MerchantCall call) {
+    return scheduler.getMonotonicNanos() - call.arrivalNanos;
+  }
+
+  private void finishCall(MerchantCall call, MerchantResponse response) {
+    dropCall(call);
+    call.responder.accept(recordResponse(response));
+  }
+
+  private void dropCall(MerchantCall call) {
+    if (!call.isFinished) {
+      call.isFinished = true;
+      openCalls.remove(call.number);
+      budget.release(call.request.getSizeBytes());
+      if (call.session instanceof GatewaySession session) {
+        session.removeAttempt(call.attemptNumber);
+      }
+    }
+  }
+
+  private MerchantResponse recordResponse(MerchantResponse response) {
+    host.recordResponse(response.getStatus());
+    return response;
+  }
+
+  private final class SessionListener implements GatewaySession.Listener {
+    @Override
+    public void handleResponse(
+        MerchantCall call, ForwardResponse response, boolean isGatewayServing) {
+      int status = response.getStatus();
+      if (response.getPendingReference() != 0) {
+        handlePending(call, response);
+      } else if (status == 503 || (status == 429 && call.hasUnknownResult)) {
+        handleRefusal(call, response, isGatewayServing);
+      } else {
+        finishCall(call, ForwardingCodec.decodeResponse(response));
+      }
+    }
+
+    @Override
+    public void handleAttemptEnd(MerchantCall call) {
+      call.hasUnknownResult = true;
+      heldCalls.add(call);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.lantern.gateway.edge;
+
+import dev.lantern.gateway.dispatch.ForwardingCodec;
+import dev.lantern.gateway.http.MerchantRequest;
+import dev.lantern.gateway.http.MerchantResponse;
+import dev.lantern.gateway.proto.ForwardResponse;
+import dev.lantern.gateway.proto.ForwardedContent;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** One merchant request at an edge, from its arrival to its response. */
+final class MerchantCall {
+  /** How long a call waits for the decision on a payment that it submitted itself (I3). */
+  private static final long DEFAULT_WAIT_SECONDS = 60;
+
+  /** The official SDKs give up after 80 s. */
+  private static final long MAX_WAIT_SECONDS = 70;
+
+  private static final Pattern WAIT_PREFERENCE =
+      Pattern.compile(
+          "(?:^|,)\\s*wait\\s*=\\s*\"?(\\d{1,9})\"?\\s*(?:$|[,;])", Pattern.CASE_INSENSITIVE);
+
+  /** Increases with the time of arrival. */
+  final long number;
+
+  final long arrivalNanos;
+  final MerchantRequest request;
+  final ForwardedContent content;
+  final Consumer<MerchantResponse> responder;
+
+  /** The session of the attempt in flight, if there is one. */
+  @Nullable GatewaySession session;
+
+  long attemptNumber;
+
+  /** The latest 202, which is the response if no decision comes in time. */
+  @Nullable ForwardResponse pendingResponse;
+
+  /** The latest retryable error. */
+  @Nullable ForwardResponse refusal;
+
+  /** Refusals by gateways that were serving, for which no takeover is a remedy. */
+  int refusalCount;
+
+  /** An attempt ended without its result, so the operation may exist. */
+  boolean hasUnknownResult;
+
+  /** The attempt in flight is a watch, and not the request. */
+  boolean isWatching;
+
+  boolean isFinished;
+
+  MerchantCall(
+      long number,
+      UUID id,
+      MerchantRequest request,
+      Consumer<MerchantResponse> responder,
+      long nowNanos) {
+    this.number = number;
+    this.arrivalNanos = nowNanos;
+    this.request = request;
+    this.responder = responder;
+    this.content =
+        ForwardingCodec.encodeRequest(request)
+            .setCallIdHigh(id.getMostSignificantBits())
+            .setCallIdLow(id.getLeastSignificantBits())
+            .build();
+  }
+
+  /** Returns the age at which this call is answered with {@code pending} (RFC 7240, 4.3). */
+  long getWaitNanos(ForwardResponse pending) {
+    long seconds = pending.getIsAwaited() ? DEFAULT_WAIT_SECONDS : 0;
+    if (request.getHead().preference() instanceof String preference) {
+      Matcher matcher = WAIT_PREFERENCE.matcher(preference);
+      if (matcher.find()) {
+        seconds = Math.min(MAX_WAIT_SECONDS, Long.parseLong(matcher.group(1)));
+      }
+    }
+    return TimeUnit.SECONDS.toNanos(seconds);
+  }
+}

@@ -1,0 +1,328 @@
+package dev.lantern.gateway.edge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.common.runtime.Location;
+import dev.lantern.common.runtime.Role;
+import dev.lantern.common.runtime.Topology;
+import dev.lantern.gateway.errors.ApiError;
+import dev.lantern.gateway.http.MerchantRequest;
+import dev.lantern.gateway.http.MerchantResponse;
+import dev.lantern.testkit.SimulatedProcess;
+import dev.lantern.testkit.SimulatedWorld;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class EdgeDispatcherTest implements EdgeDispatcher.Host {
+  private static final int MAX_REQUEST_COUNT = 10_000;
+  private static final long DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+  private static final Topology TOPOLOGY =
+      new Topology(
+          List.of(
+              new Topology.Node("edge", Role.EDGE, Location.THIRD, 1),
+              new Topology.Node("a1", Role.GATEWAY, Location.A, 1),
+              new Topology.Node("a2", Role.GATEWAY, Location.A, 1),
+              new Topology.Node("b", Role.GATEWAY, Location.B, 1)),
+          1);
+
+  private final SimulatedWorld world = new SimulatedWorld(1);
+  private final SimulatedProcess edgeProcess = world.startProcess("edge");
+  private final EdgeDispatcher edge =
+      new EdgeDispatcher(edgeProcess, edgeProcess.getNetwork(1), TOPOLOGY, MAX_REQUEST_COUNT, this);
+  private final ModelGateway active = new ModelGateway(world.startProcess("a1"));
+  private final ModelGateway sibling = new ModelGateway(world.startProcess("a2"));
+  private final ModelGateway standby = new ModelGateway(world.startProcess("b"));
+  private final List<MerchantResponse> responses = new ArrayList<>();
+  private int sentCount;
+  private int connectionCloseCount;
+  private boolean isAbandoned;
+  private boolean isStopping;
+
+  EdgeDispatcherTest() {
+    world.setLinkModel((_, _, _) -> new long[] {DELAY_NANOS});
+    active.setServing(true);
+    runFor(3_000);
+  }
+
+  @Test
+  void spreadsRequestsOverTheServingGatewaysAndAddsOnlyItsDistance() {
+    sibling.setServing(true);
+    runFor(20);
+
+    sendRequests(100);
+    runFor(ModelGateway.LATENCY_MILLIS + 30);
+
+    assertEveryRequestApprovedOnce();
+    assertThat(List.of(active.requests.size(), sibling.requests.size(), standby.requests.size()))
+        .containsExactly(50, 50, 0);
+  }
+
+  @Test
+  void replaysTheRequestsOfADeadSiteWithTheSameCallId() {
+    sendRequests(1);
+    runFor(100);
+    active.process.kill();
+    sibling.process.kill();
+    runFor(1_700);
+    assertThat(responses).isEmpty();
+
+    standby.setServing(true);
+    runFor(700);
+
+    assertEveryRequestApprovedOnce();
+    assertThat(standby.requests.getFirst().getHead().callId()).isNotNull();
+    assertThat(standby.requests.getFirst().getHead())
+        .isEqualTo(active.requests.getFirst().getHead());
+  }
+
+  @Test
+  void releasesABacklogGraduallyOldestFirstAndLetsNewRequestsPass() {
+    active.setServing(false);
+    runFor(20);
+    sendRequests(5_000);
+    standby.setServing(true);
+    runFor(300);
+    assertThat(standby.requests.size()).isBetween(200, 600);
+    assertThat(standby.requests)
+        .extracting(request -> Integer.parseInt(new String(request.getBody(), UTF_8)))
+        .isSorted();
+
+    sendRequests(1);
+    runFor(15);
+    assertThat(standby.requests)
+        .anyMatch(request -> Arrays.equals(request.getBody(), "5000".getBytes(UTF_8)));
+
+    runFor(1_700);
+    assertEveryRequestApprovedOnce();
+  }
+
+  @Test
+  void aFrozenGatewayIgnoresTheRequestsThatWereSentElsewhereMeanwhile() {
+    sibling.setServing(true);
+    runFor(20);
+    active.process.pause();
+    sendRequests(10);
+    runFor(1_300);
+    assertEveryRequestApprovedOnce();
+
+    active.process.resume();
+    runFor(1_000);
+    assertThat(active.requests).isEmpty();
+    sendRequests(10);
+    runFor(600);
+
+    assertThat(active.requests).hasSize(5);
+    assertEveryRequestApprovedOnce();
+  }
+
+  @Test
+  void aPauseOfTheEdgeCausesNoLoss() {
+    sendRequests(10);
+    edgeProcess.pause();
+    runFor(5_000);
+    edgeProcess.resume();
+    runFor(1_000);
+
+    assertEveryRequestApprovedOnce();
+    assertThat(active.requests).hasSize(10);
+  }
+
+  @Test
+  void doesNotReplayARequestWhoseMerchantHasGone() {
+    sendRequests(1);
+    runFor(100);
+    active.process.kill();
+    isAbandoned = true;
+    standby.setServing(true);
+    runFor(2_000);
+
+    assertThat(standby.requests).isEmpty();
+    assertThat(edge.getStatistics().openCount()).isZero();
+  }
+
+  @Test
+  void waitsForAPushedDecisionWithoutPolling() {
+    Function<MerchantRequest, MerchantResponse> approve = active.script;
+    answerPending(true);
+    sendRequests(1);
+    runFor(20_000);
+    assertThat(responses).isEmpty();
+    assertThat(active.requests).hasSize(1);
+
+    active.script = approve;
+    active.watches.getFirst().run();
+    runFor(ModelGateway.LATENCY_MILLIS + 100);
+
+    assertEveryRequestApprovedOnce();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "true||60000",
+        "false||530",
+        "true|wait=0|530",
+        "false|respond-async, Wait = 5|5000",
+        "true|wait=999|70000",
+        "false|wait=soon|530"
+      })
+  void answersPendingAfterTheWait(
+      boolean isOwnOperation, @Nullable String preference, long expectedMillis) {
+    answerPending(isOwnOperation);
+    sendRequest("/v1/payment_intents", preference);
+
+    runFor(expectedMillis - 1);
+    assertThat(responses).isEmpty();
+    runFor(251);
+    assertThat(getStatuses()).containsExactly(202);
+  }
+
+  @Test
+  void passesOnALastingRefusalOfAServingGatewayAfterAFewAttempts() {
+    active.script = _ -> ApiError.NO_ACQUIRER.createResponse();
+    sendRequests(1);
+    runFor(10_000);
+
+    assertThat(active.requests).hasSize(8);
+    assertThat(responses)
+        .singleElement()
+        .satisfies(
+            response -> assertThat(response.getBody()).asString().contains("acquirer_unavailable"));
+  }
+
+  @Test
+  void passesOnARateLimitAtOnce() {
+    active.script = _ -> ApiError.RATE_LIMITED.createResponse();
+    sendRequests(1);
+    runFor(600);
+
+    assertThat(getStatuses()).containsExactly(429);
+  }
+
+  @Test
+  void refusesBeyondItsBudgetAndAfterTheHoldTimeout() {
+    active.setServing(false);
+    runFor(20);
+    sendRequests(MAX_REQUEST_COUNT + 1);
+    runFor(29_900);
+    assertThat(getStatuses()).containsExactly(503);
+
+    runFor(400);
+
+    assertThat(getStatuses()).hasSize(MAX_REQUEST_COUNT + 1).containsOnly(503);
+    assertThat(edge.getStatistics().heldCount()).isZero();
+  }
+
+  @Test
+  void sendsMerchantsElsewhereWhenOnlyItsOwnLinkToTheActiveSiteIsCut() {
+    world.setLinkModel(
+        (source, _, _) -> source.node().startsWith("a") ? new long[0] : new long[] {DELAY_NANOS});
+    sendRequests(1);
+    runFor(4_000);
+    sendRequest("/ready", null);
+    assertThat(getStatuses()).containsExactly(200);
+
+    runFor(2_000);
+    sendRequest("/ready", null);
+
+    assertThat(getStatuses()).containsExactly(200, 503, 503);
+    assertThat(connectionCloseCount).isPositive();
+    assertThat(edge.getStatistics().reachableGateways()).containsExactly("b");
+  }
+
+  @Test
+  void answersAWaitingCallBeforeItStops() {
+    answerPending(true);
+    sendRequests(1);
+    isStopping = true;
+    runFor(10_300);
+
+    assertThat(getStatuses()).containsExactly(202);
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.0005, 0.005})
+  void answersEveryRequestOnceOverLinksThatLoseDuplicateAndReorder(double faultShare) {
+    sibling.setServing(true);
+    RandomGenerator random = world.getRandom();
+    world.setLinkModel((_, _, _) -> {
+      if (random.nextDouble() >= faultShare) {
+        return new long[] {DELAY_NANOS};
+      }
+      return random.longs(random.nextInt(3), DELAY_NANOS, 20 * DELAY_NANOS).toArray();
+    });
+    for (int count = 0; count < 2_000; count++) {
+      sendRequests(1);
+      runFor(10);
+    }
+    runFor(25_000);
+
+    assertThat(edge.getStatistics().replayCount()).isPositive();
+    assertEveryRequestApprovedOnce();
+  }
+
+  @Override
+  public boolean isStopping() {
+    return isStopping;
+  }
+
+  @Override
+  public void closeConnections() {
+    connectionCloseCount++;
+  }
+
+  @Override
+  public void recordResponse(int status) {
+    // The responses are recorded where the merchant receives them.
+  }
+
+  private void answerPending(boolean isAwaited) {
+    active.script =
+        _ ->
+            new MerchantResponse(202, new byte[0])
+                .setPendingOperation(new MerchantResponse.PendingOperation(7, isAwaited));
+  }
+
+  private void sendRequests(int count) {
+    for (int index = 0; index < count; index++) {
+      sendRequest("/v1/payment_intents", null);
+    }
+  }
+
+  private void sendRequest(String path, @Nullable String preference) {
+    byte[] body = Integer.toString(sentCount++).getBytes(UTF_8);
+    MerchantRequest.Head head =
+        new MerchantRequest.Head("POST", path, "Bearer key", "key", null, null, preference, null);
+    edge.handleRequest(
+        new MerchantRequest(head, body, () -> isAbandoned),
+        response -> {
+          responses.add(response);
+          if (response.getStatus() == 200 && !path.equals("/ready")) {
+            assertThat(response.getBody()).isEqualTo(body);
+          }
+        });
+  }
+
+  private void assertEveryRequestApprovedOnce() {
+    assertThat(getStatuses()).hasSize(sentCount).containsOnly(200);
+  }
+
+  private List<Integer> getStatuses() {
+    return responses.stream().map(MerchantResponse::getStatus).toList();
+  }
+
+  private void runFor(long millis) {
+    world.runFor(TimeUnit.MILLISECONDS.toNanos(millis));
+  }
+}

@@ -1,0 +1,69 @@
+package dev.lantern.gateway.edge;
+
+import dev.lantern.gateway.errors.ApiError;
+import dev.lantern.gateway.http.MerchantRequest;
+import dev.lantern.gateway.http.MerchantResponse;
+import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.testkit.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A real {@link EdgeService} in front of a script that answers after {@link #LATENCY_MILLIS}. */
+final class ModelGateway implements EdgeService.Host {
+  static final long LATENCY_MILLIS = 500;
+
+  final SimulatedProcess process;
+  final List<MerchantRequest> requests = new ArrayList<>();
+  final List<Runnable> watches = new ArrayList<>();
+
+  /** By default the response's body is the request's. */
+  Function<MerchantRequest, MerchantResponse> script =
+      request -> new MerchantResponse(200, request.getBody());
+
+  private final EdgeService service;
+  private boolean isServing;
+
+  ModelGateway(SimulatedProcess process) {
+    this.process = process;
+    this.service = new EdgeService(process, process.getNetwork(1), this);
+    adoptView(1, "a");
+  }
+
+  void adoptView(long revision, String activeSite) {
+    service.updateView(
+        ClusterView.newBuilder().setRevision(revision).setActiveSite(activeSite).build());
+  }
+
+  void setServing(boolean serves) {
+    isServing = serves;
+    service.publishStatus();
+  }
+
+  @Override
+  public boolean isServing() {
+    return isServing;
+  }
+
+  @Override
+  public int getQueuedCount() {
+    return 0;
+  }
+
+  @Override
+  public void serveRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
+    requests.add(request);
+    process.schedule(
+        TimeUnit.MILLISECONDS.toNanos(LATENCY_MILLIS),
+        () ->
+            responder.accept(
+                isServing ? script.apply(request) : ApiError.NOT_ACTIVE.createResponse()));
+  }
+
+  @Override
+  public void watchOperation(long reference, Runnable onOver) {
+    watches.add(onOver);
+  }
+}

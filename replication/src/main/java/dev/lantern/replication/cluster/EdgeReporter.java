@@ -1,0 +1,37 @@
+package dev.lantern.replication.cluster;
+
+import dev.lantern.common.runtime.Address;
+import dev.lantern.common.runtime.Network;
+import dev.lantern.common.runtime.Role;
+import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.proto.EdgeReport;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Tells the witnesses which gateways an edge reaches (I6). An edge needs nothing in return. */
+public final class EdgeReporter {
+  private EdgeReporter() {}
+
+  public static void startReporting(
+      Scheduler scheduler,
+      Network network,
+      Topology topology,
+      Supplier<List<String>> reachableGateways) {
+    long incarnation = scheduler.getRandom().nextLong();
+    scheduler.schedulePeriodically(
+        WitnessLink.REPORT_PERIOD_NANOS,
+        () -> {
+          EdgeReport report =
+              EdgeReport.newBuilder()
+                  .setIncarnation(incarnation)
+                  .setSentNanos(scheduler.getMonotonicNanos())
+                  .setFormatVersion(ClusterFormat.CURRENT)
+                  .addAllReachableGateways(reachableGateways.get())
+                  .build();
+          for (Topology.Node witness : topology.getNodes(Role.WITNESS)) {
+            network.send(Address.ofControlLoop(witness.name()), report);
+          }
+        });
+  }
+}
