@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import java.util.OptionalInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -63,6 +64,30 @@ class LeaderRepairTest {
     cluster.cutBothWays("a-store-1", "a-gateway");
 
     cluster.waitUntil(() -> countPaymentLeaders().getFirst() == 0, 900);
+  }
+
+  @Test
+  void keepsAStoresCandidatesForAsLongAsOneOfThemCopiesEntries() {
+    ModelStore store = cluster.getStore("a-store-2");
+    store.copiedShard = OptionalInt.of(1);
+    cluster.killNodes("a-store-1");
+    cluster.runFor(1000);
+    assertThat(cluster.getView().getShards(1).getLeader()).isEqualTo(store.member);
+    long termSum = cluster.sumTerms();
+
+    cluster.runFor(60_000);
+    assertThat(cluster.sumTerms()).isEqualTo(termSum);
+
+    store.copiedShard = OptionalInt.of(-1);
+    cluster.waitUntil(() -> cluster.sumTerms() > termSum, 1500);
+  }
+
+  @Test
+  void appointsLeadersAtOnceAfterEverythingRestarts() {
+    cluster.killNodes("");
+    cluster.startNodes("");
+
+    cluster.waitUntilServing("a", 1400);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import java.util.OptionalInt;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
@@ -36,10 +37,15 @@ final class ModelStore {
   final Member member;
   int diskStallMillis;
   boolean failsElections;
+
+  /** While set, no election ends, and only this shard's candidate receives entries. */
+  OptionalInt copiedShard = OptionalInt.empty();
+
   private final WitnessCluster cluster;
   private final Disk disk;
   private final StoreWitnessClient client;
   private final Map<Integer, Long> stallMillisByShard = new HashMap<>();
+  private long reportCount;
   private ClusterView view = ClusterView.getDefaultInstance();
 
   ModelStore(WitnessCluster cluster, String node, SimulatedProcess process, Disk disk) {
@@ -108,7 +114,8 @@ final class ModelStore {
       members.addAll(logReplicas);
       change.setBase(LogPosition.newBuilder().setIndex(JOURNAL_START_INDEX).setTerm(1));
     }
-    if (failsElections || diskStallMillis > 0) {
+    boolean isCopying = copiedShard.isPresent() && shard.getInstalledTerm() < shard.getTerm();
+    if (failsElections || isCopying || diskStallMillis > 0) {
       return;
     }
     members.forEach(store -> store.disk.lastTermsByShard().put(shard.getShard(), shard.getTerm()));
@@ -135,6 +142,7 @@ final class ModelStore {
     for (ShardConfiguration shard : view.getShardsList()) {
       long lastTerm = disk.lastTermsByShard().getOrDefault(shard.getShard(), 0L);
       long index = lastTerm == 0 ? 0 : JOURNAL_START_INDEX;
+      long copiedCount = copiedShard.equals(OptionalInt.of(shard.getShard())) ? ++reportCount : 0;
       if (lastTerm > 0 || isAppointed(shard)) {
         report.addReplicas(
             ReplicaReport.newBuilder()
@@ -143,7 +151,7 @@ final class ModelStore {
                 .setRole(getRole(shard))
                 .setStartIndex(index)
                 .setCommitIndex(index)
-                .setLast(LogPosition.newBuilder().setIndex(index).setTerm(lastTerm))
+                .setLast(LogPosition.newBuilder().setIndex(index + copiedCount).setTerm(lastTerm))
                 .setHoldsBase(shard.hasBase() && lastTerm > 0)
                 .setStallMillis(stallMillisByShard.getOrDefault(shard.getShard(), 0L).intValue()));
       }

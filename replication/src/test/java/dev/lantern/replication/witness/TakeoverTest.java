@@ -256,6 +256,14 @@ class TakeoverTest {
   }
 
   @Test
+  void takesOverWhenOneGatewayMissesAStoreAndTheOtherMissesTheAcquirers() {
+    cluster.cutBothWays("a-store-1", "a-gateway-1");
+    cluster.getGateway("a-gateway-2").reachableAcquirers = List.of();
+
+    cluster.waitUntilServing("b", 4000);
+  }
+
+  @Test
   void takesOverInTimeWith32StoresASite() {
     WitnessCluster largeCluster = new WitnessCluster(3, 32, 128);
     largeCluster.startNodes("");
