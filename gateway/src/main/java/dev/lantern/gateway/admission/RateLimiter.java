@@ -13,6 +13,8 @@ public final class RateLimiter implements OverloadControl {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long ENTRY_READ_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long COLD_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(20);
+
   // Counted in ticks, so that one long pause of the process is not a lasting shortage.
   private static final int ENTRY_TICK_COUNT = 10;
   private static final int EXIT_TICK_COUNT = 20;
@@ -39,6 +41,7 @@ public final class RateLimiter implements OverloadControl {
   private long requestCount;
   private long refusalCount;
   private long readBacklogNanos;
+  private long expectedBacklogEndNanos;
   private int tickAdmittedCount;
   private int tickFullAcquirersCount;
   private double meanServedCount;
@@ -48,6 +51,7 @@ public final class RateLimiter implements OverloadControl {
 
   public RateLimiter(Scheduler scheduler) {
     this.scheduler = scheduler;
+    this.expectedBacklogEndNanos = scheduler.getMonotonicNanos();
     scheduler.schedulePeriodically(TICK_NANOS, this::finishTick);
   }
 
@@ -63,7 +67,16 @@ public final class RateLimiter implements OverloadControl {
 
   @Override
   public void recordReadBacklog(long durationNanos) {
-    readBacklogNanos = durationNanos;
+    boolean isExpected = scheduler.getMonotonicNanos() - expectedBacklogEndNanos < 0;
+    readBacklogNanos = isExpected ? 0 : durationNanos;
+  }
+
+  /**
+   * Reports that merchants are waiting for a process that has not served yet. It will be behind
+   * until its code is compiled, and refusals do not shorten that time (journal/start-up.md).
+   */
+  public void expectBacklog() {
+    expectedBacklogEndNanos = scheduler.getMonotonicNanos() + COLD_BACKLOG_NANOS;
   }
 
   /** Reports that a payment was refused because every acquirer is at its in-flight cap. */

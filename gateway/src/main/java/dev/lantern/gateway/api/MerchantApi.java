@@ -82,6 +82,11 @@ public final class MerchantApi {
     return merchants.isLoaded();
   }
 
+  /** Reports that a request was refused because the merchants are not loaded. */
+  public void recordEarlyRequest() {
+    admission.getRateLimiter().expectBacklog();
+  }
+
   /** Serves {@code request} and calls {@code responder} exactly once. */
   public void handleRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
     MerchantRequest.Head head = request.getHead();

@@ -218,7 +218,12 @@ public final class RequestDispatcher implements MerchantHandler {
       return true;
     }
     // A forwarded request can arrive before the view that makes this site the incoming one.
-    boolean mayWait = entry.isForwarded() || mode != GatewayMode.STANDBY;
+    // Others reach a gateway without merchants only while the whole cluster starts. Holding them
+    // would only add to the backlog.
+    boolean mayWait = entry.isForwarded() || (mode != GatewayMode.STANDBY && api.isLoaded());
+    if (!api.isLoaded()) {
+      api.recordEarlyRequest();
+    }
     if (!mayWait) {
       entry.responder().accept(ApiError.NOT_ACTIVE.createResponse());
     }

@@ -241,4 +241,15 @@ final class AdmissionControllerTest {
     traffic.offerTraffic(0.1, 0.5, 1);
     assertThat(traffic.offerTraffic(0.1, 0.5, 5).refusedCount).isZero();
   }
+
+  @Test
+  void limitsNoMerchantForTheFirstSecondsOfABacklogThatAColdStartCaused() {
+    RateLimiter limiter = traffic.loops.getFirst().getRateLimiter();
+    limiter.expectBacklog();
+    limiter.recordReadBacklog(SECONDS.toNanos(1));
+    assertThat(traffic.offerTraffic(0.1, 0.5, 20).refusedCount).isZero();
+
+    limiter.recordReadBacklog(SECONDS.toNanos(21));
+    assertThat(traffic.offerTraffic(0.1, 0.5, 5).refusedCount).isPositive();
+  }
 }

@@ -9,6 +9,7 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.gateway.card.CardCipher;
 import dev.lantern.gateway.proto.ObjectDetails;
+import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.OperationKind;
@@ -50,6 +51,17 @@ final class RequestDispatcherTest {
     runFor(100);
     assertThat(standby.submissionCount).isZero();
     assertThat(standby.connectionCloseCount).isEqualTo(1);
+  }
+
+  @Test
+  void refusesAtOnceUntilTheMerchantsAreLoaded() {
+    SimulatedGateway starting =
+        new SimulatedGateway(world.startProcess("a"), TOPOLOGY, false, new MerchantDirectory());
+    starting.startServing(1);
+
+    starting.sendPayment();
+
+    assertThat(starting.getStatuses()).containsExactly(503);
   }
 
   @Test

@@ -64,6 +64,14 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   boolean reachesWitnesses = true;
 
   SimulatedGateway(SimulatedProcess process, Topology topology, boolean isLiveMode) {
+    this(process, topology, isLiveMode, createMerchants());
+  }
+
+  SimulatedGateway(
+      SimulatedProcess process,
+      Topology topology,
+      boolean isLiveMode,
+      MerchantDirectory merchants) {
     this.process = process;
     AdmissionController admission = new AdmissionController(process, 1, MAX_REQUEST_COUNT);
     this.lease = new Lease(process::getMonotonicNanos);
@@ -82,7 +90,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
     shardClient.updateView(view.build());
     ApiSettings settings =
         new ApiSettings(
-            createMerchants(),
+            merchants,
             () -> CARD_KEYS,
             new SecretKeySpec(new byte[32], "HmacSHA256"),
             1,
