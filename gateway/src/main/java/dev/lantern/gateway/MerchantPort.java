@@ -55,7 +55,7 @@ final class MerchantPort {
   ConnectionGroup addLoop(NodeLoop loop, MerchantHandler handler, OverloadControl overloadControl) {
     HttpLimits limits = HttpLimits.createDefaults(runtime.getNode().workerCount());
     ConnectionGroup group =
-        new ConnectionGroup(loop.getEventLoop(), tlsContext, limits, handler, overloadControl);
+        new ConnectionGroup(loop.getEventLoop(), limits, handler, overloadControl);
     groupsByLoop.put(loop, group);
     return group;
   }
@@ -67,6 +67,7 @@ final class MerchantPort {
     MerchantListener listener =
         new MerchantListener(
             Objects.requireNonNull(runtime.getNode().merchant()).listen().toSocketAddress(),
+            tlsContext,
             runtime.getWorkerLoops().stream()
                 .map(loop -> Objects.requireNonNull(groupsByLoop.get(loop)))
                 .toList());
@@ -82,7 +83,7 @@ final class MerchantPort {
     if (wasReady) {
       waitUntil(() -> false, LOAD_BALANCER_DELAY);
     }
-    listener.close();
+    listener.stopAccepting();
     // Repeated, for connections whose handshake was not complete.
     groupsByLoop.forEach((loop, group) ->
         loop.runAndWait(

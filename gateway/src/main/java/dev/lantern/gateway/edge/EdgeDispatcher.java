@@ -59,8 +59,8 @@ public final class EdgeDispatcher implements MerchantHandler {
   /** Ends every call before the process has to exit. */
   private static final long STOPPING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** About 4.5 s in all: enough for the witnesses to notice a site that refuses everything. */
-  private static final int MAX_REFUSAL_COUNT = 7;
+  /** Enough for the witnesses to notice a site that refuses everything, and for no more. */
+  private static final long REFUSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private static final long FIRST_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -161,13 +161,26 @@ public final class EdgeDispatcher implements MerchantHandler {
     // A gateway also answers 503 when it loses its lease or a shard after it wrote the intent.
     call.hasUnknownResult = true;
     if (!isGatewayServing) {
-      heldCalls.add(call);
-    } else if (call.refusalCount < MAX_REFUSAL_COUNT || call.pendingResponse != null) {
-      long delayNanos = FIRST_RETRY_DELAY_NANOS << Math.min(call.refusalCount++, MAX_REFUSAL_COUNT);
-      scheduler.schedule(Math.min(delayNanos, MAX_RETRY_DELAY_NANOS), () -> heldCalls.add(call));
+      holdCall(call);
+      return;
+    }
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (call.retryDelayNanos == 0) {
+      call.firstRefusalNanos = nowNanos;
+    }
+    if (nowNanos - call.firstRefusalNanos < REFUSAL_TIMEOUT_NANOS || call.pendingResponse != null) {
+      call.retryDelayNanos =
+          Math.clamp(2 * call.retryDelayNanos, FIRST_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
+      scheduler.schedule(call.retryDelayNanos, () -> heldCalls.add(call));
     } else {
       finishCall(call, ForwardingCodec.decodeResponse(response));
     }
+  }
+
+  /** Holds {@code call} after the loss of its gateway, whose refusals no longer count. */
+  private void holdCall(MerchantCall call) {
+    call.retryDelayNanos = 0;
+    heldCalls.add(call);
   }
 
   private void sweepCalls() {
@@ -252,7 +265,7 @@ public final class EdgeDispatcher implements MerchantHandler {
     @Override
     public void handleAttemptEnd(MerchantCall call) {
       call.hasUnknownResult = true;
-      heldCalls.add(call);
+      holdCall(call);
     }
   }
 }

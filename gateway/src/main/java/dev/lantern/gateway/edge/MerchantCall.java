@@ -43,8 +43,10 @@ final class MerchantCall {
   /** The latest retryable error. */
   @Nullable ForwardResponse refusal;
 
-  /** Refusals by gateways that were serving, for which no takeover is a remedy. */
-  int refusalCount;
+  /** Not 0 while serving gateways refuse the request, which they have since the time below. */
+  long retryDelayNanos;
+
+  long firstRefusalNanos;
 
   /** An attempt ended without its result, so the operation may exist. */
   boolean hasUnknownResult;

@@ -1,6 +1,5 @@
 package dev.lantern.gateway.http;
 
-import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -28,19 +27,15 @@ final class BufferLimiter {
     return budget.getUsedBytes();
   }
 
-  /** Returns the first handler for the pipeline of {@code channel}. */
-  ConnectionMeter createMeter(Channel channel) {
-    BufferBudget connectionBudget =
-        new BufferBudget(HttpLimits.MAX_BUFFERED_BYTES_PER_CONNECTION, budget);
-    ConnectionMeter meter = new ConnectionMeter(channel, connectionBudget, this::enforceLimit);
+  /** Returns the budget of a connection that counts here until {@link #removeMeter}. */
+  BufferBudget addMeter(ConnectionMeter meter) {
     meters.add(meter);
-    channel
-        .closeFuture()
-        .addListener(_ -> {
-          meters.remove(meter);
-          connectionBudget.close();
-        });
-    return meter;
+    return new BufferBudget(HttpLimits.MAX_BUFFERED_BYTES_PER_CONNECTION, budget);
+  }
+
+  void removeMeter(ConnectionMeter meter) {
+    meters.remove(meter);
+    meter.getBudget().close();
   }
 
   void enforceLimit() {

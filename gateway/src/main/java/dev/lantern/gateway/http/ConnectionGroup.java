@@ -5,10 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.ApplicationProtocolNames;
-import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +31,7 @@ public final class ConnectionGroup {
   private static final int MAX_READS_PER_ITERATION = 16;
 
   private final EventLoop loop;
-  private final SslContext sslContext;
+
   private final HttpLimits limits;
   private final MerchantHandler handler;
   private final BufferLimiter buffers;
@@ -44,22 +40,18 @@ public final class ConnectionGroup {
   private final AdaptiveRecvByteBufAllocator readAllocator =
       new AdaptiveRecvByteBufAllocator(MAX_READ_BYTES / 16, MAX_READ_BYTES / 4, MAX_READ_BYTES);
   private final ReadScheduler readScheduler;
-  private final HandshakeQueue handshakes;
+  private volatile int maxConnectionCount = Integer.MAX_VALUE;
 
   /** Creates a group that is served by {@code handler}. Callable from any thread. */
   public ConnectionGroup(
-      EventLoop loop,
-      SslContext sslContext,
-      HttpLimits limits,
-      MerchantHandler handler,
-      OverloadControl overloadControl) {
+      EventLoop loop, HttpLimits limits, MerchantHandler handler, OverloadControl overloadControl) {
     this.loop = loop;
-    this.sslContext = sslContext;
+
     this.limits = limits;
     this.handler = handler;
     this.buffers = new BufferLimiter(limits.maxBufferedBytesPerLoop());
     this.readScheduler = new ReadScheduler(loop, overloadControl);
-    this.handshakes = new HandshakeQueue(loop, limits.receiveTimeout(), this::startHandshake);
+
     readAllocator.maxMessagesPerRead(MAX_READS_PER_ITERATION);
     loop.scheduleWithFixedDelay(
         this::enforceTimeouts, SWEEP_PERIOD_NANOS, SWEEP_PERIOD_NANOS, TimeUnit.NANOSECONDS);
@@ -81,17 +73,40 @@ public final class ConnectionGroup {
         .forEach(connection -> startClosing(connection, CLOSE_GRACE_MILLIS));
   }
 
-  /** Takes ownership of an accepted, unregistered {@code channel}, on any thread. */
-  void adoptChannel(Channel channel) {
+  /** Sets this group's share of the process's connections, on any thread. */
+  void setMaxConnectionCount(int count) {
+    maxConnectionCount = count;
+  }
+
+  /** Counts and configures an accepted {@code channel} before its handshake, on any thread. */
+  void prepareChannel(Channel channel) {
     channelCount.incrementAndGet();
     channel.closeFuture().addListener(unused -> channelCount.decrementAndGet());
     channel.config().setAutoRead(false).setRecvByteBufAllocator(readAllocator);
+  }
+
+  /**
+   * Takes ownership of an unregistered {@code channel} after its handshake, on any thread. {@code
+   * onInstalled} runs on this loop, once the codec is in the pipeline.
+   */
+  void adoptConnection(
+      Channel channel, ConnectionMeter meter, boolean isHttp2, Runnable onInstalled) {
     loop.register(channel)
-        .addListener(registration -> {
-          if (registration.isSuccess()) {
-            handshakes.addChannel(channel);
+        .addListener(_ -> {
+          if (channel.isActive()) {
+            installCodec(channel, meter, isHttp2);
+            channel.config().setAutoRead(true);
+            onInstalled.run();
+            meter.updateCharge();
+            buffers.enforceLimit();
           }
         });
+  }
+
+  static void closeOnError(ChannelHandlerContext context, Throwable cause) {
+    // Only the type is logged: a decoder's message can quote the client's bytes.
+    LOGGER.debug("Closing a merchant connection after {}", cause.getClass().getName());
+    context.close();
   }
 
   HttpLimits getLimits() {
@@ -106,12 +121,24 @@ public final class ConnectionGroup {
     return buffers.getUsedBytes();
   }
 
-  private void startHandshake(Channel channel) {
-    SslHandler sslHandler = sslContext.newHandler(channel.alloc());
-    sslHandler.setHandshakeTimeoutMillis(limits.receiveTimeout().toMillis());
-    ConnectionMeter meter = buffers.createMeter(channel);
-    channel.pipeline().addLast(meter, sslHandler, new ProtocolSelector(meter));
-    channel.config().setAutoRead(true);
+  private void installCodec(Channel channel, ConnectionMeter meter, boolean isHttp2) {
+    meter.attachLimiter(buffers);
+    MerchantConnection connection;
+    if (isHttp2) {
+      ReadScheduler.ConnectionReader reader = readScheduler.createReader();
+      channel.pipeline().addAfter(channel.pipeline().context(meter).name(), null, reader);
+      Http2MerchantConnection codec =
+          new Http2ConnectionBuilder(this, meter.getBudget(), reader::isThrottled)
+              .createConnection();
+      channel.pipeline().addLast(codec);
+      connection = codec;
+    } else {
+      connection = Http1MerchantConnection.install(this, channel, meter.getBudget());
+    }
+    channel.pipeline().addLast(new ErrorHandler());
+    meter.attachCodec(connection::getRetainedBytes);
+    connections.put(connection, meter);
+    channel.closeFuture().addListener(unused -> connections.remove(connection));
   }
 
   /**
@@ -146,56 +173,20 @@ public final class ConnectionGroup {
     long nowNanos = System.nanoTime();
     connections.values().forEach(ConnectionMeter::updateCharge);
     buffers.enforceLimit();
+    long idleTimeoutNanos = computeIdleTimeoutNanos();
     for (MerchantConnection connection : List.copyOf(connections.keySet())) {
-      connection.enforceTimeouts(nowNanos);
+      connection.enforceTimeouts(nowNanos, idleTimeoutNanos);
     }
   }
 
-  private static void closeOnError(ChannelHandlerContext context, Throwable cause) {
-    // Only the type is logged: a decoder's message can quote the client's bytes.
-    LOGGER.debug("Closing a merchant connection after {}", cause.getClass().getName());
-    context.close();
-  }
-
-  private final class ProtocolSelector extends ApplicationProtocolNegotiationHandler {
-    private final ConnectionMeter meter;
-
-    private ProtocolSelector(ConnectionMeter meter) {
-      super(ApplicationProtocolNames.HTTP_1_1);
-      this.meter = meter;
-    }
-
-    @Override
-    protected void configurePipeline(ChannelHandlerContext context, String protocol) {
-      Channel channel = context.channel();
-      MerchantConnection connection;
-      if (protocol.equals(ApplicationProtocolNames.HTTP_2)) {
-        ReadScheduler.ConnectionReader reader = readScheduler.createReader();
-        channel.pipeline().addAfter(channel.pipeline().context(meter).name(), null, reader);
-        Http2MerchantConnection codec =
-            new Http2ConnectionBuilder(ConnectionGroup.this, meter.getBudget(), reader::isThrottled)
-                .createConnection();
-        channel.pipeline().addLast(codec);
-        connection = codec;
-      } else {
-        connection =
-            Http1MerchantConnection.install(ConnectionGroup.this, channel, meter.getBudget());
-      }
-      channel.pipeline().addLast(new ErrorHandler());
-      meter.attachCodec(connection::getRetainedBytes);
-      connections.put(connection, meter);
-      channel.closeFuture().addListener(unused -> connections.remove(connection));
-    }
-
-    @Override
-    protected void handshakeFailure(ChannelHandlerContext context, Throwable cause) {
-      closeOnError(context, cause);
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      closeOnError(context, cause);
-    }
+  /**
+   * Shortens the timeout over the last quarter of the connection limit, so that pools' idle
+   * connections do not keep out the ones that have a request.
+   */
+  private long computeIdleTimeoutNanos() {
+    double freeShare = 1 - (double) channelCount.get() / maxConnectionCount;
+    long timeoutNanos = (long) (limits.idleTimeout().toNanos() * Math.min(1, 4 * freeShare));
+    return Math.max(timeoutNanos, limits.receiveTimeout().toNanos());
   }
 
   private static final class ErrorHandler extends ChannelInboundHandlerAdapter {

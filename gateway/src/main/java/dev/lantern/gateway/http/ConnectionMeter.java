@@ -22,8 +22,8 @@ final class ConnectionMeter extends ChannelInboundHandlerAdapter {
   private static final int HANDSHAKE_BYTES = 8 * 1024;
 
   private final Channel channel;
-  private final BufferBudget budget;
-  private final Runnable limitEnforcer;
+  private BufferBudget budget = new BufferBudget(0, null);
+  private @Nullable BufferLimiter limiter;
   private @Nullable LongSupplier codecBytes;
   private long chargedBytes;
   private long receivedBytes;
@@ -31,10 +31,22 @@ final class ConnectionMeter extends ChannelInboundHandlerAdapter {
   private int recordLength;
   private int missingRecordBytes;
 
-  ConnectionMeter(Channel channel, BufferBudget budget, Runnable limitEnforcer) {
+  ConnectionMeter(Channel channel) {
     this.channel = channel;
-    this.budget = budget;
-    this.limitEnforcer = limitEnforcer;
+  }
+
+  /** Starts to charge the loop that now owns the channel. */
+  void attachLimiter(BufferLimiter loopLimiter) {
+    limiter = loopLimiter;
+    budget = loopLimiter.addMeter(this);
+    chargedBytes = 0;
+  }
+
+  void detachLimiter() {
+    if (limiter != null) {
+      limiter.removeMeter(this);
+      limiter = null;
+    }
   }
 
   BufferBudget getBudget() {
@@ -48,7 +60,14 @@ final class ConnectionMeter extends ChannelInboundHandlerAdapter {
 
   /** Closes the socket without a farewell, which would wait for a client that does not read. */
   void abortConnection() {
+    detachLimiter();
     channel.unsafe().close(channel.voidPromise());
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    detachLimiter();
+    context.fireChannelInactive();
   }
 
   @Override
@@ -61,7 +80,9 @@ final class ConnectionMeter extends ChannelInboundHandlerAdapter {
   public void channelReadComplete(ChannelHandlerContext context) {
     context.fireChannelReadComplete();
     updateCharge();
-    limitEnforcer.run();
+    if (limiter != null) {
+      limiter.enforceLimit();
+    }
   }
 
   void updateCharge() {

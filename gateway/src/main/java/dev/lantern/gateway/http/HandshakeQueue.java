@@ -9,26 +9,29 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Starts the TLS handshakes of one event loop at a bounded rate. A handshake costs as much CPU as
- * many payments, so a burst of reconnections would otherwise delay established connections.
+ * Starts the TLS handshakes of one event loop a few at a time, so that in a burst beyond the loop's
+ * capacity some finish promptly, and not all of them late.
  *
  * <p>The newest connection goes first. A load balancer's health check that waited behind the burst
  * would time out, and the load balancer would cause the next burst by closing every connection.
  */
 final class HandshakeQueue {
-  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   private static final int MAX_BURST = 32;
 
   private record WaitingChannel(Channel channel, long acceptNanos) {}
 
   private final EventExecutor loop;
+  private final long intervalNanos;
   private final long timeoutNanos;
   private final Consumer<Channel> handshakeStarter;
   private final Deque<WaitingChannel> waitingChannels = new ArrayDeque<>();
   private long nextStartNanos;
 
   /** Creates a queue that closes a channel which has waited for longer than {@code timeout}. */
-  HandshakeQueue(EventExecutor loop, Duration timeout, Consumer<Channel> handshakeStarter) {
+  HandshakeQueue(
+      EventExecutor loop, Duration interval, Duration timeout, Consumer<Channel> handshakeStarter) {
+    this.intervalNanos = interval.toNanos();
     this.loop = loop;
     this.timeoutNanos = timeout.toNanos();
     this.handshakeStarter = handshakeStarter;
@@ -49,16 +52,16 @@ final class HandshakeQueue {
         && nowNanos - waitingChannels.getFirst().acceptNanos() > timeoutNanos) {
       waitingChannels.removeFirst().channel().close();
     }
-    long earliestNanos = nowNanos - MAX_BURST * INTERVAL_NANOS;
+    long earliestNanos = nowNanos - MAX_BURST * intervalNanos;
     if (nextStartNanos - earliestNanos < 0) {
       nextStartNanos = earliestNanos;
     }
     while (nextStartNanos - nowNanos <= 0 && !waitingChannels.isEmpty()) {
-      nextStartNanos += INTERVAL_NANOS;
+      nextStartNanos += intervalNanos;
       handshakeStarter.accept(waitingChannels.removeLast().channel());
     }
     if (!waitingChannels.isEmpty()) {
-      loop.schedule(this::startHandshakes, INTERVAL_NANOS, TimeUnit.NANOSECONDS);
+      loop.schedule(this::startHandshakes, intervalNanos, TimeUnit.NANOSECONDS);
     }
   }
 }

@@ -76,7 +76,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
-  public void enforceTimeouts(long nowNanos) {
+  public void enforceTimeouts(long nowNanos, long idleTimeoutNanos) {
     HttpLimits limits = group.getLimits();
     long stateNanos = nowNanos - stateStartNanos;
     if (exchange != null) {
@@ -98,7 +98,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
       } else if (stateNanos > limits.receiveTimeout().toNanos()) {
         refuseRequest(HttpRefusal.TIMEOUT);
       }
-    } else if (stateNanos > limits.idleTimeout().toNanos()) {
+    } else if (stateNanos > idleTimeoutNanos) {
       channel.close();
     }
   }

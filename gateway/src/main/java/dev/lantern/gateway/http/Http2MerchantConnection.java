@@ -108,7 +108,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
   }
 
   @Override
-  public void enforceTimeouts(long nowNanos) {
+  public void enforceTimeouts(long nowNanos, long idleTimeoutNanos) {
     if (nowNanos - floodPeriodStartNanos
         > TimeUnit.SECONDS.toNanos(Http2ConnectionBuilder.FLOOD_PERIOD_SECONDS)) {
       floodPeriodStartNanos = nowNanos;
@@ -119,7 +119,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
       lastActivityNanos = nowNanos;
     }
     HttpLimits limits = group.getLimits();
-    long idleNanos = nowNanos - lastActivityNanos - limits.idleTimeout().toNanos();
+    long idleNanos = nowNanos - lastActivityNanos - idleTimeoutNanos;
     if (idleNanos > limits.sendTimeout().toNanos()) {
       getContext().close();
     } else if (idleNanos > 0) {

@@ -9,7 +9,7 @@ import java.time.Duration;
  *
  * @param maxConnectionCount connections of the process beyond this are closed before the handshake
  * @param maxBufferedBytesPerLoop bounds what one event loop holds of partly received requests,
- *     unread responses and codec state
+ *     unread responses and codec state, and again what its handshakes hold
  * @param receiveTimeout bounds the TLS handshake, and the time from a request's first byte to its
  *     last
  * @param sendTimeout bounds the time that a client may take to read a response
@@ -35,7 +35,8 @@ public record HttpLimits(
 
   /**
    * Returns the limits for a process with {@code loopCount} loops. Connections get an eighth of the
-   * heap and their buffers a fifth. Peers and acquirers keep a fifth of the open-file limit.
+   * heap, and their buffers and their handshakes a sixth each. Peers and acquirers keep a fifth of
+   * the open-file limit.
    */
   public static HttpLimits createDefaults(int loopCount) {
     long heapBytes = Runtime.getRuntime().maxMemory();
@@ -45,7 +46,7 @@ public record HttpLimits(
             : Integer.MAX_VALUE;
     return new HttpLimits(
         (int) Math.min(heapBytes / 8 / HEAP_BYTES_PER_CONNECTION, fileLimit / 5 * 4),
-        heapBytes / 5 / loopCount,
+        heapBytes / 6 / loopCount,
         Duration.ofSeconds(10),
         Duration.ofSeconds(30),
         Duration.ofMinutes(5));

@@ -3,7 +3,7 @@ package dev.lantern.gateway.http;
 /** One client connection after protocol negotiation. Belongs to one event loop. */
 interface MerchantConnection {
   /** Refuses requests and closes the connection as the timeouts of {@link HttpLimits} require. */
-  void enforceTimeouts(long nowNanos);
+  void enforceTimeouts(long nowNanos, long idleTimeoutNanos);
 
   /** Returns an upper estimate of the memory that the codec holds outside of exchanges. */
   long getRetainedBytes();

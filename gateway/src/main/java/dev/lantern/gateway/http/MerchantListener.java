@@ -11,6 +11,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -27,15 +28,28 @@ public final class MerchantListener implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 16_384;
   private static final long ACCEPT_RETRY_MILLIS = 1_000;
 
-  private final List<ConnectionGroup> groups;
+  private final List<Handshaker> handshakers;
+  private final EventLoopGroup handshakeLoops;
   private final EventLoopGroup acceptorLoop =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("merchant-acceptor", true), EpollIoHandler.newFactory());
   private final Channel serverChannel;
 
   /** Starts to listen on {@code address}. */
-  public MerchantListener(InetSocketAddress address, List<ConnectionGroup> groups) {
-    this.groups = List.copyOf(groups);
+  public MerchantListener(
+      InetSocketAddress address, SslContext sslContext, List<ConnectionGroup> groups) {
+    handshakeLoops =
+        new MultiThreadIoEventLoopGroup(
+            groups.size(),
+            new DefaultThreadFactory("handshake", true),
+            EpollIoHandler.newFactory());
+    handshakers =
+        groups.stream()
+            .map(group -> new Handshaker(handshakeLoops.next(), sslContext, group))
+            .toList();
+    groups.forEach(group ->
+        group.setMaxConnectionCount(
+            Math.ceilDiv(group.getLimits().maxConnectionCount(), groups.size())));
     ChannelFuture binding =
         new Bootstrap()
             .group(acceptorLoop)
@@ -46,7 +60,7 @@ public final class MerchantListener implements AutoCloseable {
             .bind(address)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
-      acceptorLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      stopLoops();
       throw new OperationException("Cannot listen for merchants on " + address, binding.cause());
     }
     serverChannel = binding.channel();
@@ -56,11 +70,21 @@ public final class MerchantListener implements AutoCloseable {
     return (InetSocketAddress) serverChannel.localAddress();
   }
 
-  /** Stops accepting. Established connections stay open. */
+  /** Stops accepting. Accepted connections finish their handshakes, and stay open. */
+  public void stopAccepting() {
+    serverChannel.close().awaitUninterruptibly();
+  }
+
+  /** Stops accepting, and closes the connections that are still in their handshake. */
   @Override
   public void close() {
-    serverChannel.close().awaitUninterruptibly();
+    stopAccepting();
+    stopLoops();
+  }
+
+  private void stopLoops() {
     acceptorLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    handshakeLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
   }
 
   private final class Acceptor extends ChannelInboundHandlerAdapter {
@@ -69,16 +93,17 @@ public final class MerchantListener implements AutoCloseable {
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       Channel channel = (Channel) accepted;
-      ConnectionGroup selected = groups.get(nextGroupIndex);
-      nextGroupIndex = (nextGroupIndex + 1) % groups.size();
+      Handshaker selected = handshakers.get(nextGroupIndex);
+      nextGroupIndex = (nextGroupIndex + 1) % handshakers.size();
       int totalCount = 0;
-      for (ConnectionGroup group : groups) {
-        totalCount += group.getConnectionCount();
-        if (group.getConnectionCount() < selected.getConnectionCount()) {
-          selected = group;
+      for (Handshaker handshaker : handshakers) {
+        int count = handshaker.getGroup().getConnectionCount();
+        totalCount += count;
+        if (count < selected.getGroup().getConnectionCount()) {
+          selected = handshaker;
         }
       }
-      if (totalCount >= selected.getLimits().maxConnectionCount()) {
+      if (totalCount >= selected.getGroup().getLimits().maxConnectionCount()) {
         channel.unsafe().closeForcibly();
       } else {
         selected.adoptChannel(channel);

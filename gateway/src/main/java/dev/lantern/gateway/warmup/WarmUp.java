@@ -91,13 +91,14 @@ public final class WarmUp implements WarmUpRunner.Workload {
     ConnectionGroup connections =
         new ConnectionGroup(
             loop.getEventLoop(),
-            serverContext,
             HttpLimits.createDefaults(1),
             loop.callAndWait(this::createDispatcher),
             overloadControl);
     listener =
         new MerchantListener(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), List.of(connections));
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            serverContext,
+            List.of(connections));
   }
 
   @Override

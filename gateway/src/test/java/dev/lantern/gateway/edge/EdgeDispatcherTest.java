@@ -194,7 +194,7 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
     sendRequests(1);
     runFor(10_000);
 
-    assertThat(active.requests).hasSize(8);
+    assertThat(active.requests).hasSize(6);
     assertThat(responses)
         .singleElement()
         .satisfies(

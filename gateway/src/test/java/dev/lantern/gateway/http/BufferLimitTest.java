@@ -68,7 +68,10 @@ final class BufferLimitTest {
 
       await()
           .until(() -> server.groups.getFirst().getConnectionCount() <= 1 + LIMIT_BYTES / 12_000);
-      assertThat(countBufferedBytes()).isBetween(LIMIT_BYTES / 2, LIMIT_BYTES);
+      assertThat(server.groups.getFirst().getConnectionCount())
+          .as("holders within the limit stay")
+          .isGreaterThan(8);
+      assertThat(countBufferedBytes()).isLessThanOrEqualTo(LIMIT_BYTES);
       writeText(ordinaryClient, REQUEST);
       assertThat(ordinaryClient.getInputStream().readNBytes(12))
           .asString()

@@ -43,16 +43,13 @@ final class EchoServer implements AutoCloseable {
       EventLoop loop = loops.next();
       RecordingOverloadControl control = new RecordingOverloadControl();
       eventLoops.add(loop);
-      groups.add(
-          new ConnectionGroup(
-              loop,
-              certificates.createServerContext(),
-              limits,
-              new EchoHandler(loop, control),
-              control));
+      groups.add(new ConnectionGroup(loop, limits, new EchoHandler(loop, control), control));
     }
     listener =
-        new MerchantListener(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), groups);
+        new MerchantListener(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            certificates.createServerContext(),
+            groups);
   }
 
   int getPort() {

@@ -18,7 +18,12 @@ final class HandshakeQueueTest {
 
   HandshakeQueueTest() {
     loopOwner.freezeTime();
-    queue = new HandshakeQueue(loopOwner.eventLoop(), Duration.ofMillis(200), startedChannels::add);
+    queue =
+        new HandshakeQueue(
+            loopOwner.eventLoop(),
+            Duration.ofMillis(1),
+            Duration.ofMillis(200),
+            startedChannels::add);
   }
 
   @Test

@@ -246,6 +246,36 @@ final class MerchantListenerTest {
     openSocket().close();
   }
 
+  @Test
+  void closesIdleConnectionsEarlyAtTheLimit() throws IOException {
+    List<Socket> sockets = new ArrayList<>();
+    for (int count = 0; count < MAX_CONNECTION_COUNT; count++) {
+      sockets.add(openSocket());
+    }
+
+    await()
+        .atMost(LIMITS.idleTimeout().dividedBy(4))
+        .until(() -> countConnections() < MAX_CONNECTION_COUNT);
+    openSocket().close();
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+  }
+
+  @Test
+  void completesAHandshakeWhileTheRequestLoopsAreBusy() throws IOException {
+    CompletableFuture<Void> handshake = new CompletableFuture<>();
+    eventLoops.forEach(loop -> loop.execute(handshake::join));
+    try (Socket socket = openSocket()) {
+      writeText(socket, "POST /echo HTTP/1.0\r\nContent-Length: 5\r\n\r\nearly");
+      handshake.complete(null);
+
+      assertThat(readText(socket)).endsWith("early");
+    } finally {
+      handshake.complete(null);
+    }
+  }
+
   private int getPort() {
     return server.getPort();
   }
