@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.Location;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
@@ -115,7 +116,12 @@ class DeferredOperationTest {
 
     fixture.readOutcomes();
     assertPaidOnce(fixture, sales);
-    assertThat(fixture.getSentCalls(REFUND)).hasSameSizeAs(sales);
+    assertThat(fixture.getSentCalls(REFUND))
+        .map(sent -> sent.call().getRefund().getOperation().getReference())
+        .containsExactlyInAnyOrderElementsOf(
+            findApprovals(fixture, OperationKind.REFUND).stream()
+                .map(Attempts::getLastSentReference)
+                .toList());
   }
 
   @Test

@@ -80,7 +80,7 @@ public final class LedgerExport {
         operation.hasDeferral()
             ? operation.getDeferral().getFailedReferencesList()
             : operation.getDecision().getFailedReferencesList();
-    long lastReference = Attempts.getAttemptReference(operation);
+    long lastReference = Attempts.getLastSentReference(operation);
     return references.stream().filter(reference -> reference != lastReference).toList();
   }
 
@@ -136,7 +136,7 @@ public final class LedgerExport {
         .writeStringProperty("outcome", Operations.getOutcomeLabel(operation.getOutcome()))
         .writeStringProperty(
             "reference",
-            AcquirerReferences.formatReference(Attempts.getAttemptReference(operation)))
+            AcquirerReferences.formatReference(Attempts.getLastSentReference(operation)))
         .writeStringProperty("transaction_id", formatTransactionId(operation))
         .writeNumberProperty("intent_epoch", operation.getIntentEpoch())
         .writeNumberProperty("created_at_ms", operation.getCreatedAtMs());

@@ -119,6 +119,7 @@ final class TimelineReader {
     for (Operation operation : operations) {
       references.add(operation.getReference());
       references.add(Attempts.getAttemptReference(operation));
+      references.add(Attempts.getLastSentReference(operation));
       references.addAll(LedgerExport.listFailedReferences(operation));
     }
     for (FindOperationResponse found : search.findByReferences(List.copyOf(references))) {

@@ -45,6 +45,15 @@ public final class Attempts {
     return reference == 0 ? operation.getReference() : reference;
   }
 
+  /** Returns the reference under which the acquirer has the last attempt of {@code operation}. */
+  public static long getLastSentReference(Operation operation) {
+    if (operation.getKind() != OperationKind.REFUND) {
+      return getAcquirerReference(operation);
+    }
+    long adoptedReference = operation.getDecision().getAdoptedReference();
+    return adoptedReference == 0 ? getAttemptReference(operation) : adoptedReference;
+  }
+
   /** All attempts of a capture share a reference, so that the acquirer recognizes a repetition. */
   public static long getAcquirerReference(Operation operation) {
     return operation.getKind() == OperationKind.CAPTURE && hasParent(operation)

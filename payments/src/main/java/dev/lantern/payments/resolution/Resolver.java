@@ -12,6 +12,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.acquirer.proto.InquireCall;
+import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
@@ -197,11 +198,13 @@ public final class Resolver {
       }
     }
 
+    /** After a restore, an open authorization can be listed with the amount of its lost capture. */
     private boolean isPartialApproval(AcquirerResult result) {
       return !isCapture()
           && result.getTransactionsList().stream()
               .anyMatch(listed ->
                   listed.getTransactionId() == result.getTransactionId()
+                      && listed.getKind() != TransactionKind.TRANSACTION_KIND_CAPTURE
                       && listed.getAmount() < intent.getAmount());
     }
 

@@ -80,7 +80,10 @@ final class AttemptOutcomes {
     Operation parent = getParent(attempt);
     // With an open attempt it is too late, and the final report shows the payment as a stray.
     if (parent.hasDeferral() && parent.getDeferral().getOpenReference() == 0) {
-      decideUnsent(parent, Outcome.APPROVED, transactionId);
+      decideUnsent(
+          parent,
+          Outcome.APPROVED,
+          Decision.newBuilder().setTransactionId(transactionId).setAdoptedReference(reference));
     }
   }
 
@@ -97,20 +100,18 @@ final class AttemptOutcomes {
     decideUnsent(
         parent,
         isApproved ? Outcome.APPROVED : Outcome.DECLINED,
-        isApproved ? parent.getOriginalTransactionId() : 0);
+        Decision.newBuilder().setTransactionId(isApproved ? parent.getOriginalTransactionId() : 0));
     return true;
   }
 
   /** Only an attempt has a batch, so one is created unless one is open. */
-  private void decideUnsent(Operation parent, Outcome outcome, long transactionId) {
+  private void decideUnsent(Operation parent, Outcome outcome, Decision.Builder decision) {
     Operation attempt = state.getOperations().getOperation(Attempts.getAttemptReference(parent));
     if (attempt.hasDeferral()) {
       attempt =
           state.createIntent(Attempts.createRequest(parent).toBuilder().clearIdempotencyKey(), 0);
     }
-    Decision.Builder decision =
-        Decision.newBuilder().setTransactionId(transactionId).setSource(DecisionSource.RESOLUTION);
-    applyOutcome(attempt, outcome, decision.build(), false);
+    applyOutcome(attempt, outcome, decision.setSource(DecisionSource.RESOLUTION).build(), false);
   }
 
   private void decideParent(
