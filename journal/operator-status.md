@@ -22,9 +22,11 @@ the sentence claimed the whole.
 A follower witness receives no relayed reports, so one that is cut off from a site would report an
 outage that does not exist. It now passes on the leader's status, and gives its own after 400 ms.
 
-The witnesses cannot see overload, or an acquirer that answers only heartbeats. The console therefore
-replaces its green badge when 5% of the active site's responses are refusals or pending. `status` has
-no such measure; `LanternPaymentsRefused` and `LanternInDoubtBacklog` cover it.
+Health checks miss overload, and acquirers that answer only heartbeats: with `drop-all-responses` on
+all six, `status` said "served" while 100% of responses were pending. Open circuit breakers were
+rejected as the signal, because they stay open without traffic. A share computed in the browser fixed
+only the console. Gateways now report their response counts, and above 50% refused or pending the
+state is `partly_served`. No decision of the witnesses reads these counts.
 
 ## Stale data
 

@@ -132,7 +132,12 @@ final class StatusText {
   static String describePayments(ClusterStatus.Payments payments) {
     String causes = String.join("; ", payments.causes());
     return switch (payments.state()) {
-      case ClusterStatus.Payments.SERVED -> "served";
+      case ClusterStatus.Payments.SERVED ->
+          payments.unservedPercent() == 0
+              ? "served"
+              : "served, but "
+                  + payments.unservedPercent()
+                  + "% of requests are refused or pending";
       case ClusterStatus.Payments.PARTLY_SERVED -> "NOT fully served: " + causes;
       default -> "NOT served: " + causes;
     };

@@ -21,14 +21,11 @@ final class GatewayMetrics {
   GatewayMetrics(
       PrometheusRegistry registry,
       List<GatewayWorker> workers,
-      GatewayWitnessClient witnessClient) {
+      GatewayWitnessClient witnessClient,
+      ResponseCounter responses) {
     this.registry = registry;
     this.workers = workers;
-    responses =
-        new ResponseCounter(
-            registry,
-            "lantern_gateway_responses_total",
-            "Responses that this gateway produced, by HTTP status");
+    this.responses = responses;
     replays =
         Counter.builder()
             .name("lantern_gateway_replays_total")

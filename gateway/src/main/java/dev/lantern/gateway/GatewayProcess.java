@@ -24,6 +24,7 @@ import dev.lantern.replication.cluster.Lease;
 import dev.lantern.replication.cluster.LocalSettings;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeSettings;
+import dev.lantern.replication.proto.ResponseCounts;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -44,6 +45,7 @@ public final class GatewayProcess {
   private final MerchantPort port;
   private final GatewayMetrics metrics;
   private final AcquirerMetrics acquirerMetrics;
+  private final ResponseCounter responseCounter;
   private final GatewayWitnessClient witnessClient;
 
   /** Attaches a gateway to {@code runtime} and opens the merchant port. */
@@ -63,6 +65,7 @@ public final class GatewayProcess {
 
   private GatewayProcess(NodeRuntime runtime) {
     acquirerMetrics = new AcquirerMetrics(runtime.getMetrics());
+    responseCounter = new ResponseCounter(runtime.getMetrics(), "lantern_gateway_responses_total", "Responses that this gateway produced, by HTTP status");
     ClusterConfiguration configuration = runtime.getConfiguration();
     apiSettings =
         new ApiSettings(
@@ -81,7 +84,7 @@ public final class GatewayProcess {
                 runtime.getTopology(),
                 runtime.getWorkerLoops(),
                 new WitnessHost(runtime)));
-    metrics = new GatewayMetrics(runtime.getMetrics(), workers, witnessClient);
+    metrics = new GatewayMetrics(runtime.getMetrics(), workers, witnessClient, responseCounter);
   }
 
   Lease getLease() {
@@ -201,6 +204,11 @@ public final class GatewayProcess {
     @Override
     public long getMerchantRequestCount() {
       return getRequestCount();
+    }
+
+    @Override
+    public ResponseCounts getResponseCounts() {
+      return responseCounter.getCounts();
     }
 
     @Override

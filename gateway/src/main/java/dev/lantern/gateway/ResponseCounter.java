@@ -1,10 +1,12 @@
 package dev.lantern.gateway;
 
+import dev.lantern.replication.proto.ResponseCounts;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Counts responses by HTTP status. Safe to use from any thread. */
@@ -28,7 +30,23 @@ final class ResponseCounter {
   }
 
   void countResponse(int status) {
+    getCounter(status).inc();
+  }
+
+  /** Returns the counts that the gateway reports to the witnesses. */
+  ResponseCounts getCounts() {
+    return ResponseCounts.newBuilder()
+        .setServedCount(sumCounts(200, 402))
+        .setUnservedCount(sumCounts(202, 429, 500, 503))
+        .build();
+  }
+
+  private long sumCounts(int... statuses) {
+    return IntStream.of(statuses).mapToLong(status -> getCounter(status).getLongValue()).sum();
+  }
+
+  private CounterDataPoint getCounter(int status) {
     CounterDataPoint counter = responsesByStatus.get(status);
-    (counter == null ? responses.labelValues(Integer.toString(status)) : counter).inc();
+    return counter == null ? responses.labelValues(Integer.toString(status)) : counter;
   }
 }

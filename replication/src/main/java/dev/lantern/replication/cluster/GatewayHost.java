@@ -2,6 +2,7 @@ package dev.lantern.replication.cluster;
 
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeSettings;
+import dev.lantern.replication.proto.ResponseCounts;
 import java.util.List;
 
 /** The gateway as its {@link GatewayWitnessClient} sees it. Called on the control loop. */
@@ -17,6 +18,11 @@ public interface GatewayHost {
 
   /** Returns how many merchant API requests have arrived, refused ones included. */
   long getMerchantRequestCount();
+
+  /** Returns the responses so far, which only operators see. */
+  default ResponseCounts getResponseCounts() {
+    return ResponseCounts.getDefaultInstance();
+  }
 
   /** Returns the operations that this gateway has admitted and whose outcome is not committed. */
   int getInFlightCount();

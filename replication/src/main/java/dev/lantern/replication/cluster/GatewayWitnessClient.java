@@ -133,6 +133,7 @@ public final class GatewayWitnessClient {
                     .setIsDrained(hasStoppedAdmitting && host.getInFlightCount() == 0)
                     .addAllUnreachableStores(storeResponses.getSilentNodes())
                     .addAllReachableAcquirers(host.getReachableAcquirers())
+                    .setResponses(host.getResponseCounts())
                     .setMerchantRequestCount(host.getMerchantRequestCount())));
   }
 

@@ -57,15 +57,20 @@ public record ClusterStatus(
         Objects.requireNonNullElse(
             payments,
             serving && !recoveryHold
-                ? new Payments(Payments.SERVED, List.of())
+                ? new Payments(Payments.SERVED, List.of(), 0)
                 : new Payments(
                     recoveryHold ? Payments.NOT_SERVED : Payments.PARTLY_SERVED,
-                    List.of(
-                        recoveryHold ? "the recovery hold is set" : "a shard or site is down")));
+                    List.of(recoveryHold ? "the recovery hold is set" : "a shard or site is down"),
+                    0));
   }
 
-  /** Whether new payments are served. {@code causes} is empty only if they all are. */
-  public record Payments(String state, List<String> causes) {
+  /**
+   * Whether new payments are served.
+   *
+   * @param causes empty only if the state is {@code served}
+   * @param unservedPercent the active site's recent responses that were refusals or pending
+   */
+  public record Payments(String state, List<String> causes, int unservedPercent) {
     public static final String SERVED = "served";
     public static final String PARTLY_SERVED = "partly_served";
     public static final String NOT_SERVED = "not_served";

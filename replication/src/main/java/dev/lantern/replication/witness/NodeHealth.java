@@ -18,6 +18,7 @@ final class NodeHealth {
   private static final double REQUEST_DECAY_MILLIS = 500;
 
   private final Map<Integer, ReplicaReport> replicasByShard = new HashMap<>();
+  private final RecentResponses recentResponses = new RecentResponses();
   private NodeReport report = NodeReport.getDefaultInstance();
   private long previousIncarnation;
   private long reportMillis = NEVER_MILLIS;
@@ -33,6 +34,8 @@ final class NodeHealth {
       if (next.getSentNanos() - report.getSentNanos() <= 0) {
         return;
       }
+      recentResponses.recordCounts(
+          report.getGateway().getResponses(), next.getGateway().getResponses(), nowMillis);
       long newRequestCount =
           next.getGateway().getMerchantRequestCount()
               - report.getGateway().getMerchantRequestCount();
@@ -86,6 +89,10 @@ final class NodeHealth {
             .anyMatch(replica ->
                 replica.getShard() >= view.getShardsCount()
                     || replica.getTerm() > view.getShards(replica.getShard()).getTerm());
+  }
+
+  RecentResponses getRecentResponses() {
+    return recentResponses;
   }
 
   long getMerchantRequestMillis() {

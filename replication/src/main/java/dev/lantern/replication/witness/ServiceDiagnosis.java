@@ -17,16 +17,25 @@ import java.util.function.Predicate;
 record ServiceDiagnosis(
     Topology topology, ClusterHealth health, ClusterController controller, ClusterView view) {
 
+  private static final int MAX_UNSERVED_PERCENT = 50;
+
   Payments diagnosePayments() {
+    Location activeSite = Location.parseLabel(view.getActiveSite());
+    int unservedPercent =
+        RecentResponses.computeUnservedPercent(
+            health.getLiveGateways(activeSite).stream()
+                .map(gateway -> health.getNode(gateway).getRecentResponses())
+                .toList(),
+            health.getNowMillis());
     List<String> causes = new ArrayList<>();
     if (view.getRecoveryHold()) {
       causes.add("the recovery hold is set until an operator runs 'lantern cluster release-hold'");
     }
     if (view.getPhase() == EpochPhase.EPOCH_PHASE_REVOKING) {
       causes.add("the epoch is moving to site " + view.getIncomingSite());
-      return new Payments(Payments.NOT_SERVED, causes);
+      return new Payments(Payments.NOT_SERVED, causes, unservedPercent);
     }
-    causes.addAll(listOutages(Location.parseLabel(view.getActiveSite())));
+    causes.addAll(listOutages(activeSite));
     List<Integer> leaderlessShards = findPaymentShards(shard -> !hasWorkingLeader(shard));
     List<Integer> fullShards = findPaymentShards(s -> hasWorkingLeader(s) && isTailFull(s));
     boolean isOutage =
@@ -42,9 +51,14 @@ record ServiceDiagnosis(
       causes.add("no leader works in shard 0, which holds merchants and API keys");
     }
     if (isOutage) {
-      return new Payments(Payments.NOT_SERVED, causes);
+      return new Payments(Payments.NOT_SERVED, causes, unservedPercent);
     }
-    return new Payments(causes.isEmpty() ? Payments.SERVED : Payments.PARTLY_SERVED, causes);
+    // Overload, and acquirers that answer only heartbeats, show nowhere else.
+    if (causes.isEmpty() && unservedPercent > MAX_UNSERVED_PERCENT) {
+      causes.add("most requests are refused or pending");
+    }
+    return new Payments(
+        causes.isEmpty() ? Payments.SERVED : Payments.PARTLY_SERVED, causes, unservedPercent);
   }
 
   /**

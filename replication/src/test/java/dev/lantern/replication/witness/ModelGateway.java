@@ -5,6 +5,7 @@ import dev.lantern.replication.cluster.GatewayMode;
 import dev.lantern.replication.cluster.GatewayWitnessClient;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeSettings;
+import dev.lantern.replication.proto.ResponseCounts;
 import dev.lantern.testkit.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,8 +23,11 @@ final class ModelGateway implements GatewayHost {
   boolean receivesRequests;
   int requestsPerReport = 1;
   int inFlightCount;
+  int servedPerReport;
+  int unservedPerReport;
   long workerDelayNanos;
   private final WitnessCluster cluster;
+  private final ResponseCounts.Builder responses = ResponseCounts.newBuilder();
   private long requestCount;
 
   ModelGateway(WitnessCluster cluster, SimulatedProcess process) {
@@ -61,6 +65,14 @@ final class ModelGateway implements GatewayHost {
   public NodeSettings getSettings() {
     return cluster.settingsByNode.getOrDefault(
         process.getNetwork(0).getLocalAddress().node(), NodeSettings.getDefaultInstance());
+  }
+
+  @Override
+  public ResponseCounts getResponseCounts() {
+    return responses
+        .setServedCount(responses.getServedCount() + servedPerReport)
+        .setUnservedCount(responses.getUnservedCount() + unservedPerReport)
+        .build();
   }
 
   @Override

@@ -42,6 +42,24 @@ class ServiceDiagnosisTest {
   }
 
   @Test
+  void reportsAnActiveSiteThatWorksButServesFewRequests() {
+    ModelGateway gateway = cluster.getGateway("a-gateway-1");
+    cluster.getGateway("b-gateway-1").unservedPerReport = 100;
+    gateway.servedPerReport = 9;
+    gateway.unservedPerReport = 1;
+    assertPayments(Payments.SERVED);
+    assertThat(cluster.getStatus().payments().unservedPercent()).isEqualTo(10);
+
+    gateway.unservedPerReport = 20;
+    assertPayments(Payments.PARTLY_SERVED, "most requests are refused or pending");
+
+    gateway.servedPerReport = 0;
+    gateway.unservedPerReport = 0;
+    assertPayments(Payments.SERVED);
+    assertThat(cluster.getView().getEpoch()).isEqualTo(1);
+  }
+
+  @Test
   void reportsTheRecoveryHold() {
     cluster.executeCommand(OperatorAction.OPERATOR_ACTION_SET_HOLD, "");
 

@@ -22,7 +22,8 @@ import { SETTINGS } from "./settings.js";
  */
 /**
  * @typedef {{epoch: number, active_site: ?string, phase: string, incoming_site: ?string,
- *     transition_reason: ?string, payments: {state: string, causes: string[]},
+ *     transition_reason: ?string,
+ *     payments: {state: string, causes: string[], unserved_percent: number},
  *     takeover_obstacle: ?string, standby_in_sync: boolean, retired_site: ?string,
  *     upgrade_waiting_for: string[],
  *     unreachable_acquirers: string[], archive_age_ms: ?number, in_doubt_count: number,
@@ -109,7 +110,7 @@ function createLinkTable(nodes, samples) {
     .filter(([, sources]) => sources[0].location !== "third")
     .map(([label, sources]) => [
       label, ...groups.map(([, destinations]) => createLinkCell(sources, destinations, samples))]);
-  return createTable(["From \\ to", ...groups.map(([label]) => label)], rows);
+  return createTable(["From", ...groups.map(([label]) => label)], rows);
 }
 
 /** @type {(sources: ClusterNode[], destinations: ClusterNode[], samples: SamplesByNode) => Content} */

@@ -52,7 +52,7 @@ addSource("/console/v1/settlement/exceptions", 5000, 12_000, ["exceptions"], sho
 /** Runs on a timer too, because a request to a frozen node neither succeeds nor fails. */
 function showFreshness() {
   document.body.classList.toggle("stale", status.isStale());
-  showSummary(status, getSamples(), metrics.isStale() ? 0 : charts.getUnservedShare());
+  showSummary(status, getSamples());
   panelIdsBySource.forEach((panelIds, source) =>
     panelIds.forEach((panelId) => showProblem(panelId, source.findProblem())));
   search.showFreshness();

@@ -11,26 +11,25 @@ import { ResponseError } from "./source.js";
 /** @import { Source } from "./source.js" */
 
 const MAX_ARCHIVE_AGE_MS = 300_000;
-const WARNING_UNSERVED_SHARE = 0.05;
-const BAD_UNSERVED_SHARE = 0.5;
+const WARNING_UNSERVED_PERCENT = 5;
 
-/** @type {(source: Source<Status>, samples: SamplesByNode, unservedShare: number) => void} */
-export function showSummary(source, samples, unservedShare) {
+/** @type {(source: Source<Status>, samples: SamplesByNode) => void} */
+export function showSummary(source, samples) {
   if (source.isStale()) {
     showContent("summary", ...describeWitnessFault(source, samples));
   } else if (source.body !== undefined) {
-    showContent("summary", ...describeStatus(source.body, unservedShare));
+    showContent("summary", ...describeStatus(source.body));
   }
 }
 
-/** @type {(status: Status, unservedShare: number) => Content[]} */
-function describeStatus(status, unservedShare) {
+/** @type {(status: Status) => Content[]} */
+function describeStatus(status) {
   const isMoving = status.incoming_site !== null;
   const silentCount = status.unresponsive_shards.length;
   const inDoubtText = `${formatCount(status.in_doubt_count)} in doubt`;
   const failedNodes = status.nodes.filter((node) => node.in_service && node.fault !== null);
   return [
-    describePayments(status, unservedShare),
+    describePayments(status),
     isMoving
       ? createBadge("warning", `Epoch ${status.epoch} is ${status.phase}, moving to site `
           + `${status.incoming_site}: ${status.transition_reason}`)
@@ -50,19 +49,15 @@ function describeStatus(status, unservedShare) {
   ].filter((badge) => badge !== false);
 }
 
-/**
- * The witnesses see neither overload nor an acquirer that answers only heartbeats. Responses do.
- * @type {(status: Status, unservedShare: number) => Content}
- */
-function describePayments({ payments: { state, causes } }, unservedShare) {
+/** @type {(status: Status) => Content} */
+function describePayments({ payments: { state, causes, unserved_percent } }) {
   if (state !== "served") {
     return createBadge("bad",
       `Payments are not ${state === "partly_served" ? "fully " : ""}served: ${causes.join("; ")}`);
   }
-  return unservedShare < WARNING_UNSERVED_SHARE
+  return unserved_percent < WARNING_UNSERVED_PERCENT
     ? createBadge("good", "Payments are served")
-    : createBadge(unservedShare < BAD_UNSERVED_SHARE ? "warning" : "bad",
-      `${Math.round(100 * unservedShare)}% of requests are refused or pending`);
+    : createBadge("warning", `${unserved_percent}% of requests are refused or pending`);
 }
 
 /** @type {(status: Status) => Content} */

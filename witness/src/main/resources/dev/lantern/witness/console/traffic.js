@@ -1,23 +1,15 @@
 // @ts-check
 // Throughput and latency, from differences between successive scrapes of the gateways' counters.
 
-import { findLeaseEpoch } from "./cluster.js";
 import { createBadge, createElement, formatCount, getPanel, showContent } from "./dom.js";
 
 /** @import { Tone } from "./dom.js" */
 /** @typedef {{name: string, label: string, value: number}} Sample A metric has at most one label. */
 /** @typedef {{timeMs: number, samplesByNode: Map<string, Sample[]>}} Scrape */
-/**
- * @typedef {{timeMs: number, rates: Map<string, number>, activeRates: Map<string, number>,
- *     buckets: Map<string, number>}} Point `activeRates` covers the gateways that have a lease.
- */
+/** @typedef {{timeMs: number, rates: Map<string, number>, buckets: Map<string, number>}} Point */
 /** @typedef {{label: string, tone: Tone, getValue: (point: Point) => number | undefined}} Series */
 
 const WINDOW_MS = 120_000;
-const RECENT_WINDOW_MS = 3000;
-const MIN_RECENT_RATE = 3;
-const UNSERVED_STATUSES = ["202", "429", "500", "503"];
-const RESPONSES_METRIC = "lantern_gateway_responses_total";
 const CHART = { height: 150, left: 52, top: 8, bottom: 18 };
 
 /** @type {(rates: Map<string, number>, statuses: string[]) => number} */
@@ -67,31 +59,18 @@ export class TrafficCharts {
     const previous = this.#previousScrape;
     this.#previousScrape = scrape;
     if (previous !== undefined && scrape.timeMs > previous.timeMs) {
-      const { timeMs, samplesByNode } = scrape;
-      const activeSamples = [...samplesByNode].filter(([node]) => findLeaseEpoch(samplesByNode, node));
+      const { timeMs } = scrape;
       this.#points = [
         ...this.#points.filter((point) => timeMs - point.timeMs <= WINDOW_MS),
         {
           timeMs,
-          rates: computeRates(previous, scrape, RESPONSES_METRIC),
-          activeRates: computeRates(previous, { timeMs, samplesByNode: new Map(activeSamples) }, RESPONSES_METRIC),
+          rates: computeRates(previous, scrape, "lantern_gateway_responses_total"),
           buckets: computeRates(previous, scrape, "lantern_gateway_added_latency_seconds_bucket"),
         },
       ];
     }
     showChart("throughput", this.#points, THROUGHPUT_SERIES, scrape.timeMs);
     showChart("latency", this.#points, LATENCY_SERIES, scrape.timeMs);
-  }
-
-  /** Returns the share of the active site's recent responses that are refusals or pending. */
-  getUnservedShare() {
-    const nowMs = this.#previousScrape?.timeMs ?? 0;
-    const points = this.#points.filter(({ timeMs }) => nowMs - timeMs < RECENT_WINDOW_MS);
-    /** @type {(statuses: string[]) => number} */
-    const getMeanRate = (statuses) =>
-      points.reduce((sum, { activeRates }) => sum + sumRates(activeRates, statuses) / points.length, 0);
-    const totalRate = getMeanRate(["200", "402", ...UNSERVED_STATUSES]);
-    return totalRate < MIN_RECENT_RATE ? 0 : getMeanRate(UNSERVED_STATUSES) / totalRate;
   }
 }
 
