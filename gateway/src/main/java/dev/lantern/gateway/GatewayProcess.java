@@ -65,7 +65,11 @@ public final class GatewayProcess {
 
   private GatewayProcess(NodeRuntime runtime) {
     acquirerMetrics = new AcquirerMetrics(runtime.getMetrics());
-    responseCounter = new ResponseCounter(runtime.getMetrics(), "lantern_gateway_responses_total", "Responses that this gateway produced, by HTTP status");
+    responseCounter =
+        new ResponseCounter(
+            runtime.getMetrics(),
+            "lantern_gateway_responses_total",
+            "Responses that this gateway produced, by HTTP status");
     ClusterConfiguration configuration = runtime.getConfiguration();
     apiSettings =
         new ApiSettings(

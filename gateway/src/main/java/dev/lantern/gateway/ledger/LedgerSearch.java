@@ -104,10 +104,15 @@ final class LedgerSearch {
    * Returns the reference of the charge that {@code strayRefund} returns. Any shard may have it.
    */
   Optional<Long> findStrayChargeReference(Operation strayRefund) {
+    return findExceptionReference(strayRefund, ExceptionKind.STRAY_CHARGE)
+        .or(() -> findExceptionReference(strayRefund, ExceptionKind.UNRECORDED_TRANSACTION));
+  }
+
+  private Optional<Long> findExceptionReference(Operation strayRefund, ExceptionKind kind) {
     ExceptionKey key =
         ExceptionKey.newBuilder()
             .setAcquirer(strayRefund.getAcquirer())
-            .setKind(ExceptionKind.STRAY_CHARGE)
+            .setKind(kind)
             .setSubject(strayRefund.getOriginalTransactionId())
             .build();
     return calls.getShards().stream()

@@ -89,7 +89,7 @@ final class TimelineEntries {
         AcquirerReferences.formatReference(transaction.getReference()),
         transaction.getAmount(),
         formatAmount(transaction.getAmount(), transaction.getCurrency()),
-        exception.getBatchId(),
+        exception.getBatchId() == 0 ? null : exception.getBatchId(),
         false,
         Long.toUnsignedString(transaction.getTransactionId()),
         null,

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The progress of all replicas that one store rebuilds.
  *
  * @param totalBytes covers only the replicas whose source has described its snapshot
- * @param remainingSeconds null unless every replica has an estimate
+ * @param remainingSeconds of the copy or of the catch-up; null unless every replica has an estimate
  * @param lacksSpace whether a replica waits for disk space that no other rebuild will free
  * @param description completes the sentence "The store is ..."
  */
@@ -52,7 +52,9 @@ public record RebuildSummary(
     }
     if (remainingSeconds != null) {
       facts.add(
-          "about " + ClusterStatus.formatDuration(Duration.ofSeconds(remainingSeconds)) + " left");
+          "about "
+              + ClusterStatus.formatDuration(Duration.ofSeconds(remainingSeconds))
+              + " left in this phase");
     }
     return new RebuildSummary(
         rebuilds.size(),

@@ -26,7 +26,8 @@ class RebuildSummaryTest {
     assertThat(
             summarizeRebuilds(COPYING, COPYING.toBuilder().setRemainingSeconds(5).build())
                 .description())
-        .isEqualTo("rebuilding replicas: 2 copying, 2,048 of 6,144 MiB copied, about 10 min left");
+        .isEqualTo(
+            "rebuilding replicas: 2 copying, 2,048 of 6,144 MiB copied, about 10 min left in this phase");
   }
 
   @Test

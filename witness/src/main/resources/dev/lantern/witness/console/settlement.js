@@ -110,7 +110,7 @@ export function showExceptions({ exceptions, next_cursor }) {
       .map(({ raised_at, acquirer, batch_id, kind, amounts, remedy, transaction, id }) => [
         formatTime(raised_at),
         acquirer,
-        `${batch_id}`,
+        `${batch_id || "–"}`,
         formatLabel(kind),
         formatAmounts(transaction === null
           ? Object.entries(amounts ?? {}) : [[transaction.currency, transaction.amount]]),
