@@ -77,7 +77,9 @@ public final class ReplicaProcess {
             createIoThread("journal-background"),
             System::nanoTime,
             new SecureRandom());
-    return new Journal(environment, Journal.Settings.DEFAULT);
+    // The stores that copy a tail drift apart, and a block that has left the cache is read again.
+    long blockCacheBytes = Runtime.getRuntime().maxMemory() / 8;
+    return new Journal(environment, Journal.Settings.DEFAULT.growBlockCache(blockCacheBytes));
   }
 
   /** An exception on this thread reaches the process's default handler, which halts. */

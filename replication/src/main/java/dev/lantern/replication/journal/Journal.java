@@ -28,9 +28,22 @@ public final class Journal {
    * @param retainedSegmentCount segments kept beyond need, so that a replica that was briefly
    *     absent catches up without a snapshot
    * @param cacheBytes applied entries that each shard keeps in memory
+   * @param blockCacheBytes blocks that stay in memory while shards read the journal from disk
    */
-  public record Settings(long segmentBytes, int retainedSegmentCount, long cacheBytes) {
+  public record Settings(
+      long segmentBytes, int retainedSegmentCount, long cacheBytes, long blockCacheBytes) {
     public static final Settings DEFAULT = new Settings(32L << 20, 16, 512 << 10);
+
+    /** Uses the smallest useful block cache, of two segments. */
+    public Settings(long segmentBytes, int retainedSegmentCount, long cacheBytes) {
+      this(segmentBytes, retainedSegmentCount, cacheBytes, 2 * segmentBytes);
+    }
+
+    /** Returns these settings with a block cache of at least {@code byteCount}. */
+    public Settings growBlockCache(long byteCount) {
+      return new Settings(
+          segmentBytes, retainedSegmentCount, cacheBytes, Math.max(blockCacheBytes, byteCount));
+    }
   }
 
   /**
@@ -53,7 +66,6 @@ public final class Journal {
   /** A disk that writes 10 MB a second is slow, but has not stalled. */
   private static final long MAX_WRITE_NANOS_PER_BYTE = 100;
 
-  private static final int CACHED_SEGMENT_COUNT = 2;
   private static final long CACHE_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Environment environment;
@@ -91,8 +103,7 @@ public final class Journal {
     JournalRecovery recovery =
         JournalRecovery.recover(environment.disk(), settings.segmentBytes(), randomId);
     this.files = new SegmentFiles(environment.disk(), recovery.segments);
-    this.reader =
-        new BlockReader(environment.disk(), files, CACHED_SEGMENT_COUNT * settings.segmentBytes());
+    this.reader = new BlockReader(environment.disk(), files, settings.blockCacheBytes());
     this.indexesByShard = recovery.indexesByShard;
     this.openSegment =
         recovery.segments.isEmpty()

@@ -7,6 +7,7 @@ import dev.lantern.replication.proto.ShardConfiguration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -71,7 +72,9 @@ final class LeaderPolicy {
       if (candidates.isEmpty()) {
         next.setShards(shard.getShard(), raiseTerm(shard, view.getEpoch()).clearLeader());
       } else {
-        String store = findSteadyStore(candidates).orElse(candidates.getFirst());
+        // A site that has just returned needs all its stores to share the work of copying the tail.
+        Predicate<String> isFit = shard.hasBase() ? this::isHealthy : health::isSteady;
+        String store = candidates.stream().filter(isFit).findFirst().orElse(candidates.getFirst());
         appointLeader(next, shard, store, "epoch " + view.getEpoch() + " starts");
       }
     }
