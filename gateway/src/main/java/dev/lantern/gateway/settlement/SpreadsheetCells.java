@@ -1,8 +1,6 @@
 package dev.lantern.gateway.settlement;
 
-import java.math.BigDecimal;
-import java.util.Currency;
-import java.util.Locale;
+import dev.lantern.common.money.Currencies;
 
 /** Formats values so that a spreadsheet neither evaluates nor misreads them. */
 final class SpreadsheetCells {
@@ -10,9 +8,7 @@ final class SpreadsheetCells {
 
   /** Returns {@code minorUnits} as a decimal with the currency's ISO 4217 exponent. */
   static String formatAmount(long minorUnits, String currency) {
-    int exponent =
-        Currency.getInstance(currency.toUpperCase(Locale.ROOT)).getDefaultFractionDigits();
-    return BigDecimal.valueOf(minorUnits, Math.max(0, exponent)).toPlainString();
+    return Currencies.formatMajorUnits(minorUnits, currency);
   }
 
   /**

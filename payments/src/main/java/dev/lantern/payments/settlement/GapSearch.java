@@ -1,5 +1,9 @@
 package dev.lantern.payments.settlement;
 
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
@@ -32,6 +36,9 @@ final class GapSearch {
 
   /** The inquiries start when no operation is in doubt, and leave the rest for new ones. */
   private static final double RATE_SHARE = 0.5;
+
+  /** For each shard. It keeps the rate up at an acquirer that answers slowly. */
+  private static final int MAX_CONCURRENT_INQUIRIES = 16;
 
   private static final long POLL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final Set<Status> INQUIRY_STATUSES =
@@ -84,30 +91,41 @@ final class GapSearch {
           (shard, onShardEnd) ->
               ConcurrentSteps.runAll(
                   progress.getStatus(shard).getUnsearchedGapSequencesList(),
-                  (sequence, onGapEnd) -> inquireReference(shard, sequence, 0, onGapEnd),
+                  (sequence, onGapEnd) -> searchRange(shard, sequence, sequence + MAX_MISS_COUNT, onGapEnd),
                   onShardEnd),
           onEnd);
     }
   }
 
-  private void inquireReference(int shard, long sequence, int missCount, Runnable onEnd) {
-    if (missCount == MAX_MISS_COUNT) {
+  /** Inquires about the sequence numbers from {@code first} to {@code end}, exclusive, and beyond. */
+  private void searchRange(int shard, long first, long end, Runnable onEnd) {
+    if (first == end) {
       onEnd.run();
       return;
     }
-    long reference = References.createReference(shard, sequence);
-    Consumer<AcquirerResult> handleResult =
-        result -> {
-          int newMissCount = result.getStatus() == Status.NOT_FOUND ? missCount + 1 : 0;
-          shards.recordUnrecorded(
-              result.getTransactionsList(),
-              () -> inquireReference(shard, sequence + 1, newMissCount, onEnd));
-        };
+    List<AcquirerTransaction> lines = new ArrayList<>();
+    long[] nextEnd = {end};
+    ConcurrentSteps.runLimited(
+        LongStream.range(first, end).boxed().toList(),
+        MAX_CONCURRENT_INQUIRIES,
+        (sequence, onDone) ->
+            inquireReference(
+                References.createReference(shard, sequence),
+                result -> {
+                  if (result.getStatus() != Status.NOT_FOUND) {
+                    nextEnd[0] = Math.max(nextEnd[0], sequence + 1 + MAX_MISS_COUNT);
+                  }
+                  lines.addAll(result.getTransactionsList());
+                  onDone.run();
+                }),
+        () -> shards.recordUnrecorded(lines, () -> searchRange(shard, end, nextEnd[0], onEnd)));
+  }
+
+  private void inquireReference(long reference, Consumer<AcquirerResult> onResult) {
     AcquirerCall.Builder call =
         AcquirerCall.newBuilder().setInquire(InquireCall.newBuilder().setReference(reference));
     session.schedule(
-        reserveInquiryDelayNanos(),
-        () -> session.callAcquirer(call, INQUIRY_STATUSES, handleResult));
+        reserveInquiryDelayNanos(), () -> session.callAcquirer(call, INQUIRY_STATUSES, onResult));
   }
 
   private long reserveInquiryDelayNanos() {
