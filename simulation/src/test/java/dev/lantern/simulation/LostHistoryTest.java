@@ -1,5 +1,6 @@
 package dev.lantern.simulation;
 
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REFUND;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REVERSE;
 import static dev.lantern.simulation.AcquirerContract.ACQUIRER_NAME;
@@ -20,6 +21,7 @@ import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
 import static dev.lantern.simulation.SettlementScenarios.sumSettledAmounts;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
 import com.google.protobuf.Empty;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Location;
@@ -39,6 +41,7 @@ import dev.lantern.payments.settlement.proto.SettledBatch;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.replication.proto.OperatorAction;
+import dev.lantern.simulation.acquirer.CallFault;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import java.time.Duration;
 import java.util.HashMap;
@@ -132,6 +135,25 @@ class LostHistoryTest {
     fixture.closeBatch();
     assertThat(readBalance(fixture).getAvailable()).isEqualTo(1_000);
     assertBalanceIsSettled(fixture);
+  }
+
+  @Test
+  void refusesToCancelAPaymentThatTheLostHistoryCaptured() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    List<Operation> authorizations = fixture.createAuthorizations(5).subList(0, 2);
+    long capturedId = new LostHistory(fixture).sendCapture(authorizations.getFirst());
+    fixture.acquirer.addCallFault(new CallFault(CallFault.Effect.REJECTION, Set.of(INQUIRE), 0.03, true));
+    setHold(fixture);
+    releaseHold(fixture);
+
+    submitFollowUps(fixture, OperationKind.CANCEL, authorizations);
+    fixture.runFor(Duration.ofMinutes(1));
+    assertThat(fixture.readProgress().hasUnsearchedGap()).isFalse();
+    submitFollowUps(fixture, OperationKind.CANCEL, authorizations);
+    fixture.runFor(Duration.ofSeconds(5));
+
+    assertThat(fixture.acquirer.getTransaction(capturedId).isLive()).isTrue();
+    assertThat(fixture.getSentCalls(REVERSE)).hasSize(1);
   }
 
   @Test

@@ -12,6 +12,10 @@ import static dev.lantern.simulation.SettlementScenarios.findRefundedIds;
 import static dev.lantern.simulation.SettlementScenarios.resolveException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Set;
 import dev.lantern.payments.proto.GetShardStatistics;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -22,6 +26,7 @@ import dev.lantern.payments.settlement.proto.GetBatchStatus;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.simulation.acquirer.CallFault;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import java.time.Duration;
 import java.util.List;
@@ -106,6 +111,33 @@ class StuckCloseTest {
 
     fixture.checkSettlement();
     assertThat(findOpenExceptions(fixture)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"B", "E"})
+  void settlesABatchWhoseListIsAlwaysRefused(AcquirerContract contract) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1, Duration.ofMinutes(6));
+    rejectCalls(fixture, AcquirerCall.KindCase.LIST_TRANSACTIONS);
+    fixture.startPayments(20);
+
+    runPastCutoff(fixture);
+
+    assertThat(fixture.readProgress().getBatchId()).isEqualTo(2);
+    fixture.checkSettlement();
+  }
+
+  @Test
+  void voidsDuplicatesBeforeTheCutoffWhileThePreviousFinalReportIsMissing() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1, Duration.ofMinutes(7));
+    rejectCalls(fixture, LIST_SETTLED);
+    fixture.startClose();
+    fixture.runFor(Duration.ofSeconds(10));
+    createDuplicatedSales(fixture);
+
+    runPastCutoff(fixture);
+
+    fixture.readOutcomes();
+    assertThat(countSettledStrays(fixture)).isZero();
   }
 
   @Test
@@ -213,6 +245,10 @@ class StuckCloseTest {
     fixture.runFor(Duration.ofSeconds(2));
     fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
     return fixture;
+  }
+
+  private static void rejectCalls(SettlementFixture fixture, AcquirerCall.KindCase kind) {
+    fixture.acquirer.addCallFault(new CallFault(CallFault.Effect.REJECTION, Set.of(kind), 1, false));
   }
 
   private static void submitRefusedCancellation(SettlementFixture fixture) {

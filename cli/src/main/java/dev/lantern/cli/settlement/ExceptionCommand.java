@@ -38,7 +38,7 @@ import tools.jackson.core.JacksonException;
  * stop the others, and repeating the command is safe.
  */
 abstract class ExceptionCommand implements Callable<Integer> {
-  private static final int MAX_CONCURRENT_REQUESTS = 16;
+  private static final int MAX_CONCURRENT_REQUESTS = 48;
 
   /** One exception to act on, and the body of its request. */
   record Item(String id, Object body) {}

@@ -78,7 +78,6 @@ final class BackupIT extends FaultTestBase {
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     assertThat(runBackup("restore", "--node=a-store-1").errorOutput()).contains("in use");
     cluster.runCommand("settlement", "close");
-    Thread.sleep(FAULT_DURATION);
     stopPayments();
     // The lost ledger stands in for the merchants' own records.
     Map<String, JsonNode> lostApprovals = readApprovals();

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class BatchCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(BatchCoordinator.class);
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long SWEEP_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final AcquirerSession session;
   private final ShardRequests shards;
@@ -26,6 +27,9 @@ final class BatchCoordinator {
   private final CutoffSchedule schedule;
   private final StrayRefunds refunds;
   private final GapSearch gapSearch;
+
+  /** The batch whose final report is being matched, or 0. */
+  private long matchingBatchId;
 
   BatchCoordinator(AcquirerSession session) {
     this.session = session;
@@ -88,10 +92,41 @@ final class BatchCoordinator {
     if (isClosedByLostHistory) {
       shards.markRecovered(state.getBatchId(), () -> submitBatch(state, true));
     } else if (isClosed && !progress.isAnyShardAt(BatchStage.DRAINING)) {
-      new FinalMatch(session, clock, refunds, state.getBatchId(), this::inspectOldestBatch).start();
+      matchFinalReport(state.getBatchId());
     } else {
       submitBatch(state, progress.findSettledShard().isPresent());
     }
+  }
+
+  private void matchFinalReport(long batchId) {
+    matchingBatchId = batchId;
+    if (schedule.isHostCapture() && schedule.hasList()) {
+      scheduleSweep(batchId);
+    }
+    Runnable onEnd =
+        () -> {
+          matchingBatchId = 0;
+          inspectOldestBatch();
+        };
+    new FinalMatch(session, clock, refunds, batchId, onEnd).start();
+  }
+
+  /** A final report that is a day late delays the next drain, but not the voids of its strays. */
+  private void scheduleSweep(long batchId) {
+    session.schedule(
+        SWEEP_PERIOD_NANOS,
+        () -> {
+          if (matchingBatchId != batchId) {
+            return;
+          }
+          Runnable repeatSweep = () -> scheduleSweep(batchId);
+          if (schedule.isInDrainMargin(clock.getNowMs())) {
+            shards.readStatuses(progress ->
+                Reconciliation.voidStrays(session, progress, false, result -> repeatSweep.run()));
+          } else {
+            repeatSweep.run();
+          }
+        });
   }
 
   private void submitBatch(BatchState state, boolean isClosed) {

@@ -50,6 +50,9 @@ final class BatchSubmission {
   private boolean isUploaded;
   private boolean isListClean;
   private boolean hasReconciled;
+  private boolean isPassRunning;
+  private boolean isAwaitingPass;
+  private int passCount;
   private boolean hasVoidedEveryStray;
 
   /** {@code onEnd} runs when the batch is submitted, or when the caller must inspect it again. */
@@ -131,7 +134,7 @@ final class BatchSubmission {
 
   /** The first pass waits for no void and no open operation. */
   private boolean isReconciliationDue(BatchProgress progress) {
-    if (isListClean || !isUploaded) {
+    if (isListClean || !isUploaded || isPassRunning) {
       return false;
     }
     if (!hasReconciled) {
@@ -153,11 +156,15 @@ final class BatchSubmission {
             && session.getProfile().recovery().reversalKey() != ReversalKey.TRANSACTION_ID
             && !isLastResort;
     boolean isContentFinal = progress.getBatchSum(BatchStatus::getOpenCount) == 0;
+    isPassRunning = true;
+    isAwaitingPass = true;
+    watchPass(++passCount, session.getNowNanos() + schedule.getPassTimeoutNanos());
     Reconciliation.voidStrays(
         session,
         progress,
         skipsQueuedReferences,
         result -> {
+          isPassRunning = false;
           hasReconciled = true;
           hasVoidedEveryStray = isLastResort;
           isListClean = isContentFinal && result.strayCount() == 0;
@@ -165,17 +172,43 @@ final class BatchSubmission {
           if (schedule.isHostCapture()) {
             closeCall.clearTotals().addAllTotals(result.totals());
           }
-          if (isListClean) {
-            readProgress(this::runNextStep);
+          stopAwaitingPass();
+        });
+  }
+
+  /** A list that the acquirer refuses must not stop the other steps. The pass keeps running. */
+  private void watchPass(int passNumber, long timeoutNanos) {
+    session.schedule(
+        REPEAT_DELAY_NANOS,
+        () -> {
+          if (!isAwaitingPass || passNumber != passCount) {
+            return;
+          }
+          deadlines.measureWait();
+          if (deadlines.mustVoidOpenOperations()
+              || (deadlines.isOverdue() && session.getNowNanos() - timeoutNanos >= 0)) {
+            stopAwaitingPass();
           } else {
-            deadlines.measureWait();
-            pollProgress(this::runNextStep);
+            watchPass(passNumber, timeoutNanos);
           }
         });
   }
 
+  private void stopAwaitingPass() {
+    if (!isAwaitingPass) {
+      return;
+    }
+    isAwaitingPass = false;
+    if (isListClean) {
+      readProgress(this::runNextStep);
+    } else {
+      deadlines.measureWait();
+      pollProgress(this::runNextStep);
+    }
+  }
+
   private void closeBatch(BatchProgress progress) {
-    if (schedule.isHostCapture() && !schedule.hasList()) {
+    if (schedule.isHostCapture() && !hasReconciled) {
       closeCall.clearTotals().addAllTotals(progress.getTotals());
     }
     session.callAcquirer(

@@ -30,6 +30,7 @@ final class CloseDeadlines {
 
   private long idleMs;
   private long voidableCount;
+  private long maxVoidableCount;
   private long captureCount;
   private long holdVoidCount;
   private long chargeVoidCount;
@@ -50,6 +51,7 @@ final class CloseDeadlines {
     captureCount =
         progress.isFormatCurrent() ? progress.getBatchSum(BatchStatus::getOpenCaptureCount) : 0;
     voidableCount = progress.getBatchSum(BatchStatus::getOpenCount) - captureCount;
+    maxVoidableCount = Math.max(maxVoidableCount, voidableCount);
     holdVoidCount = progress.getBatchSum(BatchStatus::getHoldVoidCount);
     long newCount = progress.getBatchSum(BatchStatus::getBatchVoidCount) - holdVoidCount;
     if (newCount != chargeVoidCount || voidableCount > 0) {
@@ -87,7 +89,10 @@ final class CloseDeadlines {
 
   /** Inquiries save sales, so they continue for as long as voiding the rest still fits in. */
   boolean mustVoidOpenOperations() {
-    return voidableCount > 0 && isCutoffNear(voidableCount + chargeVoidCount);
+    long inquiryTimeMs = 1_000 * maxVoidableCount / session.getProfile().recovery().inquiriesPerSecond();
+    return voidableCount > 0
+        && (isCutoffNear(voidableCount + chargeVoidCount)
+            || waitedMs >= getBaseTimeoutMs() + schedule.getRequiredIdleMs() + 2 * inquiryTimeMs);
   }
 
   /** The resolver ends every other open operation, but a capture has no deadline of its own. */
@@ -113,7 +118,7 @@ final class CloseDeadlines {
   boolean isOverdue() {
     AcquirerProfile profile = session.getProfile();
     long timeoutMs =
-        Math.max(MIN_TIMEOUT_MS, profile.settlement().drainMarginMs())
+        getBaseTimeoutMs()
             + profile.recovery().minReversalAgeMs()
             + schedule.estimateVoidTimeMs(maxChargeVoidCount);
     return clock.getNowMs() >= schedule.getVoidDeadlineMs(cutoffMs)
@@ -127,6 +132,10 @@ final class CloseDeadlines {
     boolean isRepeated = hasLateMismatch;
     hasLateMismatch = isOverdue();
     return isRepeated;
+  }
+
+  private long getBaseTimeoutMs() {
+    return Math.max(MIN_TIMEOUT_MS, session.getProfile().settlement().drainMarginMs());
   }
 
   private boolean isCutoffNear(long voidCount) {

@@ -121,6 +121,11 @@ public record CutoffSchedule(AcquirerProfile profile) {
         || remainingMs < -getSubmissionTimeMs();
   }
 
+  /** Returns the time that a reconciliation gets when the close is overdue. */
+  long getPassTimeoutNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(getSubmissionTimeMs() / 2);
+  }
+
   /** Returns whether the acquirer lists its open transactions. */
   boolean hasList() {
     return profile.settlement().reportKind() != ReportKind.NONE;

@@ -1,5 +1,8 @@
 package dev.lantern.payments.settlement;
 
+import dev.lantern.payments.settlement.proto.FindKnownSequences;
+import dev.lantern.payments.settlement.proto.KnownSequences;
+import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,26 +31,25 @@ import org.slf4j.LoggerFactory;
 final class GapSearch {
   private static final Logger LOG = LoggerFactory.getLogger(GapSearch.class);
 
-  /**
-   * The unknown references after which a shard's search ends. An acquirer with a tenth of the
-   * traffic receives none of that many operations with a probability of 1 in 700,000.
-   */
+  /** A shard's search ends after this many references in a row that no acquirer is known to hold. */
   private static final int MAX_MISS_COUNT = 128;
 
   /** The inquiries start when no operation is in doubt, and leave the rest for new ones. */
-  private static final double RATE_SHARE = 0.5;
+  private static final double RATE_SHARE = 0.8;
 
   /** For each shard. It keeps the rate up at an acquirer that answers slowly. */
   private static final int MAX_CONCURRENT_INQUIRIES = 16;
 
   private static final long POLL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final Set<Status> INQUIRY_STATUSES =
-      Set.of(Status.APPROVED, Status.DECLINED, Status.REVERSED, Status.NOT_FOUND);
+  private static final int MAX_FAILURE_COUNT = 5;
+  private static final Set<Status> KNOWN_STATUSES =
+      Set.of(Status.APPROVED, Status.DECLINED, Status.REVERSED);
 
   private final AcquirerSession session;
   private final ShardRequests shards;
   private final long startNanos;
   private long nextInquiryNanos;
+  private long lastAnsweredReference = References.createReference(1, 1);
   private boolean isRunning;
 
   GapSearch(AcquirerSession session) {
@@ -103,16 +105,26 @@ final class GapSearch {
       onEnd.run();
       return;
     }
+    session.callShard(
+        shard,
+        FindKnownSequences.newBuilder().setFirstSequence(first).setEndSequence(end).build(),
+        KnownSequences.getDefaultInstance(),
+        known -> inquireRange(shard, first, end, known.getSequencesList(), onEnd));
+  }
+
+  /** {@code knownSequences} were found in a report or a list, and show that the gap continues. */
+  private void inquireRange(int shard, long first, long end, List<Long> knownSequences, Runnable onEnd) {
     List<AcquirerTransaction> lines = new ArrayList<>();
-    long[] nextEnd = {end};
+    long[] nextEnd = {knownSequences.isEmpty() ? end : knownSequences.getLast() + 1 + MAX_MISS_COUNT};
     ConcurrentSteps.runLimited(
-        LongStream.range(first, end).boxed().toList(),
+        LongStream.range(first, end).boxed().filter(sequence -> !knownSequences.contains(sequence)).toList(),
         MAX_CONCURRENT_INQUIRIES,
         (sequence, onDone) ->
             inquireReference(
                 References.createReference(shard, sequence),
+                0,
                 result -> {
-                  if (result.getStatus() != Status.NOT_FOUND) {
+                  if (KNOWN_STATUSES.contains(result.getStatus())) {
                     nextEnd[0] = Math.max(nextEnd[0], sequence + 1 + MAX_MISS_COUNT);
                   }
                   lines.addAll(result.getTransactionsList());
@@ -121,11 +133,46 @@ final class GapSearch {
         () -> shards.recordUnrecorded(lines, () -> searchRange(shard, end, nextEnd[0], onEnd)));
   }
 
-  private void inquireReference(long reference, Consumer<AcquirerResult> onResult) {
+  /**
+   * Gives up a reference that keeps failing while the acquirer answers about another, so that one
+   * item does not stop the search and an outage does not shorten it.
+   */
+  private void inquireReference(long reference, int failureCount, Consumer<AcquirerResult> onResult) {
+    sendInquiry(
+        reference,
+        result -> {
+          if (isAnswer(result)) {
+            lastAnsweredReference = reference;
+            onResult.accept(result);
+          } else if (failureCount == MAX_FAILURE_COUNT) {
+            LOG.error(
+                "The search for lost transactions skips a reference: acquirer={} reference={} status={}",
+                session.getProfile().name(),
+                AcquirerReferences.formatReference(reference),
+                result.getStatus());
+            onResult.accept(result);
+          } else {
+            session.schedule(POLL_PERIOD_NANOS, () -> repeatInquiry(reference, failureCount, onResult));
+          }
+        });
+  }
+
+  private void repeatInquiry(long reference, int failureCount, Consumer<AcquirerResult> onResult) {
+    sendInquiry(
+        lastAnsweredReference,
+        control -> inquireReference(reference, failureCount + (isAnswer(control) ? 1 : 0), onResult));
+  }
+
+  private static boolean isAnswer(AcquirerResult result) {
+    return result.getStatus() == Status.NOT_FOUND || KNOWN_STATUSES.contains(result.getStatus());
+  }
+
+  private void sendInquiry(long reference, Consumer<AcquirerResult> onResult) {
     AcquirerCall.Builder call =
         AcquirerCall.newBuilder().setInquire(InquireCall.newBuilder().setReference(reference));
     session.schedule(
-        reserveInquiryDelayNanos(), () -> session.callAcquirer(call, INQUIRY_STATUSES, onResult));
+        reserveInquiryDelayNanos(),
+        () -> session.callAcquirer(call, Set.of(Status.values()), onResult));
   }
 
   private long reserveInquiryDelayNanos() {

@@ -1,5 +1,9 @@
 package dev.lantern.payments.settlement;
 
+import dev.lantern.payments.settlement.proto.FindKnownSequences;
+import dev.lantern.payments.settlement.proto.KnownSequences;
+import java.util.stream.LongStream;
+import dev.lantern.payments.shard.ShardState;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile.CaptureKind;
@@ -85,6 +89,7 @@ final class SettlementService implements SettlementLeader {
         ListPendingRefunds.getDefaultInstance(), state.getExceptions()::readPendingRefunds);
     leadership.registerConfirmedRead(
         GetRefundVoidStatus.getDefaultInstance(), state.getStuckItems()::readRefundVoidStatus);
+    registerBulkHandler(FindKnownSequences.getDefaultInstance(), this::handleSequenceSearch);
     registerBulkHandler(CheckTransactions.getDefaultInstance(), this::handleCheck);
     registerBulkHandler(ReadBatchPage.getDefaultInstance(), this::handlePageRead);
     leadership.registerConfirmedRead(GetBatchStatus.getDefaultInstance(), this::readStatus);
@@ -190,16 +195,12 @@ final class SettlementService implements SettlementLeader {
    * own. The refund waits until an operator has dealt with what the gap holds.
    */
   private boolean mayRepeatLostRefund(Operation request) {
-    List<Long> gapSequences = state.getGapSequences();
-    if (request.getKind() != OperationKind.REFUND
-        || !Attempts.hasParent(request)
-        || gapSequences.isEmpty()
-        || References.getSequence(request.getParentReference()) >= gapSequences.getLast()) {
-      return false;
-    }
     String acquirer = request.getAcquirer();
-    return state.getBatches(acquirer).captureState().getSearchedGapCount() < gapSequences.size()
-        || state.getExceptions().getOpenCounts().getOrDefault(acquirer, 0L) > 0;
+    return request.getKind() == OperationKind.REFUND
+        && Attempts.hasParent(request)
+        && state.precedesGap(request.getParentReference())
+        && (state.hasUnsearchedGap(acquirer)
+            || state.getExceptions().getOpenCounts().getOrDefault(acquirer, 0L) > 0);
   }
 
   private void proposeResolution(ResolutionCommand command) {
@@ -242,6 +243,15 @@ final class SettlementService implements SettlementLeader {
           state.checkTransaction(request.getAcquirer(), transaction, isFormatCurrent()));
     }
     return verdicts.build();
+  }
+
+  private void handleSequenceSearch(FindKnownSequences request, Consumer<Message> responder) {
+    ShardState shard = state.getShardState();
+    KnownSequences.Builder known = KnownSequences.newBuilder();
+    LongStream.range(request.getFirstSequence(), request.getEndSequence())
+        .filter(sequence -> shard.findOperation(References.createReference(shard.getShard(), sequence)) != null)
+        .forEach(known::addSequences);
+    responder.accept(known.build());
   }
 
   private void handlePageRead(ReadBatchPage request, Consumer<Message> responder) {

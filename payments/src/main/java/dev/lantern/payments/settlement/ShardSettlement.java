@@ -165,6 +165,30 @@ public final class ShardSettlement implements SettlementState {
   }
 
   @Override
+  public LostCapture findLostCapture(Operation payment) {
+    if (!precedesGap(payment.getReference())) {
+      return LostCapture.NONE;
+    }
+    String acquirer = payment.getAcquirer();
+    SettlementException exception =
+        exceptions.findException(
+            Transactions.createKey(
+                acquirer, ExceptionKind.UNRECORDED_TRANSACTION, payment.getDecision().getTransactionId()));
+    if (exception != null && !exception.getIsClosed()) {
+      return LostCapture.FOUND;
+    }
+    return hasUnsearchedGap(acquirer) ? LostCapture.POSSIBLE : LostCapture.NONE;
+  }
+
+  boolean precedesGap(long reference) {
+    return !gapSequences.isEmpty() && References.getSequence(reference) < gapSequences.getLast();
+  }
+
+  boolean hasUnsearchedGap(String acquirer) {
+    return getBatches(acquirer).captureState().getSearchedGapCount() < gapSequences.size();
+  }
+
+  @Override
   public SettlementLeader startLeading(ShardLeader leader) {
     return new SettlementService(scheduler, profiles, this, leader);
   }

@@ -1,5 +1,6 @@
 package dev.lantern.payments.shard;
 
+import java.util.function.Function;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
@@ -12,6 +13,7 @@ import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.PaymentState;
 import dev.lantern.payments.proto.Rejection;
+import dev.lantern.payments.shard.SettlementState.LostCapture;
 import dev.lantern.replication.storage.ShardStorage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -43,9 +45,11 @@ final class PaymentLifecycle {
   private final ShardStorage storage;
   private final OperationTable operations;
   private final BooleanSupplier isFormatCurrent;
+  private final Function<Operation, LostCapture> lostCaptureFinder;
 
   PaymentLifecycle(
-      ShardStorage storage, OperationTable operations, BooleanSupplier isFormatCurrent) {
+      ShardStorage storage, OperationTable operations, BooleanSupplier isFormatCurrent, Function<Operation, LostCapture> lostCaptureFinder) {
+    this.lostCaptureFinder = lostCaptureFinder;
     this.isFormatCurrent = isFormatCurrent;
     this.storage = storage;
     this.operations = operations;
@@ -75,6 +79,14 @@ final class PaymentLifecycle {
     boolean isRefund = request.getKind() == OperationKind.REFUND;
     if (isRefund != isCaptured) {
       return new Admission.Rejected(Rejection.UNEXPECTED_STATE);
+    }
+    // The void of a cancellation would also reverse a capture that the ledger has lost.
+    LostCapture lostCapture =
+        request.getKind() == OperationKind.CANCEL ? lostCaptureFinder.apply(payment) : LostCapture.NONE;
+    if (lostCapture != LostCapture.NONE) {
+      return lostCapture == LostCapture.FOUND
+          ? new Admission.Rejected(Rejection.UNEXPECTED_STATE)
+          : new Admission.Busy();
     }
     long unrefundedAmount =
         isRefund ? state.getCapturedAmount() - state.getRefundedAmount() : payment.getAmount();

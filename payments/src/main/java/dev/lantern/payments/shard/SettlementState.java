@@ -18,6 +18,14 @@ public interface SettlementState {
     SettlementState loadState(ShardState shard, ByteString image);
   }
 
+  /** What is known about a capture that the ledger lacks. */
+  enum LostCapture {
+    NONE,
+    /** The search of a gap that follows the payment has not ended. */
+    POSSIBLE,
+    FOUND
+  }
+
   /** Returns the state that is not in the storage's general table, for a checkpoint. */
   Message captureImage();
 
@@ -53,6 +61,11 @@ public interface SettlementState {
    * Notes that entries after this point may have been lost, before sequence numbers are skipped.
    */
   void recordJournalGap();
+
+  /** Returns whether a lost history captured {@code payment}, or may have (S5). */
+  default LostCapture findLostCapture(Operation payment) {
+    return LostCapture.NONE;
+  }
 
   /** Starts the components that run only on the leader. */
   SettlementLeader startLeading(ShardLeader leader);
