@@ -21,7 +21,6 @@ import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
 import static dev.lantern.simulation.SettlementScenarios.sumSettledAmounts;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Set;
 import com.google.protobuf.Empty;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Location;
@@ -47,6 +46,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -142,7 +142,8 @@ class LostHistoryTest {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
     List<Operation> authorizations = fixture.createAuthorizations(5).subList(0, 2);
     long capturedId = new LostHistory(fixture).sendCapture(authorizations.getFirst());
-    fixture.acquirer.addCallFault(new CallFault(CallFault.Effect.REJECTION, Set.of(INQUIRE), 0.03, true));
+    fixture.acquirer.addCallFault(
+        new CallFault(CallFault.Effect.REJECTION, Set.of(INQUIRE), 0.03, true));
     setHold(fixture);
     releaseHold(fixture);
 

@@ -13,9 +13,6 @@ import static dev.lantern.simulation.SettlementScenarios.resolveException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Set;
 import dev.lantern.payments.proto.GetShardStatistics;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -30,7 +27,10 @@ import dev.lantern.simulation.acquirer.CallFault;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Closes in which a void, a capture or a refund cannot finish. */
 class StuckCloseTest {
@@ -144,9 +144,12 @@ class StuckCloseTest {
   void letsAnOperatorEndACaptureThatNeverGetsAResult() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
     Operation authorization = fixture.createAuthorizations(3).getFirst();
-    fixture.setCallListener(call ->
-        fixture.acquirer.setMode(
-            call.hasCapture() || call.hasInquire() ? Mode.DROP_RESPONSES : Mode.NORMAL));
+    fixture.acquirer.addCallFault(
+        new CallFault(
+            CallFault.Effect.SERVER_ERROR,
+            Set.of(AcquirerCall.KindCase.CAPTURE, AcquirerCall.KindCase.INQUIRE),
+            1,
+            false));
     fixture.acquirer.getUncapturableIds().add(authorization.getDecision().getTransactionId());
     submitFollowUps(fixture, OperationKind.CAPTURE, List.of(authorization));
     fixture.runFor(Duration.ofSeconds(3));
@@ -248,7 +251,8 @@ class StuckCloseTest {
   }
 
   private static void rejectCalls(SettlementFixture fixture, AcquirerCall.KindCase kind) {
-    fixture.acquirer.addCallFault(new CallFault(CallFault.Effect.REJECTION, Set.of(kind), 1, false));
+    fixture.acquirer.addCallFault(
+        new CallFault(CallFault.Effect.REJECTION, Set.of(kind), 1, false));
   }
 
   private static void submitRefusedCancellation(SettlementFixture fixture) {

@@ -89,7 +89,8 @@ final class CloseDeadlines {
 
   /** Inquiries save sales, so they continue for as long as voiding the rest still fits in. */
   boolean mustVoidOpenOperations() {
-    long inquiryTimeMs = 1_000 * maxVoidableCount / session.getProfile().recovery().inquiriesPerSecond();
+    long inquiryTimeMs =
+        1_000 * maxVoidableCount / session.getProfile().recovery().inquiriesPerSecond();
     return voidableCount > 0
         && (isCutoffNear(voidableCount + chargeVoidCount)
             || waitedMs >= getBaseTimeoutMs() + schedule.getRequiredIdleMs() + 2 * inquiryTimeMs);

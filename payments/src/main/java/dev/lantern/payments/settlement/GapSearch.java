@@ -1,24 +1,24 @@
 package dev.lantern.payments.settlement;
 
-import dev.lantern.payments.settlement.proto.FindKnownSequences;
-import dev.lantern.payments.settlement.proto.KnownSequences;
-import dev.lantern.payments.acquirer.AcquirerReferences;
-import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.LongStream;
 import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.InquireCall;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStatus;
+import dev.lantern.payments.settlement.proto.FindKnownSequences;
+import dev.lantern.payments.settlement.proto.KnownSequences;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +31,9 @@ import org.slf4j.LoggerFactory;
 final class GapSearch {
   private static final Logger LOG = LoggerFactory.getLogger(GapSearch.class);
 
-  /** A shard's search ends after this many references in a row that no acquirer is known to hold. */
+  /**
+   * A shard's search ends after this many references in a row that no acquirer is known to hold.
+   */
   private static final int MAX_MISS_COUNT = 128;
 
   /** The inquiries start when no operation is in doubt, and leave the rest for new ones. */
@@ -93,13 +95,16 @@ final class GapSearch {
           (shard, onShardEnd) ->
               ConcurrentSteps.runAll(
                   progress.getStatus(shard).getUnsearchedGapSequencesList(),
-                  (sequence, onGapEnd) -> searchRange(shard, sequence, sequence + MAX_MISS_COUNT, onGapEnd),
+                  (sequence, onGapEnd) ->
+                      searchRange(shard, sequence, sequence + MAX_MISS_COUNT, onGapEnd),
                   onShardEnd),
           onEnd);
     }
   }
 
-  /** Inquires about the sequence numbers from {@code first} to {@code end}, exclusive, and beyond. */
+  /**
+   * Inquires about the sequence numbers from {@code first} to {@code end}, exclusive, and beyond.
+   */
   private void searchRange(int shard, long first, long end, Runnable onEnd) {
     if (first == end) {
       onEnd.run();
@@ -113,11 +118,17 @@ final class GapSearch {
   }
 
   /** {@code knownSequences} were found in a report or a list, and show that the gap continues. */
-  private void inquireRange(int shard, long first, long end, List<Long> knownSequences, Runnable onEnd) {
+  private void inquireRange(
+      int shard, long first, long end, List<Long> knownSequences, Runnable onEnd) {
     List<AcquirerTransaction> lines = new ArrayList<>();
-    long[] nextEnd = {knownSequences.isEmpty() ? end : knownSequences.getLast() + 1 + MAX_MISS_COUNT};
+    long[] nextEnd = {
+      knownSequences.isEmpty() ? end : knownSequences.getLast() + 1 + MAX_MISS_COUNT
+    };
     ConcurrentSteps.runLimited(
-        LongStream.range(first, end).boxed().filter(sequence -> !knownSequences.contains(sequence)).toList(),
+        LongStream.range(first, end)
+            .boxed()
+            .filter(sequence -> !knownSequences.contains(sequence))
+            .toList(),
         MAX_CONCURRENT_INQUIRIES,
         (sequence, onDone) ->
             inquireReference(
@@ -137,7 +148,8 @@ final class GapSearch {
    * Gives up a reference that keeps failing while the acquirer answers about another, so that one
    * item does not stop the search and an outage does not shorten it.
    */
-  private void inquireReference(long reference, int failureCount, Consumer<AcquirerResult> onResult) {
+  private void inquireReference(
+      long reference, int failureCount, Consumer<AcquirerResult> onResult) {
     sendInquiry(
         reference,
         result -> {
@@ -152,7 +164,8 @@ final class GapSearch {
                 result.getStatus());
             onResult.accept(result);
           } else {
-            session.schedule(POLL_PERIOD_NANOS, () -> repeatInquiry(reference, failureCount, onResult));
+            session.schedule(
+                POLL_PERIOD_NANOS, () -> repeatInquiry(reference, failureCount, onResult));
           }
         });
   }
@@ -160,7 +173,8 @@ final class GapSearch {
   private void repeatInquiry(long reference, int failureCount, Consumer<AcquirerResult> onResult) {
     sendInquiry(
         lastAnsweredReference,
-        control -> inquireReference(reference, failureCount + (isAnswer(control) ? 1 : 0), onResult));
+        control ->
+            inquireReference(reference, failureCount + (isAnswer(control) ? 1 : 0), onResult));
   }
 
   private static boolean isAnswer(AcquirerResult result) {

@@ -1,9 +1,5 @@
 package dev.lantern.payments.settlement;
 
-import dev.lantern.payments.settlement.proto.FindKnownSequences;
-import dev.lantern.payments.settlement.proto.KnownSequences;
-import java.util.stream.LongStream;
-import dev.lantern.payments.shard.ShardState;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile.CaptureKind;
@@ -30,8 +26,10 @@ import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.CheckTransactions;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionResolution;
+import dev.lantern.payments.settlement.proto.FindKnownSequences;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
 import dev.lantern.payments.settlement.proto.GetRefundVoidStatus;
+import dev.lantern.payments.settlement.proto.KnownSequences;
 import dev.lantern.payments.settlement.proto.ListExceptions;
 import dev.lantern.payments.settlement.proto.ListPendingRefunds;
 import dev.lantern.payments.settlement.proto.ListSettledBatches;
@@ -45,12 +43,14 @@ import dev.lantern.payments.settlement.proto.Verdicts;
 import dev.lantern.payments.shard.OpenOperation;
 import dev.lantern.payments.shard.SettlementLeader;
 import dev.lantern.payments.shard.ShardLeader;
+import dev.lantern.payments.shard.ShardState;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** Runs the resolver and the void sender, and serves settlement requests, for one term. */
 final class SettlementService implements SettlementLeader {
@@ -249,7 +249,8 @@ final class SettlementService implements SettlementLeader {
     ShardState shard = state.getShardState();
     KnownSequences.Builder known = KnownSequences.newBuilder();
     LongStream.range(request.getFirstSequence(), request.getEndSequence())
-        .filter(sequence -> shard.findOperation(References.createReference(shard.getShard(), sequence)) != null)
+        .filter(sequence ->
+            shard.findOperation(References.createReference(shard.getShard(), sequence)) != null)
         .forEach(known::addSequences);
     responder.accept(known.build());
   }

@@ -173,7 +173,9 @@ public final class ShardSettlement implements SettlementState {
     SettlementException exception =
         exceptions.findException(
             Transactions.createKey(
-                acquirer, ExceptionKind.UNRECORDED_TRANSACTION, payment.getDecision().getTransactionId()));
+                acquirer,
+                ExceptionKind.UNRECORDED_TRANSACTION,
+                payment.getDecision().getTransactionId()));
     if (exception != null && !exception.getIsClosed()) {
       return LostCapture.FOUND;
     }

@@ -61,7 +61,12 @@ final class AppliedState implements ShardState {
     this.storage = storage;
     this.journalTimeMs = image.getJournalTimeMs();
     this.operations = new OperationTable(shard, scheduler, storage, image);
-    this.lifecycle = new PaymentLifecycle(storage, operations, this::isFormatCurrent, payment -> getSettlement().findLostCapture(payment));
+    this.lifecycle =
+        new PaymentLifecycle(
+            storage,
+            operations,
+            this::isFormatCurrent,
+            payment -> getSettlement().findLostCapture(payment));
     this.accounts = new MerchantAccounts(storage);
     this.listings = new MerchantListings(shard, storage, accounts);
     this.eventLog = new EventLog(storage, image.getEventLog());

@@ -1,6 +1,5 @@
 package dev.lantern.payments.shard;
 
-import java.util.function.Function;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
@@ -19,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * The rules of captures, cancellations and refunds, and the payment state that they change. An
@@ -48,7 +48,10 @@ final class PaymentLifecycle {
   private final Function<Operation, LostCapture> lostCaptureFinder;
 
   PaymentLifecycle(
-      ShardStorage storage, OperationTable operations, BooleanSupplier isFormatCurrent, Function<Operation, LostCapture> lostCaptureFinder) {
+      ShardStorage storage,
+      OperationTable operations,
+      BooleanSupplier isFormatCurrent,
+      Function<Operation, LostCapture> lostCaptureFinder) {
     this.lostCaptureFinder = lostCaptureFinder;
     this.isFormatCurrent = isFormatCurrent;
     this.storage = storage;
@@ -82,7 +85,9 @@ final class PaymentLifecycle {
     }
     // The void of a cancellation would also reverse a capture that the ledger has lost.
     LostCapture lostCapture =
-        request.getKind() == OperationKind.CANCEL ? lostCaptureFinder.apply(payment) : LostCapture.NONE;
+        request.getKind() == OperationKind.CANCEL
+            ? lostCaptureFinder.apply(payment)
+            : LostCapture.NONE;
     if (lostCapture != LostCapture.NONE) {
       return lostCapture == LostCapture.FOUND
           ? new Admission.Rejected(Rejection.UNEXPECTED_STATE)
