@@ -62,10 +62,12 @@ entries or another system, and now has an open exception until an operator acts.
   minutes. The second ran at half the inquiry limit, and took 135 s for a gap of about 50 s at 200
   payments/s, because four fifths of its inquiries concerned other acquirers. It now skips what other
   reports have listed. Both timings come from an overloaded machine.
-- The multi-day simulator found a case that I had missed, in 4 of 150 schedules: a merchant's retried
-  cancellation was accepted after the restore, and its void reversed a capture from the gap. Such a
-  cancellation is now refused. Adopting those captures automatically would also be safe, but would hide
-  part of the gap from the operator.
+- In 4 of 150 multi-day schedules a capture from the gap was reversed. I guessed that a retried
+  cancellation had been accepted after the restore. That was possible, and is now refused, but the
+  schedules still failed: the resolver had taken a partly captured authorization for a partial approval.
+- The same simulator found two more. A capture that had moved to the next batch was uploaded again,
+  although the recovered batch had settled it. And parts that the lost history had uploaded made every
+  close mismatch; a mismatch now replaces four times as many further part ids with empty parts.
 
 ## Refunds of stray charges
 

@@ -1,6 +1,7 @@
 package dev.lantern.simulation;
 
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE;
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE_BATCH;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REFUND;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REVERSE;
 import static dev.lantern.simulation.AcquirerContract.ACQUIRER_NAME;
@@ -28,6 +29,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.CaptureCall;
 import dev.lantern.payments.acquirer.proto.RefundCall;
+import dev.lantern.payments.acquirer.proto.UploadBatchPartCall;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Balance;
 import dev.lantern.payments.proto.Operation;
@@ -155,6 +157,42 @@ class LostHistoryTest {
 
     assertThat(fixture.acquirer.getTransaction(capturedId).isLive()).isTrue();
     assertThat(fixture.getSentCalls(REVERSE)).hasSize(1);
+  }
+
+  @Test
+  void closesABatchOfWhichTheLostHistoryUploadedAFurtherPart() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    int shardCount = fixture.cluster.getTopology().getPaymentShardCount();
+    var part = UploadBatchPartCall.newBuilder().setBatchId(1).setPartId(3L * shardCount + 1);
+    sendUnrecordedCall(fixture, AcquirerCall.newBuilder().setUploadBatchPart(part));
+    fixture.startPayments(20);
+
+    fixture.closeBatch();
+
+    fixture.checkSettlement();
+  }
+
+  @Test
+  void uploadsNoCaptureThatAnEarlierBatchSettled() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    Operation authorization = fixture.createAuthorizations(3).getFirst();
+    Runnable endFault =
+        fixture.acquirer.addCallFault(
+            new CallFault(CallFault.Effect.REJECTION, Set.of(INQUIRE_BATCH), 1, false));
+    fixture.startClose();
+    fixture.runFor(Duration.ofSeconds(3));
+    // The ledger has this capture in batch 2.
+    submitFollowUps(fixture, OperationKind.CAPTURE, List.of(authorization));
+    fixture.runFor(Duration.ofSeconds(3));
+    closeUnrecordedBatch(fixture, 1, true);
+    endFault.run();
+    fixture.waitUntil("batch 1 settles", fixture::isCloseFinished, Duration.ofMinutes(1));
+
+    fixture.closeBatch();
+
+    fixture.checkSettlement();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    assertBalanceIsSettled(fixture);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.lantern.payments.settlement;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
@@ -10,7 +11,10 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.settlement.proto.BatchAdjustment;
 import dev.lantern.payments.settlement.proto.BatchPage;
+import dev.lantern.payments.settlement.proto.ExceptionKey;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ReadBatchPage;
+import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.shard.ShardState;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.ArrayList;
@@ -115,9 +119,26 @@ final class BatchPages {
       return;
     }
     page.addItems(line);
+    if (hasSettledEarlier(line, request.getBatchId())) {
+      page.addSettledTransactionIds(line.getTransactionId());
+    }
     if (request.getWithOwners()) {
       page.addOwners(toOwner(operation));
     }
+  }
+
+  /** Only a capture can move to a later batch after the acquirer has settled it. */
+  private boolean hasSettledEarlier(AcquirerTransaction line, long batchId) {
+    if (line.getKind() != TransactionKind.TRANSACTION_KIND_CAPTURE) {
+      return false;
+    }
+    ExceptionKey key =
+        Transactions.createKey(
+            acquirer, ExceptionKind.UNEXPECTED_IN_REPORT, line.getTransactionId());
+    byte[] value = storage.findEntry(SettlementKeys.createExceptionKey(key));
+    return value != null
+        && Records.parseValue(SettlementException.getDefaultInstance(), value).getBatchId()
+            < batchId;
   }
 
   private List<BatchAdjustment> scanAdjustments(long batchId, long firstSequence, int limit) {

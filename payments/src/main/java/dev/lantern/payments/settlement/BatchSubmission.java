@@ -38,6 +38,9 @@ final class BatchSubmission {
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long REPEAT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Enough to replace 8 million lines of each shard. */
+  private static final int MAX_EMPTY_PART_COUNT = 16_384;
+
   private final AcquirerSession session;
   private final ShardRequests shards;
   private final AcquirerClock clock;
@@ -53,6 +56,7 @@ final class BatchSubmission {
   private boolean isPassRunning;
   private boolean isAwaitingPass;
   private int passCount;
+  private int emptyPartCount;
   private boolean hasVoidedEveryStray;
 
   /** {@code onEnd} runs when the batch is submitted, or when the caller must inspect it again. */
@@ -117,13 +121,13 @@ final class BatchSubmission {
   }
 
   private void uploadBatch(BatchProgress progress) {
-    closeCall.clearTotals().addAllTotals(progress.getTotals());
     BatchUpload.uploadBatch(
         session,
         progress,
-        partCount -> {
+        emptyPartCount,
+        uploaded -> {
           isUploaded = true;
-          closeCall.setPartCount(partCount);
+          closeCall.clearTotals().mergeFrom(uploaded).setPartCount(uploaded.getPartCount());
           readProgress(this::runNextStep);
         });
   }
@@ -239,6 +243,7 @@ final class BatchSubmission {
       closeCall.setIgnoreTotals(true);
       raiseException(ExceptionKind.TOTALS_MISMATCH, progress, () -> closeBatch(progress));
     } else {
+      emptyPartCount = Math.clamp(4L * emptyPartCount, 1, MAX_EMPTY_PART_COUNT);
       isUploaded = schedule.isHostCapture();
       isListClean = !schedule.hasList();
       hasReconciled = false;

@@ -3,14 +3,16 @@ package dev.lantern.payments.settlement;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.acquirer.proto.CloseBatchCall;
 import dev.lantern.payments.acquirer.proto.UploadBatchPartCall;
 import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.proto.BatchPage;
 import dev.lantern.payments.settlement.proto.Digest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,28 +32,41 @@ final class BatchUpload {
   private final ShardRequests shards;
   private final BatchProgress batch;
   private final long batchId;
-  private int partCount;
+  private final int emptyPartCount;
+  private final CloseBatchCall.Builder closeCall = CloseBatchCall.newBuilder();
+  private final RunningTotals totals = new RunningTotals();
 
-  private BatchUpload(AcquirerSession session, BatchProgress batch) {
+  private BatchUpload(AcquirerSession session, BatchProgress batch, int emptyPartCount) {
     this.session = session;
     this.shards = new ShardRequests(session);
     this.batch = batch;
     this.batchId = batch.getBatchId();
+    this.emptyPartCount = emptyPartCount;
   }
 
-  /** Uploads {@code batch}, which has no open operation, and reports the number of parts. */
-  static void uploadBatch(AcquirerSession session, BatchProgress batch, IntConsumer onUploaded) {
-    BatchUpload upload = new BatchUpload(session, batch);
+  /**
+   * Uploads {@code batch}, which has no open operation, and reports the call that closes it.
+   *
+   * @param emptyPartCount the empty parts that follow each shard's own, to replace the parts that a
+   *     lost history uploaded
+   */
+  static void uploadBatch(
+      AcquirerSession session,
+      BatchProgress batch,
+      int emptyPartCount,
+      Consumer<CloseBatchCall> onUploaded) {
+    BatchUpload upload = new BatchUpload(session, batch, emptyPartCount);
     upload.shards.runScans(
         upload.shards.getShards(),
         (shard, onDone) -> upload.new ShardStream(shard).start(onDone),
-        () -> onUploaded.accept(upload.partCount));
+        () -> onUploaded.accept(upload.closeCall.addAllTotals(upload.totals.toList()).build()));
   }
 
   private final class ShardStream {
     private final int shard;
     private final RunningDigest digest = new RunningDigest();
     private final List<AcquirerTransaction> items = new ArrayList<>();
+    private final RunningTotals streamTotals = new RunningTotals();
     private int partIndex;
 
     private ShardStream(int shard) {
@@ -60,15 +75,20 @@ final class BatchUpload {
 
     private void start(Runnable onDone) {
       if (batch.getStatus(shard).getState().getDigest().getCount() == 0) {
-        onDone.run();
+        uploadLastParts(emptyPartCount, onDone);
         return;
       }
       shards.scanBatch(shard, batchId, this::handlePage, () -> finishStream(onDone));
     }
 
-    private void handlePage(List<AcquirerTransaction> page, Runnable onHandled) {
-      page.forEach(digest::addTransaction);
-      items.addAll(page);
+    private void handlePage(BatchPage page, Runnable onHandled) {
+      for (AcquirerTransaction item : page.getItemsList()) {
+        digest.addTransaction(item);
+        if (!page.getSettledTransactionIdsList().contains(item.getTransactionId())) {
+          items.add(item);
+          streamTotals.addTransaction(item);
+        }
+      }
       if (items.size() >= MIN_PART_SIZE) {
         uploadPart(onHandled);
       } else {
@@ -83,7 +103,7 @@ final class BatchUpload {
     private void finishStream(Runnable onDone) {
       Digest expected = batch.getStatus(shard).getState().getDigest();
       if (digest.toDigest().equals(expected)) {
-        uploadPart(onDone);
+        uploadLastParts(emptyPartCount + (items.isEmpty() ? 0 : 1), onDone);
         return;
       }
       LOG.error(
@@ -94,22 +114,27 @@ final class BatchUpload {
           shard,
           digest.toDigest().getCount(),
           expected.getCount());
-      partCount -= partIndex;
       session.schedule(RESCAN_DELAY_NANOS, () -> new ShardStream(shard).start(onDone));
     }
 
-    private void uploadPart(Runnable onUploaded) {
-      if (items.isEmpty()) {
-        onUploaded.run();
+    /** The first of these parts takes the remaining items. */
+    private void uploadLastParts(int count, Runnable onDone) {
+      if (count > 0) {
+        uploadPart(() -> uploadLastParts(count - 1, onDone));
         return;
       }
+      closeCall.setPartCount(closeCall.getPartCount() + partIndex);
+      totals.addTotals(streamTotals.toList());
+      onDone.run();
+    }
+
+    private void uploadPart(Runnable onUploaded) {
       UploadBatchPartCall.Builder part =
           UploadBatchPartCall.newBuilder()
               .setBatchId(batchId)
               .setPartId((long) partIndex++ * session.getShardCount() + shard)
               .addAllItems(items);
       items.clear();
-      partCount++;
       session.callAcquirer(
           AcquirerCall.newBuilder().setUploadBatchPart(part),
           Set.of(Status.OK, Status.DUPLICATE),

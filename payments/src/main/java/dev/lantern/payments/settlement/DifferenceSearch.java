@@ -96,7 +96,7 @@ final class DifferenceSearch {
                 batchId,
                 (page, onHandled) ->
                     raiseExceptions(
-                        page.stream()
+                        page.getItemsList().stream()
                             .filter(isMissing)
                             .map(line -> createException(ExceptionKind.MISSING_FROM_REPORT, line))
                             .toList(),

@@ -204,14 +204,11 @@ final class ShardRequests {
   }
 
   /**
-   * Streams one shard's part of a closed batch. {@code pageHandler} receives each page's items and
-   * a task that requests the next page.
+   * Streams one shard's part of a closed batch. {@code pageHandler} receives each page and a task
+   * that requests the next page.
    */
   void scanBatch(
-      int shard,
-      long batchId,
-      BiConsumer<List<AcquirerTransaction>, Runnable> pageHandler,
-      Runnable onEnd) {
+      int shard, long batchId, BiConsumer<BatchPage, Runnable> pageHandler, Runnable onEnd) {
     var request =
         ReadBatchPage.newBuilder()
             .setAcquirer(acquirer)
@@ -223,7 +220,7 @@ final class ShardRequests {
   private void readPage(
       int shard,
       ReadBatchPage.Builder request,
-      BiConsumer<List<AcquirerTransaction>, Runnable> pageHandler,
+      BiConsumer<BatchPage, Runnable> pageHandler,
       Runnable onEnd) {
     session.callShard(
         shard,
@@ -236,7 +233,7 @@ final class ShardRequests {
           ConcurrentSteps.runLimited(
               pages,
               1,
-              (page, onHandled) -> pageHandler.accept(page.getItemsList(), onHandled),
+              pageHandler,
               request.getCursor() == 0
                   ? onEnd
                   : () -> readPage(shard, request, pageHandler, onEnd));

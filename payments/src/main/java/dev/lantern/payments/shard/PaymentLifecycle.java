@@ -93,6 +93,11 @@ final class PaymentLifecycle {
           ? new Admission.Rejected(Rejection.UNEXPECTED_STATE)
           : new Admission.Busy();
     }
+    return checkAmount(request, payment, state);
+  }
+
+  private Admission checkAmount(Operation request, Operation payment, PaymentState state) {
+    boolean isRefund = request.getKind() == OperationKind.REFUND;
     long unrefundedAmount =
         isRefund ? state.getCapturedAmount() - state.getRefundedAmount() : payment.getAmount();
     if (unrefundedAmount == 0) {
