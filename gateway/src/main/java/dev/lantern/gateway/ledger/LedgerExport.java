@@ -119,13 +119,22 @@ public final class LedgerExport {
     for (Operation followUp : followUps.getOperationsList()) {
       if (followUp.getKind() == OperationKind.REFUND) {
         writeOperation(json.writeStartObject(), "re_", followUp);
-        json.writeArrayPropertyStart("failed_references");
-        listFailedReferences(followUp)
-            .forEach(reference -> json.writeString(AcquirerReferences.formatReference(reference)));
-        json.writeEndArray().writeEndObject();
+        writeFailedReferences(json, listFailedReferences(followUp));
+        json.writeEndObject();
       }
     }
     json.writeEndArray().writeEndObject().writeRaw('\n');
+  }
+
+  /** Omits an empty list, so that a refund with one attempt has the line of earlier releases. */
+  private static void writeFailedReferences(JsonGenerator json, List<Long> references) {
+    if (!references.isEmpty()) {
+      json.writeArrayPropertyStart("failed_references");
+      for (long reference : references) {
+        json.writeString(AcquirerReferences.formatReference(reference));
+      }
+      json.writeEndArray();
+    }
   }
 
   private static void writeOperation(JsonGenerator json, String idPrefix, Operation operation) {
