@@ -50,7 +50,10 @@ public final class DeferredOperationSender {
           parent.getAcquirer(),
           parent.getReference());
     } else if (deferral.getOpenReference() == 0) {
-      new AttemptTask(parent).scheduleCall(BACKOFF.getDelayNanos(deferral.getAttemptCount()));
+      // Attempts that an outage left unsent do not lengthen the series of failures that follows.
+int failureCount = deferral.getFailedReferencesCount();
+int earlierCount = failureCount > 0 ? failureCount - 1 : deferral.getAttemptCount();
+new AttemptTask(parent).scheduleCall(BACKOFF.getDelayNanos(earlierCount));
     }
   }
 
