@@ -43,6 +43,21 @@ reports show a difference. Keeping the earlier batch open for it would let one i
 An authorization is different. A second one holds the customer's funds at once, nobody has promised the
 merchant that it will succeed, and the customer may have paid in another way meanwhile.
 
+## What the simulator found
+
+- Voided attempts first counted as rejections, so ten minutes of 5xx responses failed every refund. They now
+  have their own limit, which takes more than a day.
+- A refund that the leader held back after a restore was always the oldest task. Each refusal paused the
+  sender, so nothing behind it was sent. A refused task now waits at the leader.
+- The check for partial approvals voided an authorization whose partial capture a restore had lost.
+
+## On a running cluster
+
+One run of 120 s on a shared machine, at 400 payments a second with a lifecycle share of 0.4 and lags
+scaled by 0.1. The faults were one gateway's acquirer links, dropped responses, two acquirers down, a close,
+and `cut-acquirers a --deliver-on-heal`. All 11,444 refunds were approved and settled once, 289 of them
+through a later attempt and 76 after a failed one. None of 6,458 inquiries was rate-limited.
+
 ## Limits
 
 - After a restore, an attempt from the lost gap has an unknown reference. The operator must void or adopt

@@ -10,6 +10,7 @@ import dev.lantern.payments.resolution.proto.RecoveryCall;
 import dev.lantern.payments.shard.DeferredOperations;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,15 +21,23 @@ import org.slf4j.LoggerFactory;
 public final class DeferredOperationSender {
   private static final Logger LOG = LoggerFactory.getLogger(DeferredOperationSender.class);
   private static final Backoff BACKOFF = new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(30));
+  private static final Backoff VOIDED_BACKOFF =
+      new Backoff(Duration.ofSeconds(1), Duration.ofHours(2));
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final LeaderContext context;
   private final DeferredOperations operations;
   private final VoidQueue voids;
+  private final Predicate<Operation> isAccepting;
   private boolean isStopped;
 
+  /** {@code isAccepting} tells whether this leader would admit the request for an attempt. */
   public DeferredOperationSender(
-      LeaderContext context, DeferredOperations operations, VoidQueue voids) {
+      LeaderContext context,
+      DeferredOperations operations,
+      VoidQueue voids,
+      Predicate<Operation> isAccepting) {
+    this.isAccepting = isAccepting;
     this.context = context;
     this.operations = operations;
     this.voids = voids;
@@ -50,15 +59,24 @@ public final class DeferredOperationSender {
           parent.getAcquirer(),
           parent.getReference());
     } else if (deferral.getOpenReference() == 0) {
-      // Attempts that an outage left unsent do not lengthen the series of failures that follows.
-int failureCount = deferral.getFailedReferencesCount();
-int earlierCount = failureCount > 0 ? failureCount - 1 : deferral.getAttemptCount();
-new AttemptTask(parent).scheduleCall(BACKOFF.getDelayNanos(earlierCount));
+      new AttemptTask(parent).scheduleCall(computeDelayNanos(deferral));
     }
+  }
+
+  private static long computeDelayNanos(Deferral deferral) {
+    if (deferral.getVoidedCount() > 0) {
+      return VOIDED_BACKOFF.getDelayNanos(deferral.getVoidedCount() - 1);
+    }
+    // Attempts that an outage left unsent do not lengthen the series of rejections that follows.
+    int rejectionCount = deferral.getFailedReferencesCount();
+    return BACKOFF.getDelayNanos(
+        rejectionCount > 0 ? rejectionCount - 1 : deferral.getAttemptCount());
   }
 
   private final class AttemptTask implements RecoveryTask {
     private final Operation parent;
+
+    private boolean wasHandedOut;
 
     private AttemptTask(Operation parent) {
       this.parent = parent;
@@ -73,7 +91,7 @@ new AttemptTask(parent).scheduleCall(BACKOFF.getDelayNanos(earlierCount));
     /** An operation that has been tried follows all that exist by now. */
     @Override
     public CallRank getRank() {
-      boolean isFirst = parent.getDeferral().getAttemptCount() == 0;
+      boolean isFirst = parent.getDeferral().getAttemptCount() == 0 && !wasHandedOut;
       return CallRank.newBuilder()
           .setPriority(CallRank.Priority.ORDINARY)
           .setTimeMs(isFirst ? parent.getCreatedAtMs() : context.scheduler().getWallClockMillis())
@@ -88,6 +106,7 @@ new AttemptTask(parent).scheduleCall(BACKOFF.getDelayNanos(earlierCount));
     /** The task is obsolete if the attempt has an intent, whatever became of it. */
     @Override
     public void handleResult(AcquirerResult result) {
+      wasHandedOut = true;
       scheduleCall(RETRY_DELAY_NANOS);
     }
 
@@ -99,8 +118,10 @@ new AttemptTask(parent).scheduleCall(BACKOFF.getDelayNanos(earlierCount));
       if (isObsolete()) {
         return;
       }
-      if (parent.getDeferral().getFailedReferencesList().stream()
-          .anyMatch(voids::hasUnconfirmedRefundVoid)) {
+      // Each refusal pauses the sender, so an operation that this leader holds back stays here.
+      if ((wasHandedOut && !isAccepting.test(Attempts.createRequest(parent)))
+          || parent.getDeferral().getFailedReferencesList().stream()
+              .anyMatch(voids::hasUnconfirmedRefundVoid)) {
         scheduleCall(RETRY_DELAY_NANOS);
       } else {
         context

@@ -81,7 +81,10 @@ final class SettlementService implements SettlementLeader {
     this.voidSender = new VoidSender(context, state.getShardState(), state.getVoids());
     this.deferredSender =
         new DeferredOperationSender(
-            context, state.getShardState().getDeferredOperations(), state.getVoids());
+            context,
+            state.getShardState().getDeferredOperations(),
+            state.getVoids(),
+            this::isAccepting);
 
     leadership.registerHandler(SettlementCommand.getDefaultInstance(), this::handleCommand);
     leadership.registerHandler(ResolveException.getDefaultInstance(), this::handleResolution);

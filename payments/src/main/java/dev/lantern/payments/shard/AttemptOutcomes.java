@@ -14,8 +14,10 @@ import dev.lantern.payments.proto.Outcome;
  * it is the acquirer's decision, and otherwise defers that operation for another attempt (P8).
  */
 final class AttemptOutcomes {
-  /** The rejected and voided attempts after which an operation fails. */
-  private static final int MAX_FAILURE_COUNT = 8;
+  private static final int MAX_REJECTION_COUNT = 8;
+
+  /** A void is no decline, so these attempts span more than a day before the refund fails. */
+  private static final int MAX_VOIDED_COUNT = 28;
 
   private final AppliedState state;
 
@@ -42,11 +44,15 @@ final class AttemptOutcomes {
     Operation parent = getParent(intent);
     Deferral.Builder deferral = parent.getDeferral().toBuilder().clearOpenReference();
     if (isFailure) {
-      deferral.addFailedReferences(intent.getReference());
+      deferral
+          .addFailedReferences(intent.getReference())
+          .setVoidedCount(deferral.getVoidedCount() + (isVoidedRefund ? 1 : 0));
     }
     boolean isFinal =
         isFailure
-            ? deferral.getFailedReferencesCount() >= MAX_FAILURE_COUNT
+            ? deferral.getVoidedCount() >= MAX_VOIDED_COUNT
+                || deferral.getFailedReferencesCount() - deferral.getVoidedCount()
+                    >= MAX_REJECTION_COUNT
             : outcome == Outcome.APPROVED || outcome == Outcome.DECLINED;
     if (hasParent) {
       Operation attempt = state.decideOperation(intent, outcome, decision);

@@ -197,6 +197,25 @@ final class PaymentLifecycleTest {
   }
 
   @Test
+  void refundFailsOnlyAfterTwentyEightVoidedAttempts() {
+    Operation sale = cluster.completeOperation(createSale("pay", 1_000)).getOperation();
+    cluster.acquirers.nextStatus = () -> Status.UNKNOWN;
+    Operation request = createFollowUp(REFUND, "refund", sale, 0);
+    for (int count = 1; count <= 28; count++) {
+      long reference =
+          ((SubmissionResult.Pending) cluster.submitOperation(request))
+              .view()
+              .getOperation()
+              .getReference();
+      cluster.getShardOf(reference).getSettlement().proposeVoid(reference);
+      cluster.runForSeconds(1);
+      Operation refund = cluster.findByKey("refund").getOperation();
+      assertThat(refund.getOutcome()).isEqualTo(count < 28 ? Outcome.PENDING : Outcome.VOIDED);
+      request = Attempts.createRequest(refund);
+    }
+  }
+
+  @Test
   void failedRefundsDoNotCountTowardTheLimit() {
     Operation sale = cluster.completeOperation(createSale("pay", 1_000)).getOperation();
     for (int index = 0; index < 200; index++) {
