@@ -64,6 +64,7 @@ public final class DemoCommand implements Callable<Integer> {
     String fault = faultWords == null ? "cut-database a" : String.join(" ", faultWords);
     LoadProfile profile =
         new LoadProfile()
+            .withClient(LoadProfile.Client.POOLED)
             .withRate(rate)
             .withWarmUp(WARM_UP)
             .withDuration(Duration.ofHours(1))
@@ -125,6 +126,11 @@ public final class DemoCommand implements Callable<Integer> {
         totals.getOutcomeCount(Result.APPROVED),
         totals.getOutcomeCount(Result.DECLINED),
         totals.getOutcomeCount(Result.FAILED));
+    System.out.printf(
+        Locale.ROOT,
+        "The merchants, who never retry, saw %,d errors and %,d answers of 'pending'.%n",
+        totals.getErrorCount(),
+        totals.getResponseCount(Result.PENDING));
     System.out.printf(
         "From '%s' until 99%% of new payments were served with at most 500 ms added: %s.%n%n",
         fault.describe(),

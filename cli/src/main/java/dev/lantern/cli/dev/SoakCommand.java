@@ -43,6 +43,7 @@ final class SoakCommand implements Callable<Integer> {
   @Mixin
   private LoadProfile profile =
       new LoadProfile()
+          .withClient(LoadProfile.Client.POOLED)
           .withRate(1_000)
           .withWarmUp(Duration.ofSeconds(20))
           .withDuration(Duration.ofMinutes(5))

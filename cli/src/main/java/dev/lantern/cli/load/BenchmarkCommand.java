@@ -28,6 +28,11 @@ abstract class BenchmarkCommand implements Callable<Integer> {
   /** The peak rate for which the acquirers' own limits are specified. */
   static final int PEAK_RATE = 12_000;
 
+  /** What an edge accepts with a limit of 20,000 open files. */
+  private static final int CONNECTIONS_PER_EDGE = 16_000;
+
+  private static final int MAX_EDGE_COUNT = 8;
+
   @Spec private CommandSpec spec;
 
   @Option(
@@ -60,6 +65,7 @@ abstract class BenchmarkCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     profile.validate();
     scaleAcquirerLimits();
+    scaleEdges();
     PrintWriter progress = spec.commandLine().getErr();
     BenchmarkResult result;
     try (TemporaryCluster temporary = TemporaryCluster.prepare(keptDirectory, settings)) {
@@ -73,6 +79,17 @@ abstract class BenchmarkCommand implements Callable<Integer> {
     result.load().requireCorrect();
     result.verification().ifPresent(VerificationReport::requirePassed);
     return 0;
+  }
+
+  /** Unless specified, there are enough edges for the pooled clients' connections, up to 8. */
+  private void scaleEdges() {
+    OptionSpec edges = spec.findOption("--edges");
+    if (edges.getValue() == null && profile.isPooled()) {
+      long connectionCount =
+          profile.estimateConnectionCount(settings.applyToDefaults().merchantCount());
+      edges.setValue(
+          Math.clamp(Math.ceilDiv(connectionCount, CONNECTIONS_PER_EDGE), 2, MAX_EDGE_COUNT));
+    }
   }
 
   /** Above the peak rate, the acquirers' recovery limits grow with the load unless specified. */

@@ -1,9 +1,11 @@
 package dev.lantern.cli.load;
 
+import dev.lantern.sandbox.bench.InDoubtCalls;
 import dev.lantern.sandbox.history.FaultLog;
 import dev.lantern.sandbox.history.HistoryReader;
 import dev.lantern.sandbox.history.JsonLines;
 import dev.lantern.sandbox.load.LoadReport;
+import dev.lantern.sandbox.verify.RecordSources;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -46,12 +48,20 @@ public final class HistoryCommand {
           int warmUpSeconds,
       @Option(names = "--faults", paramLabel = "FILE", description = "A fault log, for the gap.")
           @Nullable Path faultLog,
+      @Option(
+              names = "--ledger",
+              paramLabel = "FILE",
+              description = "A ledger export, for the payments in doubt.")
+          @Nullable Path ledgerFile,
       @Mixin FigureOutput output)
       throws IOException {
     LoadReport report = LoadReport.readHistories(files, Math.max(0, warmUpSeconds));
     Map<String, Object> figures = report.getFigures();
     if (faultLog != null) {
       LoadCommand.addTakeoverGap(figures, report, FaultLog.read(faultLog));
+    }
+    if (ledgerFile != null) {
+      figures.putAll(InDoubtCalls.computeFigures(RecordSources.fromLedgerFile(ledgerFile), files));
     }
     output.printFigures(spec.commandLine().getOut(), figures);
   }

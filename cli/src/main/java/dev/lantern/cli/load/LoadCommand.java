@@ -3,11 +3,13 @@ package dev.lantern.cli.load;
 import dev.lantern.common.OperationException;
 import dev.lantern.sandbox.history.FaultLog;
 import dev.lantern.sandbox.history.FaultRecord;
+import dev.lantern.sandbox.load.ChildProcess;
 import dev.lantern.sandbox.load.LoadProfile;
 import dev.lantern.sandbox.load.LoadReport;
 import dev.lantern.sandbox.load.LoadRun;
 import dev.lantern.sandbox.load.LoadTarget;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -34,8 +36,17 @@ public final class LoadCommand implements Callable<Integer> {
   @Option(names = "--dir", paramLabel = "D", description = "The directory of a running sandbox.")
   private @Nullable Path directory;
 
-  @Option(names = "--url", paramLabel = "URL", description = "The merchant API, in place of --dir.")
-  private @Nullable URI url;
+  @Option(
+      names = "--url",
+      paramLabel = "URL",
+      description = "The merchant API, in place of --dir. Repeat it for each edge.")
+  private List<URI> urls = new ArrayList<>();
+
+  @Option(
+      names = "--source-address",
+      paramLabel = "IP",
+      description = "A local address to connect from. Repeat it if one has too few ports.")
+  private List<InetAddress> sourceAddresses = new ArrayList<>();
 
   @Option(names = "--ca-certificate", paramLabel = "FILE", description = "With --url: a PEM file.")
   private @Nullable Path caCertificate;
@@ -58,7 +69,7 @@ public final class LoadCommand implements Callable<Integer> {
       description = "Where to record the history. With --dir, a new file in D by default.")
   private @Nullable Path historyFile;
 
-  @Mixin private LoadProfile profile = new LoadProfile();
+  @Mixin private LoadProfile profile = new LoadProfile().withClient(LoadProfile.Client.POOLED);
   @Mixin private FigureOutput output = new FigureOutput();
 
   @Override
@@ -83,6 +94,11 @@ public final class LoadCommand implements Callable<Integer> {
     return 0;
   }
 
+  @Command(name = ChildProcess.COMMAND_NAME, hidden = true)
+  void serveParent() throws IOException, InterruptedException {
+    new ChildProcess().serveParent();
+  }
+
   /** Leaves a complete history after Ctrl-C. */
   private void closeAtExit(LoadRun run) {
     try {
@@ -101,15 +117,16 @@ public final class LoadCommand implements Callable<Integer> {
         .mapToLong(FaultRecord::startedAtMs)
         .filter(faultAtMs -> faultAtMs >= startMs && faultAtMs < endMs)
         .findFirst()
-        .ifPresent(faultAtMs -> figures.putAll(report.getTakeoverGapFigure(faultAtMs)));
+        .ifPresent(faultAtMs -> figures.putAll(report.getTakeoverGapFigures(faultAtMs)));
   }
 
   private LoadTarget getTarget() throws IOException {
-    if (directory != null && url == null) {
-      return LoadTarget.readClusterDirectory(directory);
+    if (directory != null && urls.isEmpty()) {
+      return LoadTarget.readClusterDirectory(directory, profile)
+          .withSourceAddresses(sourceAddresses);
     }
-    if (directory == null && url != null && caCertificate != null && merchantsFile != null) {
-      return new LoadTarget(url, caCertificate, merchantsFile, gatewayUrls);
+    if (directory == null && !urls.isEmpty() && caCertificate != null && merchantsFile != null) {
+      return new LoadTarget(urls, caCertificate, merchantsFile, gatewayUrls, sourceAddresses);
     }
     throw new OperationException(
         "Specify either --dir, or --url, --ca-certificate and --merchants-file");

@@ -41,6 +41,7 @@ final class TakeoverCommand extends BenchmarkCommand {
   TakeoverCommand() {
     super(
         new LoadProfile()
+            .withClient(LoadProfile.Client.POOLED)
             .withRate(PEAK_RATE)
             .withWarmUp(Duration.ofSeconds(40))
             .withDuration(Duration.ofSeconds(50))

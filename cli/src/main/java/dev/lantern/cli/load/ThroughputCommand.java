@@ -3,6 +3,7 @@ package dev.lantern.cli.load;
 import dev.lantern.sandbox.bench.BenchmarkResult;
 import dev.lantern.sandbox.bench.BenchmarkRun;
 import dev.lantern.sandbox.bench.ThroughputBenchmark;
+import dev.lantern.sandbox.load.Ingress;
 import dev.lantern.sandbox.load.LoadProfile;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,6 +17,7 @@ final class ThroughputCommand extends BenchmarkCommand {
   ThroughputCommand() {
     super(
         new LoadProfile()
+            .withIngress(Ingress.SITE_A)
             .withRate(PEAK_RATE)
             .withWarmUp(Duration.ofSeconds(40))
             .withDuration(Duration.ofSeconds(60)));

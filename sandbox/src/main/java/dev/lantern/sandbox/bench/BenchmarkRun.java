@@ -33,7 +33,7 @@ public record BenchmarkRun(
 
   LoadRun startLoad() throws IOException, InterruptedException {
     return LoadRun.start(
-        LoadTarget.readClusterDirectory(getRoot()),
+        LoadTarget.readClusterDirectory(getRoot(), profile),
         profile,
         getHistoryFile(),
         second -> progress.accept(second.format()));
@@ -62,7 +62,7 @@ public record BenchmarkRun(
     Thread.sleep(Math.max(0, unixTimeMs - System.currentTimeMillis()));
   }
 
-  private Path getHistoryFile() {
+  Path getHistoryFile() {
     return getRoot().resolve("benchmark.history");
   }
 }

@@ -1,5 +1,7 @@
 package dev.lantern.sandbox.bench;
 
+import static dev.lantern.sandbox.load.LoadReport.computePercent;
+
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.sandbox.verify.RecordSource;
 import dev.lantern.sandbox.verify.proto.AcquirerRecord;
@@ -27,7 +29,7 @@ final class ResolutionAnalysis {
   ResolutionAnalysis(RecordSource<LedgerPayment> ledger, RecordSource<AcquirerRecord> acquirerLog)
       throws IOException {
     ledger.readRecords(payment -> {
-      if (payment.getEpoch() > payment.getIntentEpoch() || isVoided(payment)) {
+      if (wasInDoubt(payment)) {
         inDoubtByReference.put(payment.getReference(), payment);
       }
     });
@@ -80,11 +82,11 @@ final class ResolutionAnalysis {
     return count == 0 ? 0 : limits.visibilityLagMs() + count * 1000 / limits.inquiriesPerSecond();
   }
 
-  private static boolean isVoided(LedgerPayment payment) {
-    return payment.getOutcome().equals("failed");
+  static boolean wasInDoubt(LedgerPayment payment) {
+    return payment.getEpoch() > payment.getIntentEpoch() || isVoided(payment);
   }
 
-  private static double computePercent(long part, long whole) {
-    return whole == 0 ? 0 : Math.round(10_000.0 * part / whole) / 100.0;
+  private static boolean isVoided(LedgerPayment payment) {
+    return payment.getOutcome().equals("failed");
   }
 }

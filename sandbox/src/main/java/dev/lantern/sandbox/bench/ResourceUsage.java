@@ -2,6 +2,7 @@ package dev.lantern.sandbox.bench;
 
 import dev.lantern.sandbox.cluster.ClusterManifest;
 import dev.lantern.sandbox.cluster.ClusterManifest.ProcessEntry;
+import dev.lantern.sandbox.load.LoadRun;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +24,7 @@ record ResourceUsage(
     Map<String, Long> cpuNanosByGroup, long storeWrittenBytes, long storeFileBytes) {
   private static final String WRITTEN_BYTES_PREFIX = "write_bytes: ";
 
-  static ResourceUsage measure(ClusterManifest manifest) throws IOException {
+  static ResourceUsage measure(ClusterManifest manifest, LoadRun load) throws IOException {
     Map<String, Long> cpuNanos = new LinkedHashMap<>();
     long writtenBytes = 0;
     long fileBytes = 0;
@@ -38,7 +39,7 @@ record ResourceUsage(
     manifest
         .standIns()
         .forEach(standIn -> cpuNanos.put(standIn.name(), getCpuNanos(standIn.pid())));
-    cpuNanos.put("load_generator", getCpuNanos(ProcessHandle.current().pid()));
+    cpuNanos.put("load_generator", load.getProcessIds().map(ResourceUsage::getCpuNanos).sum());
     return new ResourceUsage(cpuNanos, writtenBytes, fileBytes);
   }
 

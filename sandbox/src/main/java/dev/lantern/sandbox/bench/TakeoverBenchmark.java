@@ -56,6 +56,9 @@ public record TakeoverBenchmark(String fault, int acquirerLatencyMs, @Nullable P
                 RecordSources.fromLedgerExport(run.getRoot()),
                 RecordSources.fromAcquirerLog(run.getRoot()))
             .getFigures(injected.startedAtMs(), acquirers));
+    figures.putAll(
+        InDoubtCalls.computeFigures(
+            RecordSources.fromLedgerExport(run.getRoot()), List.of(run.getHistoryFile())));
     verification.ifPresent(results ->
         figures.put(
             "authorizations_caused_by_retries",
@@ -80,7 +83,7 @@ public record TakeoverBenchmark(String fault, int acquirerLatencyMs, @Nullable P
   private static void addGapFigures(
       Map<String, Object> figures, BenchmarkRun run, LoadReport report, long faultAtMs) {
     Optional<Duration> gap = report.getTakeoverGap(faultAtMs);
-    figures.putAll(report.getTakeoverGapFigure(faultAtMs));
+    figures.putAll(report.getTakeoverGapFigures(faultAtMs));
     if (gap.isPresent()) {
       long faultMs = faultAtMs - report.getTimeline().getStartMs();
       Tally stormAfterGap =

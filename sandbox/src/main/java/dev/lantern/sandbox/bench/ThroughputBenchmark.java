@@ -16,10 +16,10 @@ public final class ThroughputBenchmark {
     LoadReport report;
     try (LoadRun load = run.startLoad()) {
       BenchmarkRun.sleepUntil(load.getMeasurementStartMs());
-      usageAtStart = ResourceUsage.measure(run.cluster().getManifest());
+      usageAtStart = ResourceUsage.measure(run.cluster().getManifest(), load);
       BenchmarkRun.sleepUntil(
           load.getMeasurementStartMs() + run.profile().getDuration().toMillis());
-      usageAtEnd = ResourceUsage.measure(run.cluster().getManifest());
+      usageAtEnd = ResourceUsage.measure(run.cluster().getManifest(), load);
       report = load.awaitCompletion();
     }
     ClusterSettings settings = run.cluster().getSettings();

@@ -2,22 +2,20 @@ package dev.lantern.sandbox.load;
 
 import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.http2.Http2Client;
-import io.netty.bootstrap.Bootstrap;
+import dev.lantern.sandbox.history.proto.Failure;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpScheme;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.ReadOnlyHttp2Headers;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AsciiString;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Connection extends Http2Client {
   private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
-  private static final long REQUEST_TIMEOUT_US = 80 * RunClock.MICROS_PER_SECOND;
   private static final long PING_INTERVAL_US = 500_000;
 
   /** These two spread a backlog over the pool, and so over the gateways' event loops. */
@@ -49,35 +46,29 @@ final class Connection extends Http2Client {
   private boolean needsFlush;
   private int unflushedRequestCount;
 
-  Connection(
-      URI url, Bootstrap bootstrap, SslContext tls, RunClock clock, Request.Listener listener) {
+  Connection(Connector connector, EventLoop loop, RunClock clock, Request.Listener listener) {
     // Indexing values that rarely repeat would only churn the HPACK table.
     super((name, _) ->
         IDEMPOTENCY_KEY.contentEquals(name) || HttpHeaderNames.AUTHORIZATION.contentEquals(name));
-    this.authority = new AsciiString(url.getAuthority());
+    Connector.Destination destination = connector.selectDestination();
+    this.authority = new AsciiString(destination.url.getAuthority());
     this.clock = clock;
     this.listener = listener;
     lastReadAtUs = clock.getNowUs();
-    int port = url.getPort() < 0 ? HttpScheme.HTTPS.port() : url.getPort();
-    ChannelFuture connected =
-        bootstrap
-            .clone()
-            .handler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel newChannel) {
-                    SslHandler tlsHandler = tls.newHandler(newChannel.alloc(), url.getHost(), port);
-                    tlsHandler
-                        .handshakeFuture()
-                        .addListener(result -> closeOnError(result.cause()));
-                    installHandlers(newChannel.pipeline().addLast(tlsHandler));
-                    newChannel.pipeline().addLast(new ChannelErrorHandler());
-                  }
-                })
-            .connect(url.getHost(), port);
+    ChannelFuture connected = connector.connect(destination, loop, this::initializeChannel);
     channel = connected.channel();
     connected.addListener(result -> closeOnError(result.cause()));
-    channel.closeFuture().addListener(_ -> close("Connection closed"));
+    channel.closeFuture().addListener(_ -> close(Failure.RESET, "Connection closed"));
+  }
+
+  private void initializeChannel(Channel newChannel) {
+    newChannel
+        .pipeline()
+        .get(SslHandler.class)
+        .handshakeFuture()
+        .addListener(result -> closeOnError(result.cause()));
+    installHandlers(newChannel.pipeline());
+    newChannel.pipeline().addLast(new ChannelErrorHandler());
   }
 
   /** Returns why the connection closed, or null while it is open or connecting. */
@@ -149,12 +140,12 @@ final class Connection extends Http2Client {
     boolean isPingOutstanding = lastPingAtUs > lastReadAtUs;
     if (!isEstablished) {
       if (nowUs - lastReadAtUs > timeoutUs) {
-        close("Connect timeout");
+        close(Failure.TIMEOUT, "Connect timeout");
       }
     } else if (isPingOutstanding && nowUs - lastPingAtUs > timeoutUs) {
-      close("Connection silent");
+      close(Failure.TIMEOUT, "Connection silent");
     } else if (isExpiring() && isIdle()) {
-      close("Connection exhausted");
+      close(Failure.NO_FAILURE, "Connection exhausted");
     } else if (!isPingOutstanding && nowUs - lastReadAtUs > PING_INTERVAL_US) {
       lastPingAtUs = nowUs;
       writePing();
@@ -166,33 +157,29 @@ final class Connection extends Http2Client {
     // Visiting every open request would stall the loop for milliseconds, which counts as latency.
     List<Request> overdueRequests =
         requestsByStreamId.values().stream()
-            .takeWhile(request -> nowUs - request.sentAtUs > REQUEST_TIMEOUT_US)
+            .takeWhile(request -> nowUs - request.sentAtUs > Request.TIMEOUT_US)
             .toList();
     for (Request request : overdueRequests) {
-      failRequest(request.streamId, "Request timeout");
+      failRequest(request.streamId, Failure.TIMEOUT, "Request timeout");
       cancelStream(request.streamId);
       needsFlush = true;
     }
   }
 
   /** Closes the socket and fails the requests in flight with {@code reason}. */
-  void close(String reason) {
+  void close(Failure failure, String reason) {
     if (closeReason != null) {
       return;
     }
     closeReason = reason;
     List.copyOf(requestsByStreamId.values())
-        .forEach(request -> failRequest(request.streamId, reason));
-    // Closing ahead of the TLS handler skips close_notify, which a silent peer would never read.
-    ChannelHandlerContext first = channel.pipeline().firstContext();
-    if (first != null) {
-      first.close();
-    }
+        .forEach(request -> failRequest(request.streamId, failure, reason));
+    Connector.closeSocket(channel);
   }
 
   private void closeOnError(@Nullable Throwable error) {
     if (error != null) {
-      close(error.getClass().getSimpleName() + ": " + error.getMessage());
+      close(Failure.RESET, Connector.describeError(error));
     }
   }
 
@@ -218,13 +205,13 @@ final class Connection extends Http2Client {
 
   @Override
   protected void handleStreamFailure(int streamId) {
-    failRequest(streamId, "Stream closed without a response");
+    failRequest(streamId, Failure.RESET, "Stream closed without a response");
   }
 
-  private void failRequest(int streamId, String reason) {
+  private void failRequest(int streamId, Failure failure, String reason) {
     Request request = requestsByStreamId.remove(streamId);
     if (request != null) {
-      listener.handleFailure(request, reason);
+      listener.handleFailure(request, failure, reason);
     }
   }
 

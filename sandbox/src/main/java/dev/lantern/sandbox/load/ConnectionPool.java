@@ -1,5 +1,6 @@
 package dev.lantern.sandbox.load;
 
+import dev.lantern.sandbox.history.proto.Failure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,8 +9,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One worker's connections to one URL. All requests of a tick share a connection, so that they cost
- * one TLS record and one system call; the next tick uses the next connection.
+ * One worker's HTTP/2 connections to one service. All requests of a tick share a connection, so
+ * that they cost one TLS record and one system call; the next tick uses the next connection.
  */
 final class ConnectionPool {
   private static final long WAIT_TIMEOUT_US = 5_000_000;
@@ -50,7 +51,8 @@ final class ConnectionPool {
     } else if (waitingRequests.size() < MAX_WAITING_COUNT) {
       waitingRequests.add(request);
     } else {
-      listener.handleFailure(request, "Not sent: too many requests wait for a connection");
+      listener.handleFailure(
+          request, Failure.NOT_SENT, "Not sent: too many requests wait for a connection");
     }
   }
 
@@ -73,14 +75,18 @@ final class ConnectionPool {
     return findAvailableConnection() != null;
   }
 
+  int getConnectionCount() {
+    return connections.size();
+  }
+
   String getLastCloseReason() {
     return lastCloseReason;
   }
 
   void close(String reason) {
-    connections.forEach(connection -> connection.close(reason));
+    connections.forEach(connection -> connection.close(Failure.TIMEOUT, reason));
     while (!waitingRequests.isEmpty()) {
-      listener.handleFailure(waitingRequests.remove(), reason);
+      listener.handleFailure(waitingRequests.remove(), Failure.CONNECT_FAILED, reason);
     }
   }
 
@@ -116,7 +122,8 @@ final class ConnectionPool {
       if (connection != null) {
         connection.send(waitingRequests.remove());
       } else if (nowUs - waitingRequests.element().sentAtUs > WAIT_TIMEOUT_US) {
-        listener.handleFailure(waitingRequests.remove(), "Not sent: no connection available");
+        listener.handleFailure(
+            waitingRequests.remove(), Failure.CONNECT_FAILED, "Not sent: no connection available");
       } else {
         return;
       }

@@ -1,12 +1,40 @@
 package dev.lantern.sandbox.load;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.lantern.common.OperationException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Locale;
 import picocli.CommandLine.Option;
 
 /** The traffic that a {@link LoadRun} generates. Also the load options of the commands. */
 public final class LoadProfile {
+  /** How the merchants connect, and what they do after an error. */
+  public enum Client {
+    /** Each has its own pool of HTTP/1.1 connections, and never retries. */
+    POOLED,
+    /** All share a few HTTP/2 connections, and retry until they have a final response. */
+    MULTIPLEXED;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** Each HTTP/1.1 request and each response costs a system call. */
+  private static final int POOLED_REQUEST_RATE_PER_WORKER = 6_000;
+
+  /** The processes are sized so that every request can hold its connection for this long. */
+  private static final int EXPECTED_HOLD_SECONDS = 4;
+
+  /** Files that a process keeps for its jars, its event loops and its HTTP/2 connections. */
+  private static final int RESERVED_FILE_COUNT = 500;
+
+  /** Bounds a process's heap when the open-file limit does not. */
+  private static final int MAX_CONNECTION_COUNT_PER_PROCESS = 100_000;
+
   /** A worker thread is started for each this many requests a second. */
   private static final int REQUEST_RATE_PER_WORKER = 40_000;
 
@@ -20,6 +48,20 @@ public final class LoadProfile {
 
   /** Below this rate, short ticks would mostly find nothing to send. */
   private static final int MIN_RATE_FOR_SHORT_TICKS = 4_000;
+
+  @Option(
+      names = "--client",
+      paramLabel = "KIND",
+      description =
+          "pooled: an HTTP/1.1 pool for each merchant, and no retries. multiplexed: shared HTTP/2 connections, and retries.")
+  Client client = Client.MULTIPLEXED;
+
+  @Option(
+      names = "--ingress",
+      paramLabel = "NAME",
+      description =
+          "In a sandbox: edges, balancer, site-a, site-b, or auto, which takes the edges for pooled clients.")
+  Ingress ingress = Ingress.AUTO;
 
   @Option(names = "--rate", paramLabel = "N", description = "New payments a second, on average.")
   int rate = 100;
@@ -90,7 +132,7 @@ public final class LoadProfile {
   @Option(
       names = "--storm-connection-rate",
       paramLabel = "N",
-      description = "Storm retries a second that open a new TLS connection.")
+      description = "Multiplexed clients: storm retries a second that open a new TLS connection.")
   int stormConnectionRate = 200;
 
   @Option(
@@ -108,14 +150,50 @@ public final class LoadProfile {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Worker threads; 0 chooses by the rate.")
+      description = "Worker threads of each process; 0 chooses by the rate.")
   int threadCount = 0;
 
   @Option(
       names = "--connections",
       paramLabel = "N",
-      description = "HTTP/2 connections to keep open. More are opened when these are full.")
+      description =
+          "Multiplexed clients: connections to keep open. More are opened when these are full.")
   int connectionCount = 60;
+
+  @Option(
+      names = "--processes",
+      paramLabel = "N",
+      description =
+          "Processes on this machine; 0 chooses by the connections and the open-file limit.")
+  int processCount = 0;
+
+  @Option(
+      names = "--machines",
+      paramLabel = "N",
+      description = "Generators that divide the merchants and the rates between them.")
+  int machineCount = 1;
+
+  @Option(
+      names = "--machine-index",
+      paramLabel = "N",
+      description = "Which of the --machines this is, from 0.")
+  int machineIndex = 0;
+
+  @Option(
+      names = "--start-at-ms",
+      paramLabel = "UNIX_MS",
+      description = "When the warm-up starts; 0 starts it once the target is reached.")
+  long startAtMs = 0;
+
+  public LoadProfile withClient(Client kind) {
+    client = kind;
+    return this;
+  }
+
+  public LoadProfile withIngress(Ingress name) {
+    ingress = name;
+    return this;
+  }
 
   public LoadProfile withRate(int paymentsPerSecond) {
     rate = paymentsPerSecond;
@@ -181,23 +259,65 @@ public final class LoadProfile {
     return Duration.ofSeconds(stormDurationSeconds);
   }
 
-  int getWorkerCount() {
-    int handshakeRate = Math.min(stormRate, stormConnectionRate);
-    int requestRate = rate + stormRate + HANDSHAKE_COST * handshakeRate;
+  public boolean isPooled() {
+    return client == Client.POOLED;
+  }
+
+  Partition getPartition() {
+    return new Partition(machineIndex, machineCount);
+  }
+
+  /** A pooled client's retries open connections whenever its pool has no idle one. */
+  int getStormConnectionRate() {
+    return isPooled() ? 0 : Math.min(stormRate, stormConnectionRate);
+  }
+
+  /** Returns an upper estimate: an idle connection for each merchant, and those of a takeover. */
+  public long estimateConnectionCount(int merchantCount) {
+    long paymentCount = rate * (warmUpSeconds + durationSeconds);
+    return isPooled()
+        ? Math.min(merchantCount, paymentCount) + (long) EXPECTED_HOLD_SECONDS * (rate + stormRate)
+        : connectionCount;
+  }
+
+  int getProcessCount(int merchantCount) {
+    long capacity = (long) machineCount * getMaxConnectionCountPerProcess();
+    return processCount > 0
+        ? processCount
+        : Math.toIntExact(Math.ceilDiv(estimateConnectionCount(merchantCount), capacity));
+  }
+
+  static int getMaxConnectionCountPerProcess() {
+    long fileLimit =
+        ((UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+            .getMaxFileDescriptorCount();
+    return Math.clamp(
+        Math.max(fileLimit / 2, fileLimit - RESERVED_FILE_COUNT),
+        1,
+        MAX_CONNECTION_COUNT_PER_PROCESS);
+  }
+
+  /** Returns the number of workers in each of {@code totalProcessCount} processes. */
+  int getWorkerCount(int totalProcessCount) {
+    int requestRate =
+        Math.ceilDiv(
+            rate + stormRate + HANDSHAKE_COST * getStormConnectionRate(), totalProcessCount);
+    int ratePerWorker = isPooled() ? POOLED_REQUEST_RATE_PER_WORKER : REQUEST_RATE_PER_WORKER;
     return threadCount > 0
         ? threadCount
         : Math.max(
             Math.min(EARLY_WORKER_COUNT, Math.ceilDiv(requestRate, REQUEST_RATE_PER_EARLY_WORKER)),
-            Math.ceilDiv(requestRate, REQUEST_RATE_PER_WORKER));
+            Math.ceilDiv(requestRate, ratePerWorker));
   }
 
   /**
    * Returns the period at which a worker sends, and the longest for which it delays a read. Both
    * count as added latency. Each tick costs a wake-up and a TCP segment, so the period grows with
-   * the rate, to 1 ms at 120,000/s.
+   * the rate, to 1 ms at 120,000/s. Pooled clients have many workers, each with a low rate.
    */
   Duration getTickPeriod() {
-    int micros = rate < MIN_RATE_FOR_SHORT_TICKS ? 1_000 : Math.clamp(rate / 120, 300, 1_000);
+    int micros =
+        rate < MIN_RATE_FOR_SHORT_TICKS || isPooled() ? 1_000 : Math.clamp(rate / 120, 300, 1_000);
     return Duration.of(micros, ChronoUnit.MICROS);
   }
 
@@ -220,6 +340,11 @@ public final class LoadProfile {
     checkRange("--max-unresolved", maxUnresolvedCount, 1_000, 100_000_000);
     checkRange("--connections", connectionCount, 1, 10_000);
     checkRange("--threads", threadCount, 0, 256);
+    checkRange("--processes", processCount, 0, 256);
+    checkRange("--machines", machineCount, 1, 1_000);
+    checkRange("--machine-index", machineIndex, 0, machineCount - 1L);
+    checkRange(
+        "--start-at-ms", startAtMs, 0, System.currentTimeMillis() + Duration.ofDays(1).toMillis());
   }
 
   private static void checkRange(String option, Number value, long minimum, long maximum) {

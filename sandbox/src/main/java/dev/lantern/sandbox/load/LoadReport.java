@@ -25,6 +25,10 @@ public final class LoadReport {
   private final int warmUpSeconds;
   private final List<String> invalidExamples = new ArrayList<>();
   private final LongHashSet approvingEpochs = new LongHashSet();
+
+  /** Sampled after each second. Empty in a report that is read from histories. */
+  private final List<HostCpuTimes> hostCpuTimes = new ArrayList<>();
+
   private long invalidCount;
 
   LoadReport(long startUs, int warmUpSeconds) {
@@ -54,6 +58,10 @@ public final class LoadReport {
     if (exchange.getResult() == Result.INVALID && invalidCount++ < MAX_EXAMPLE_COUNT) {
       invalidExamples.add("key " + exchange.getIdempotencyKey() + ": " + exchange.getError());
     }
+  }
+
+  void addHostCpuTimes(HostCpuTimes times) {
+    hostCpuTimes.add(times);
   }
 
   public Timeline getTimeline() {
@@ -124,6 +132,8 @@ public final class LoadReport {
     figures.put("pending_responses", totals.getResponseCount(Result.PENDING));
     figures.put("refused_requests", totals.getResponseCount(Result.REFUSED));
     figures.put("unanswered_requests", totals.getResponseCount(Result.NO_RESPONSE));
+    totals.addErrorFigures(figures);
+    figures.put("outcome_checks", totals.getOutcomeCheckCount());
     figures.put("invalid_responses", invalidCount);
     figures.put("takeovers", Math.max(0, approvingEpochs.size() - 1));
     figures.put("added_latency_p50_ms", totals.getAddedLatencyMs(50));
@@ -132,14 +142,50 @@ public final class LoadReport {
     figures.put("added_latency_max_ms", totals.getAddedLatencyMs(100));
     figures.put("scheduling_lag_p99_ms", totals.getSchedulingLagMs(99));
     figures.put("scheduling_lag_max_ms", totals.getSchedulingLagMs(100));
+    timeline.getConnections().addFigures(figures, warmUpSeconds, warmUpSeconds + seconds);
+    figures.put("connect_time_p50_ms", totals.getConnectTimeMs(50));
+    figures.put("connect_time_p99_ms", totals.getConnectTimeMs(99));
+    addHostFigures(figures, warmUpSeconds + seconds);
     return figures;
   }
 
-  /** Returns the takeover gap in the form of {@link #getFigures}. */
-  public Map<String, Object> getTakeoverGapFigure(long faultAtMs) {
-    return Map.of(
-        "takeover_gap_ms",
-        getTakeoverGap(faultAtMs).<Object>map(Duration::toMillis).orElse("not recovered"));
+  private void addHostFigures(Map<String, Object> figures, int endSecond) {
+    int firstIndex = Math.max(0, warmUpSeconds - 1);
+    int lastIndex = Math.min(endSecond, hostCpuTimes.size()) - 1;
+    if (lastIndex <= firstIndex) {
+      return;
+    }
+    HostCpuTimes first = hostCpuTimes.get(firstIndex);
+    HostCpuTimes last = hostCpuTimes.get(lastIndex);
+    double maxStolenPercent = 0;
+    double minIdlePercent = 100;
+    for (int index = firstIndex; index < lastIndex; index++) {
+      HostCpuTimes start = hostCpuTimes.get(index);
+      HostCpuTimes end = hostCpuTimes.get(index + 1);
+      if (end.totalTicks() > start.totalTicks()) {
+        maxStolenPercent = Math.max(maxStolenPercent, end.getStolenPercentSince(start));
+        minIdlePercent = Math.min(minIdlePercent, end.getIdlePercentSince(start));
+      }
+    }
+    figures.put("host_stolen_percent", last.getStolenPercentSince(first));
+    figures.put("host_stolen_percent_max", maxStolenPercent);
+    figures.put("host_idle_percent", last.getIdlePercentSince(first));
+    figures.put("host_idle_percent_min", minIdlePercent);
+  }
+
+  /** Returns the takeover gap and the longest wait in it, in the form of {@link #getFigures}. */
+  public Map<String, Object> getTakeoverGapFigures(long faultAtMs) {
+    Optional<Duration> gap = getTakeoverGap(faultAtMs);
+    Duration period = gap.orElse(Duration.ofSeconds(timeline.getSubmissionSecondCount()));
+    Map<String, Object> figures = new LinkedHashMap<>();
+    figures.put("takeover_gap_ms", gap.<Object>map(Duration::toMillis).orElse("not recovered"));
+    figures.put("longest_wait_in_gap_ms", timeline.getLongestWait(faultAtMs, period).toMillis());
+    return figures;
+  }
+
+  /** Returns {@code part} as a percentage with two decimals, or 0 if {@code whole} is 0. */
+  public static double computePercent(long part, long whole) {
+    return whole == 0 ? 0 : Math.round(10_000.0 * part / whole) / 100.0;
   }
 
   /** Returns one figure a line, then examples of invalid responses. */

@@ -2,61 +2,42 @@ package dev.lantern.sandbox.load;
 
 import static dev.lantern.sandbox.load.RunClock.MICROS_PER_SECOND;
 
-import dev.lantern.common.security.TlsContexts;
-import dev.lantern.common.transport.PacedIoHandler;
+import dev.lantern.common.OperationException;
 import dev.lantern.sandbox.history.HistoryWriter;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.handler.ssl.ApplicationProtocolNames;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 
 /** A running load generator. Thread-safe. */
 public final class LoadRun implements AutoCloseable {
-  private static final long CONNECT_TIMEOUT_SECONDS = 15;
-
   private final RunContext run;
-  private final EventLoopGroup loops;
-  private final List<LoadWorker> workers;
+  private final List<Generator> generators;
   private final long startUs;
   private final FutureTask<LoadReport> recording;
 
   private LoadRun(
-      RunContext run,
-      EventLoopGroup loops,
-      Path historyFile,
-      Consumer<LoadProgress> progressListener)
-      throws IOException, InterruptedException {
+      RunContext run, List<Generator> generators, HistoryRecorder recorder, Path historyFile)
+      throws IOException {
     this.run = run;
-    this.loops = loops;
+    this.generators = generators;
     LoadProfile profile = run.profile();
-    HistoryRecorder recorder = new HistoryRecorder(run.clock(), progressListener);
-    SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
-    workers =
-        Stream.generate(
-                () -> new LoadWorker(run, loops.next(), random.split(), recorder::enqueueBlock))
-            .limit(profile.getWorkerCount())
-            .toList();
-    for (LoadWorker worker : workers) {
-      connectWorker(worker, run.target());
+    long nowUs = run.clock().getNowUs();
+    startUs = profile.startAtMs == 0 ? nowUs : profile.startAtMs * 1000;
+    if (startUs < nowUs) {
+      throw new OperationException(
+          "--start-at-ms=" + profile.startAtMs + " has passed; it is now " + nowUs / 1000);
     }
     HistoryWriter writer = new HistoryWriter(historyFile);
-    startUs = run.clock().getNowUs();
     CompletableFuture<Void> workersFinished =
         CompletableFuture.allOf(
-            workers.stream()
-                .map(worker -> worker.startSubmitting(startUs))
+            generators.stream()
+                .map(generator -> generator.startSubmitting(startUs))
                 .toArray(CompletableFuture[]::new));
     stopWorkers(
         startUs + (profile.warmUpSeconds + profile.durationSeconds) * MICROS_PER_SECOND,
@@ -86,35 +67,35 @@ public final class LoadRun implements AutoCloseable {
       Consumer<LoadProgress> progressListener)
       throws IOException, InterruptedException {
     profile.validate();
-    RunContext run =
-        new RunContext(
-            target,
-            profile,
-            Merchants.readFile(target.merchantsFile(), profile.flashSaleShare),
-            TlsContexts.createClientContext(
-                target.caCertificate(), ApplicationProtocolNames.HTTP_2),
-            new RunClock());
-    EventLoopGroup loops =
-        new MultiThreadIoEventLoopGroup(
-            profile.getWorkerCount(),
-            new DefaultThreadFactory("load", true),
-            PacedIoHandler.newFactory(profile.getTickPeriod(), /* minUtilization= */ 0));
+    RunContext run = new RunContext(target, profile, profile.getPartition(), RunClock.start());
+    Merchants merchants = Merchants.read(run);
+    int processCount = profile.getProcessCount(merchants.getCount());
+    BlockQueue blocks = new BlockQueue();
+    List<Generator> generators = new ArrayList<>();
     try {
-      return new LoadRun(run, loops, historyFile, progressListener);
+      for (int index = 0; index < processCount; index++) {
+        generators.add(
+            processCount == 1
+                ? new WorkerGroup(run, merchants, blocks)
+                : new ChildGenerator(run.getPart(index, processCount), blocks));
+      }
+      for (Generator generator : generators) {
+        generator.awaitConnection();
+      }
+      return new LoadRun(
+          run, generators, new HistoryRecorder(blocks, run.clock(), progressListener), historyFile);
     } catch (IOException | InterruptedException | RuntimeException e) {
-      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      generators.forEach(Generator::close);
       throw e;
     }
   }
 
-  private static void connectWorker(LoadWorker worker, LoadTarget target)
-      throws IOException, InterruptedException {
-    try {
-      worker.connect().get(CONNECT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    } catch (ExecutionException | TimeoutException e) {
-      throw new IOException(
-          "Cannot connect to " + target.url() + ": " + worker.getLastCloseReason(), e);
-    }
+  /** Returns this process and the child processes that generate the load. */
+  public LongStream getProcessIds() {
+    return LongStream.concat(
+            LongStream.of(ProcessHandle.current().pid()),
+            generators.stream().mapToLong(Generator::getProcessId))
+        .distinct();
   }
 
   /** Returns the Unix time at which the warm-up ends. */
@@ -147,12 +128,12 @@ public final class LoadRun implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
-      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+      generators.forEach(Generator::close);
     }
   }
 
   private void stopWorkers(long stopUs, long drainTimeoutSeconds) {
     long deadlineUs = stopUs + drainTimeoutSeconds * MICROS_PER_SECOND;
-    workers.forEach(worker -> worker.stopSubmitting(stopUs, deadlineUs));
+    generators.forEach(generator -> generator.stopSubmitting(stopUs, deadlineUs));
   }
 }

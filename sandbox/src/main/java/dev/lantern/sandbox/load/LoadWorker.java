@@ -4,6 +4,7 @@ import static dev.lantern.sandbox.load.RunClock.MICROS_PER_SECOND;
 
 import dev.lantern.sandbox.history.proto.Cause;
 import dev.lantern.sandbox.history.proto.Exchange;
+import dev.lantern.sandbox.history.proto.Failure;
 import dev.lantern.sandbox.history.proto.Result;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -19,9 +20,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Acts as a share of the merchants: submits payments on schedule and retries each with its key
- * until it has a final response. All state belongs to one event loop, and each tick sends whatever
- * is due.
+ * Acts as a share of the merchants: submits payments on schedule and repeats each with its key
+ * until it has a final response, by retries or else by outcome checks. All state belongs to one
+ * event loop, and each tick sends whatever is due.
  */
 final class LoadWorker implements Request.Listener {
   private static final long HISTORY_FLUSH_INTERVAL_US = 100_000;
@@ -34,6 +35,8 @@ final class LoadWorker implements Request.Listener {
 
   private record DelayedRequest(long dueAtUs, MerchantOperation operation, Cause cause) {}
 
+  private final RunContext run;
+  private final double trafficShare;
   private final LoadProfile profile;
   private final RunClock clock;
   private final EventLoop loop;
@@ -54,18 +57,26 @@ final class LoadWorker implements Request.Listener {
   private long drainDeadlineUs = Long.MAX_VALUE;
   private int unresolvedCount;
   private int outstandingRequestCount;
+  private int recordedConnectionCount;
 
   LoadWorker(
-      RunContext run, EventLoop loop, SplittableRandom random, Consumer<List<Exchange>> history) {
+      RunContext run,
+      Merchants merchants,
+      Routes.Connectors connectors,
+      EventLoop loop,
+      SplittableRandom random,
+      Consumer<List<Exchange>> history) {
+    this.run = run;
+    this.trafficShare = merchants.getTotalShare();
     this.profile = run.profile();
     this.clock = run.clock();
     this.loop = loop;
     this.random = random;
     this.history = history;
-    operations = new OperationFactory(run.merchants(), profile.lifecycleShare, random);
+    operations = new OperationFactory(merchants, profile.lifecycleShare, random);
     retryTargets = new RetryTargets(random);
-    routes = new Routes(run, loop, this);
-    maxUnresolvedCount = profile.maxUnresolvedCount / profile.getWorkerCount();
+    routes = new Routes(run, connectors, loop, this);
+    maxUnresolvedCount = profile.maxUnresolvedCount / run.partition().count();
   }
 
   /** Starts ticking. The result completes once there is a connection to the merchant URL. */
@@ -79,12 +90,12 @@ final class LoadWorker implements Request.Listener {
   }
 
   String getLastCloseReason() {
-    return loop.submit(routes.merchantPool::getLastCloseReason).syncUninterruptibly().getNow();
+    return loop.submit(routes.multiplexedPool::getLastCloseReason).syncUninterruptibly().getNow();
   }
 
   /** The result completes when every exchange has been passed to the history. */
   CompletableFuture<Void> startSubmitting(long startUs) {
-    loop.execute(() -> schedule = Schedule.create(profile, startUs, random));
+    loop.execute(() -> schedule = Schedule.create(run, trafficShare, startUs, random));
     return finished;
   }
 
@@ -103,12 +114,12 @@ final class LoadWorker implements Request.Listener {
     if (schedule != null) {
       submitPayments(schedule.payments(), nowUs);
       sendProbes(schedule.probes(), nowUs);
-      sendStorm(schedule.stormRetries(), nowUs, routes.merchantPool::send);
+      sendStorm(schedule.stormRetries(), nowUs, routes::send);
       sendStorm(schedule.stormConnections(), nowUs, routes.singleUseConnections::send);
       sendDelayedRequests(nowUs);
     }
     routes.finishTick(nowUs);
-    if (!connected.isDone() && routes.merchantPool.isConnected()) {
+    if (!connected.isDone() && routes.multiplexedPool.isConnected()) {
       connected.complete(null);
     }
     boolean isDrained =
@@ -128,26 +139,34 @@ final class LoadWorker implements Request.Listener {
   private void submitPayments(ArrivalProcess arrivals, long nowUs) {
     for (int count = 0; count < MAX_ARRIVALS_PER_TICK && arrivals.isDue(nowUs); count++) {
       long dueAtUs = arrivals.takeDueTimeUs();
-      submitOperation(operations.createPayment(dueAtUs, false), routes.merchantPool, nowUs);
+      MerchantOperation payment = operations.createPayment(dueAtUs, false);
+      if (profile.isPooled() && profile.stormRate > 0) {
+        payment.isAwaited = true;
+        retryTargets.addAwaited(payment);
+      }
+      submitOperation(payment, routes::send, nowUs);
       if (random.nextDouble() < profile.replayShare) {
         MerchantOperation completed = retryTargets.drawCompleted();
         if (completed != null) {
           boolean isChanged =
               completed.payment == null && random.nextDouble() < CHANGED_REQUEST_SHARE;
           Cause cause = isChanged ? Cause.CHANGED_REQUEST : Cause.REPLAY;
-          routes.merchantPool.send(createRequest(completed, cause, dueAtUs, nowUs));
+          routes.send(createRequest(completed, cause, dueAtUs, nowUs));
         }
       }
     }
   }
 
-  private void submitOperation(MerchantOperation operation, ConnectionPool pool, long nowUs) {
+  private void submitOperation(MerchantOperation operation, Consumer<Request> route, long nowUs) {
     Request request = createRequest(operation, Cause.FIRST_ATTEMPT, operation.submittedAtUs, nowUs);
     if (unresolvedCount < maxUnresolvedCount) {
       unresolvedCount++;
-      pool.send(request);
+      route.accept(request);
     } else {
-      recordExchange(endRequest(request).setError("Not sent: --max-unresolved reached"));
+      recordExchange(
+          endRequest(request)
+              .setFailure(Failure.NOT_SENT)
+              .setError("Not sent: --max-unresolved reached"));
     }
   }
 
@@ -158,7 +177,7 @@ final class LoadWorker implements Request.Listener {
       for (ConnectionPool pool : routes.gatewayPools) {
         MerchantOperation completed = random.nextBoolean() ? retryTargets.drawCompleted() : null;
         if (completed == null) {
-          submitOperation(operations.createPayment(dueAtUs, true), pool, nowUs);
+          submitOperation(operations.createPayment(dueAtUs, true), pool::send, nowUs);
         } else {
           Request replay = createRequest(completed, Cause.REPLAY, dueAtUs, nowUs);
           replay.isProbe = true;
@@ -182,8 +201,7 @@ final class LoadWorker implements Request.Listener {
     while (!delayedRequests.isEmpty() && delayedRequests.element().dueAtUs() <= nowUs) {
       DelayedRequest next = delayedRequests.remove();
       if (!next.operation().isCompleted()) {
-        routes.merchantPool.send(
-            createRequest(next.operation(), next.cause(), next.dueAtUs(), nowUs));
+        routes.send(createRequest(next.operation(), next.cause(), next.dueAtUs(), nowUs));
       }
     }
   }
@@ -198,8 +216,13 @@ final class LoadWorker implements Request.Listener {
     Exchange.Builder exchange = endRequest(request);
     ResponseChecker.checkResponse(request, headers, body, exchange);
     Result result = exchange.getResult();
-    if (!request.operation.isCompleted() && result != Result.PENDING && result != Result.REFUSED) {
-      completeOperation(request.operation, exchange);
+    MerchantOperation operation = request.operation;
+    // A retry that overtakes the first response lacks the acquirer's time, so it is not measured.
+    if (!operation.isCompleted()
+        && !operation.isAwaited
+        && result != Result.PENDING
+        && result != Result.REFUSED) {
+      completeOperation(operation, exchange);
     }
     long retryAfterUs =
         result == Result.PENDING
@@ -210,8 +233,8 @@ final class LoadWorker implements Request.Listener {
   }
 
   @Override
-  public void handleFailure(Request request, String reason) {
-    Exchange.Builder exchange = endRequest(request).setError(reason);
+  public void handleFailure(Request request, Failure failure, String reason) {
+    Exchange.Builder exchange = endRequest(request).setFailure(failure).setError(reason);
     scheduleRetry(request, exchange.getReceivedAtUs(), 0);
     recordExchange(exchange);
   }
@@ -233,16 +256,22 @@ final class LoadWorker implements Request.Listener {
     }
   }
 
-  /** Backs off as Stripe's SDKs do: from 0.5 s, doubling up to 5 s, less up to half as jitter. */
+  /**
+   * A retry backs off as Stripe's SDKs do: from 0.5 s, doubling up to 5 s, less up to half as
+   * jitter. An outcome check always takes the longest backoff, to add little load.
+   */
   private void scheduleRetry(Request request, long nowUs, long retryAfterUs) {
     MerchantOperation operation = request.operation;
     if (operation.isCompleted() || request.cause == Cause.RETRY_STORM) {
       return;
     }
     long backoffUs =
-        Math.min(MAX_BACKOFF_US, INITIAL_BACKOFF_US << Math.min(operation.retryCount++, 4));
+        profile.isPooled()
+            ? MAX_BACKOFF_US
+            : Math.min(MAX_BACKOFF_US, INITIAL_BACKOFF_US << Math.min(operation.retryCount++, 4));
     long delayUs = Math.max(retryAfterUs, backoffUs - random.nextLong(backoffUs / 2));
-    delayedRequests.add(new DelayedRequest(nowUs + delayUs, operation, Cause.RETRY));
+    Cause cause = profile.isPooled() ? Cause.OUTCOME_CHECK : Cause.RETRY;
+    delayedRequests.add(new DelayedRequest(nowUs + delayUs, operation, cause));
     if (!operation.isProbe) {
       retryTargets.addDisrupted(operation);
     }
@@ -250,11 +279,16 @@ final class LoadWorker implements Request.Listener {
 
   private Exchange.Builder endRequest(Request request) {
     outstandingRequestCount--;
+    if (request.cause == Cause.FIRST_ATTEMPT) {
+      request.operation.isAwaited = false;
+    }
     return request.describe().setReceivedAtUs(clock.getNowUs());
   }
 
   private void recordExchange(Exchange.Builder exchange) {
-    exchanges.add(exchange.build());
+    int countChange = routes.getConnectionCount() - recordedConnectionCount;
+    recordedConnectionCount += countChange;
+    exchanges.add(exchange.setConnectionCountChange(countChange).build());
   }
 
   private void flushHistory(long nowUs) {

@@ -24,6 +24,9 @@ final class MerchantOperation {
   long lastStormRetryAtUs;
   boolean isStormCandidate;
 
+  /** A pooled client still waits for the response to its first request. */
+  boolean isAwaited;
+
   private Result finalResult = Result.NO_RESPONSE;
   private int finalBodyChecksum;
   private String objectId = "";

@@ -2,10 +2,14 @@ package dev.lantern.sandbox.load;
 
 import dev.lantern.sandbox.history.proto.Cause;
 import dev.lantern.sandbox.history.proto.Exchange;
+import dev.lantern.sandbox.history.proto.Failure;
 import io.netty.handler.codec.http2.Http2Headers;
 
 /** One HTTP request for an operation. */
 final class Request {
+  /** The default of Stripe's SDKs. */
+  static final long TIMEOUT_US = 80 * RunClock.MICROS_PER_SECOND;
+
   /** Keeps a changed amount valid in every currency. */
   private static final long AMOUNT_CHANGE = 10;
 
@@ -13,7 +17,7 @@ final class Request {
   interface Listener {
     void handleResponse(Request request, Http2Headers headers, byte[] body);
 
-    void handleFailure(Request request, String reason);
+    void handleFailure(Request request, Failure failure, String reason);
   }
 
   final MerchantOperation operation;
@@ -28,6 +32,11 @@ final class Request {
 
   /** Set when the request is written to a connection. */
   int streamId;
+
+  /** Set if the request opens an HTTP/1.1 connection. The first includes the second. */
+  long connectTimeUs;
+
+  long handshakeQueueTimeUs;
 
   Request(MerchantOperation operation, Cause cause, long dueAtUs, long sentAtUs) {
     this.operation = operation;
@@ -51,7 +60,8 @@ final class Request {
         .setProbe(isProbe)
         .setSubmittedAtUs(operation.submittedAtUs)
         .setSentAtUs(sentAtUs)
-        .setSchedulingLagUs(sentAtUs - dueAtUs);
+        .setConnectTimeUs(connectTimeUs)
+        .setSchedulingLagUs(sentAtUs - dueAtUs + handshakeQueueTimeUs);
   }
 
   String formatBody() {

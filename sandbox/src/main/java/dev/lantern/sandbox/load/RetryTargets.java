@@ -10,7 +10,11 @@ final class RetryTargets {
   private static final int RECENT_COUNT = 1 << 14;
   private static final long MIN_STORM_INTERVAL_US = 100_000;
 
+  /** A payment counts as disrupted once its first request has been open for this long. */
+  private static final long SLOW_RESPONSE_US = 2_000_000;
+
   private final RandomGenerator random;
+  private final Queue<MerchantOperation> awaited = new ArrayDeque<>();
   private final MerchantOperation[] recentlyCompleted = new MerchantOperation[RECENT_COUNT];
   private final Queue<MerchantOperation> disrupted = new ArrayDeque<>();
   private long completedCount;
@@ -21,6 +25,17 @@ final class RetryTargets {
 
   void addCompleted(MerchantOperation operation) {
     recentlyCompleted[(int) (completedCount++ % RECENT_COUNT)] = operation;
+  }
+
+  /** Registers a payment that the storm repeats if its response is slow. An edge sends no error. */
+  void addAwaited(MerchantOperation payment) {
+    awaited.add(payment);
+    while (payment.submittedAtUs - awaited.element().submittedAtUs > SLOW_RESPONSE_US) {
+      MerchantOperation oldest = awaited.remove();
+      if (oldest.isAwaited) {
+        addDisrupted(oldest);
+      }
+    }
   }
 
   /** Registers an operation whose request ended without a final response. */

@@ -1,7 +1,12 @@
 package dev.lantern.sandbox.load;
 
-import io.netty.handler.ssl.SslContext;
-
-/** The immutable state that the workers of a run share. */
-record RunContext(
-    LoadTarget target, LoadProfile profile, Merchants merchants, SslContext tls, RunClock clock) {}
+/**
+ * What one process or one worker of a run has to do.
+ *
+ * @param partition its part of the traffic
+ */
+record RunContext(LoadTarget target, LoadProfile profile, Partition partition, RunClock clock) {
+  RunContext getPart(int partIndex, int partCount) {
+    return new RunContext(target, profile, partition.getPart(partIndex, partCount), clock);
+  }
+}

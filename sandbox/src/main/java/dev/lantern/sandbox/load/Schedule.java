@@ -16,26 +16,29 @@ record Schedule(
     ArrivalProcess stormRetries,
     ArrivalProcess stormConnections) {
 
-  static Schedule create(LoadProfile profile, long startUs, RandomGenerator random) {
-    double workerCount = profile.getWorkerCount();
+  /** Returns {@code trafficShare} of the payments and retries, and an equal part of the probes. */
+  static Schedule create(
+      RunContext run, double trafficShare, long startUs, RandomGenerator random) {
+    LoadProfile profile = run.profile();
     long warmUpUs = profile.warmUpSeconds * MICROS_PER_SECOND;
     long endUs = startUs + warmUpUs + profile.durationSeconds * MICROS_PER_SECOND;
     long stormStartUs = startUs + warmUpUs + profile.stormStartSeconds * MICROS_PER_SECOND;
     long stormEndUs =
         Math.min(endUs, stormStartUs + profile.stormDurationSeconds * MICROS_PER_SECOND);
-    int stormConnectionRate = Math.min(profile.stormRate, profile.stormConnectionRate);
+    int stormConnectionRate = profile.getStormConnectionRate();
     return new Schedule(
         ArrivalProcess.createBursty(
-            profile.rate / workerCount,
+            profile.rate * trafficShare,
             profile.burstFactor,
             startUs,
             warmUpUs * 3 / 4,
             endUs,
             random),
-        ArrivalProcess.createUniform(profile.probeRate / workerCount, startUs, endUs),
         ArrivalProcess.createUniform(
-            (profile.stormRate - stormConnectionRate) / workerCount, stormStartUs, stormEndUs),
-        ArrivalProcess.createUniform(stormConnectionRate / workerCount, stormStartUs, stormEndUs));
+            (double) profile.probeRate / run.partition().count(), startUs, endUs),
+        ArrivalProcess.createUniform(
+            (profile.stormRate - stormConnectionRate) * trafficShare, stormStartUs, stormEndUs),
+        ArrivalProcess.createUniform(stormConnectionRate * trafficShare, stormStartUs, stormEndUs));
   }
 
   void stopAt(long stopUs) {

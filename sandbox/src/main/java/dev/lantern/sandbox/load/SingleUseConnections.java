@@ -1,5 +1,6 @@
 package dev.lantern.sandbox.load;
 
+import dev.lantern.sandbox.history.proto.Failure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -35,7 +36,8 @@ final class SingleUseConnections {
     if (entries.size() < MAX_CONNECTION_COUNT) {
       entries.add(new Entry(connector.get(), request));
     } else {
-      listener.handleFailure(request, "Not sent: too many single-use connections");
+      listener.handleFailure(
+          request, Failure.NOT_SENT, "Not sent: too many single-use connections");
     }
   }
 
@@ -44,7 +46,7 @@ final class SingleUseConnections {
   }
 
   void close(String reason) {
-    entries.forEach(entry -> entry.connection.close(reason));
+    entries.forEach(entry -> entry.connection.close(Failure.TIMEOUT, reason));
     finishTick(0);
   }
 
@@ -55,13 +57,13 @@ final class SingleUseConnections {
       entry.isSent = true;
       connection.send(entry.request);
     } else if (entry.isSent && connection.isIdle()) {
-      connection.close("Request completed");
+      connection.close(Failure.NO_FAILURE, "Request completed");
     }
     connection.checkLiveness(nowUs, silenceTimeoutUs);
     connection.flush();
     String closeReason = connection.getCloseReason();
     if (closeReason != null && !entry.isSent) {
-      listener.handleFailure(entry.request, "Not sent: " + closeReason);
+      listener.handleFailure(entry.request, Failure.CONNECT_FAILED, "Not sent: " + closeReason);
     }
     return closeReason != null;
   }

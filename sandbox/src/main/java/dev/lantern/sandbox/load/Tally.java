@@ -5,17 +5,25 @@ import dev.lantern.sandbox.history.proto.Exchange;
 import dev.lantern.sandbox.history.proto.Operation;
 import dev.lantern.sandbox.history.proto.Result;
 import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
 import org.HdrHistogram.IntCountsHistogram;
 
 /** Counts and latency distributions of a set of exchanges. Not thread-safe. */
 public final class Tally {
   private static final long HISTOGRAM_UNIT_US = 100;
   private static final int RESULT_COUNT = Result.values().length;
+  private static final int ERROR_KIND_COUNT = ErrorKind.values().length;
 
   private final long[] responseCounts = new long[RESULT_COUNT];
   private final long[] outcomeCounts = new long[RESULT_COUNT];
   private final IntCountsHistogram addedLatencies = new IntCountsHistogram(3);
   private final IntCountsHistogram schedulingLags = new IntCountsHistogram(2);
+  private final IntCountsHistogram connectTimes = new IntCountsHistogram(2);
+  private final long[] errorCounts = new long[ERROR_KIND_COUNT];
+  private final long[] stormErrorCounts = new long[ERROR_KIND_COUNT];
+  private long outcomeCheckCount;
+  private long servedCount;
   private long submittedCount;
   private long followUpCount;
 
@@ -34,7 +42,27 @@ public final class Tally {
     return exchange.getOperation() == Operation.AUTHORIZE && exchange.getCompletedOperation();
   }
 
+  /** Returns whether {@code exchange} told a merchant that its payment is approved or declined. */
+  static boolean isServed(Exchange exchange) {
+    return isPaymentOutcome(exchange)
+        && exchange.getCause() != Cause.OUTCOME_CHECK
+        && (exchange.getResult() == Result.APPROVED || exchange.getResult() == Result.DECLINED);
+  }
+
   void addExchange(Exchange exchange) {
+    if (exchange.getCause() == Cause.OUTCOME_CHECK) {
+      outcomeCheckCount++;
+    } else {
+      addMerchantRequest(exchange);
+    }
+    if (isPaymentOutcome(exchange)) {
+      outcomeCounts[exchange.getResultValue()]++;
+      servedCount += isServed(exchange) ? 1 : 0;
+      addedLatencies.recordValue(getAddedLatencyUs(exchange) / HISTOGRAM_UNIT_US);
+    }
+  }
+
+  private void addMerchantRequest(Exchange exchange) {
     responseCounts[exchange.getResultValue()]++;
     schedulingLags.recordValue(exchange.getSchedulingLagUs() / HISTOGRAM_UNIT_US);
     if (isSubmission(exchange)) {
@@ -42,20 +70,65 @@ public final class Tally {
     } else if (exchange.getCause() == Cause.FIRST_ATTEMPT) {
       followUpCount++;
     }
-
-    if (isPaymentOutcome(exchange)) {
-      outcomeCounts[exchange.getResultValue()]++;
-      addedLatencies.recordValue(getAddedLatencyUs(exchange) / HISTOGRAM_UNIT_US);
+    if (ErrorKind.classify(exchange) instanceof ErrorKind kind) {
+      long[] counts = exchange.getCause() == Cause.RETRY_STORM ? stormErrorCounts : errorCounts;
+      counts[kind.ordinal()]++;
+    }
+    if (exchange.getConnectTimeUs() > 0) {
+      connectTimes.recordValue(exchange.getConnectTimeUs() / HISTOGRAM_UNIT_US);
     }
   }
 
   void addTally(Tally other) {
-    Arrays.setAll(responseCounts, index -> responseCounts[index] + other.responseCounts[index]);
-    Arrays.setAll(outcomeCounts, index -> outcomeCounts[index] + other.outcomeCounts[index]);
+    addCounts(responseCounts, other.responseCounts);
+    addCounts(outcomeCounts, other.outcomeCounts);
+    addCounts(errorCounts, other.errorCounts);
+    addCounts(stormErrorCounts, other.stormErrorCounts);
+    connectTimes.add(other.connectTimes);
+    outcomeCheckCount += other.outcomeCheckCount;
+    servedCount += other.servedCount;
     addedLatencies.add(other.addedLatencies);
     schedulingLags.add(other.schedulingLags);
     submittedCount += other.submittedCount;
     followUpCount += other.followUpCount;
+  }
+
+  private static void addCounts(long[] sums, long[] counts) {
+    Arrays.setAll(sums, index -> sums[index] + counts[index]);
+  }
+
+  /** Returns the number of errors that merchants saw, in the retry storm too. */
+  public long getErrorCount() {
+    return Arrays.stream(errorCounts).sum() + Arrays.stream(stormErrorCounts).sum();
+  }
+
+  public long getErrorCount(ErrorKind kind) {
+    return errorCounts[kind.ordinal()] + stormErrorCounts[kind.ordinal()];
+  }
+
+  /** Adds the errors in all and by kind, and how many of each kind the storm's retries got. */
+  void addErrorFigures(Map<String, Object> figures) {
+    figures.put("errors", getErrorCount());
+    for (ErrorKind kind : ErrorKind.values()) {
+      String name = "errors_" + kind.name().toLowerCase(Locale.ROOT);
+      figures.put(name, getErrorCount(kind));
+      if (stormErrorCounts[kind.ordinal()] > 0) {
+        figures.put(name + "_of_storm_retries", stormErrorCounts[kind.ordinal()]);
+      }
+    }
+  }
+
+  long getOutcomeCheckCount() {
+    return outcomeCheckCount;
+  }
+
+  long getHandshakeCount() {
+    return connectTimes.getTotalCount();
+  }
+
+  /** Returns a percentile (0 to 100) of the time that requests waited for a new connection. */
+  double getConnectTimeMs(double percentile) {
+    return getPercentileMs(connectTimes, percentile);
   }
 
   /** Returns the number of new payments whose first request has ended. */
@@ -68,9 +141,9 @@ public final class Tally {
     return outcomeCounts[result.getNumber()];
   }
 
-  /** Returns the number of payments that were approved or declined. */
+  /** Returns the number of payments whose merchant received an approval or a decline. */
   public long getServedCount() {
-    return getOutcomeCount(Result.APPROVED) + getOutcomeCount(Result.DECLINED);
+    return servedCount;
   }
 
   /** Returns the number of captures, cancellations and refunds whose first request has ended. */
@@ -89,11 +162,15 @@ public final class Tally {
 
   /** Returns a percentile (0 to 100) of the payments' added latency. */
   public double getAddedLatencyMs(double percentile) {
-    return addedLatencies.getValueAtPercentile(percentile) * HISTOGRAM_UNIT_US / 1000.0;
+    return getPercentileMs(addedLatencies, percentile);
   }
 
   /** Returns a percentile (0 to 100) of the generator's own delay in sending. */
   public double getSchedulingLagMs(double percentile) {
-    return schedulingLags.getValueAtPercentile(percentile) * HISTOGRAM_UNIT_US / 1000.0;
+    return getPercentileMs(schedulingLags, percentile);
+  }
+
+  private static double getPercentileMs(IntCountsHistogram histogram, double percentile) {
+    return histogram.getValueAtPercentile(percentile) * HISTOGRAM_UNIT_US / 1000.0;
   }
 }

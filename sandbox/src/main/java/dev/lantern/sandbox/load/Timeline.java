@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.agrona.collections.Long2LongCounterMap;
 
 /** Statistics of a history for each second since its start. Leaves out probes. Not thread-safe. */
@@ -25,15 +26,19 @@ public final class Timeline {
   private final List<Tally> talliesByResponse = new ArrayList<>();
   private final Long2LongCounterMap submittedCounts = new Long2LongCounterMap(0);
   private final Long2LongCounterMap timelyCounts = new Long2LongCounterMap(0);
+  private final Long2LongCounterMap longestWaitsUs = new Long2LongCounterMap(0);
+  private final ConnectionStatistics connections;
   private long lastSubmissionSlot;
   private long openOperationCount;
 
   /** Creates a timeline for exchanges submitted at or after Unix time {@code startUs}. */
   public Timeline(long startUs) {
     this.startUs = startUs;
+    connections = new ConnectionStatistics(startUs);
   }
 
   public void addExchange(Exchange exchange) {
+    connections.addExchange(exchange);
     if (exchange.getProbe()) {
       return;
     }
@@ -45,12 +50,41 @@ public final class Timeline {
     if (Tally.isSubmission(exchange)) {
       submittedCounts.incrementAndGet(slot);
       lastSubmissionSlot = Math.max(lastSubmissionSlot, slot);
+      if (!wasInDoubt(exchange)) {
+        longestWaitsUs.put(
+            slot, Math.max(longestWaitsUs.get(slot), Tally.getAddedLatencyUs(exchange)));
+      }
     }
-    if (Tally.isPaymentOutcome(exchange)
-        && (exchange.getResult() == Result.APPROVED || exchange.getResult() == Result.DECLINED)
-        && Tally.getAddedLatencyUs(exchange) <= MAX_TIMELY_LATENCY_US) {
+    if (Tally.isServed(exchange) && Tally.getAddedLatencyUs(exchange) <= MAX_TIMELY_LATENCY_US) {
       timelyCounts.incrementAndGet(slot);
     }
+  }
+
+  /**
+   * Returns whether a first request reached the old site before it failed. An edge answers such a
+   * request with a 202, or with a result that has neither an acquirer's time nor the replay header.
+   */
+  private static boolean wasInDoubt(Exchange exchange) {
+    return exchange.getResult() == Result.PENDING
+        || (ResponseChecker.isFinal(exchange.getResult())
+            && exchange.getAcquirerTimeUs() == 0
+            && !exchange.getReplayed());
+  }
+
+  /**
+   * Returns the longest first request, less the acquirer's time, of the payments that were
+   * submitted within {@code period} of {@code fromMs} and were not in doubt.
+   */
+  Duration getLongestWait(long fromMs, Duration period) {
+    long fromUs = fromMs * 1000 - startUs;
+    long lastSlot = Math.min(lastSubmissionSlot, (fromUs + period.toMillis() * 1000) / SLOT_US);
+    long waitUs =
+        LongStream.rangeClosed(fromUs / SLOT_US, lastSlot).map(longestWaitsUs::get).max().orElse(0);
+    return Duration.ofMillis(waitUs / 1000);
+  }
+
+  ConnectionStatistics getConnections() {
+    return connections;
   }
 
   /** Returns the number of operations whose first request ended without a final response. */

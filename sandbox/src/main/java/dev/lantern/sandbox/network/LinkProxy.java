@@ -44,6 +44,10 @@ final class LinkProxy implements AutoCloseable {
   private final EventLoopGroup linkLoops;
   private final EventLoopGroup merchantLoops;
   private final EventLoopGroup acquirerLoop;
+
+  /** A busy relay loop accepts 16 connections an iteration, and lets the accept queue overflow. */
+  private final EventLoopGroup acceptorLoop = createLoops("acceptor", 1, Duration.ZERO);
+
   private final Set<Relay> relays = ConcurrentHashMap.newKeySet();
 
   LinkProxy(NetworkConfiguration configuration) {
@@ -99,7 +103,7 @@ final class LinkProxy implements AutoCloseable {
 
   @Override
   public void close() {
-    for (EventLoopGroup loops : List.of(linkLoops, merchantLoops, acquirerLoop)) {
+    for (EventLoopGroup loops : List.of(acceptorLoop, linkLoops, merchantLoops, acquirerLoop)) {
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     }
   }
@@ -111,11 +115,10 @@ final class LinkProxy implements AutoCloseable {
         PacedIoHandler.newFactory(maxPollPeriod, /* minUtilization= */ 0));
   }
 
-  private static void listen(
-      Endpoint endpoint, EventLoopGroup loops, Consumer<Channel> onAccepted) {
+  private void listen(Endpoint endpoint, EventLoopGroup loops, Consumer<Channel> onAccepted) {
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(loops)
+            .group(acceptorLoop, loops)
             .channel(EpollServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)

@@ -45,7 +45,7 @@ public final class Scenario implements AutoCloseable {
     this.historyFile = cluster.getDirectory().root().resolve("scenario.history");
     this.load =
         LoadRun.start(
-            LoadTarget.readClusterDirectory(cluster.getDirectory().root()),
+            LoadTarget.readClusterDirectory(cluster.getDirectory().root(), profile),
             profile,
             historyFile,
             second -> progress.accept(second.format()));

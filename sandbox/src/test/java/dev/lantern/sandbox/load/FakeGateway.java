@@ -76,7 +76,9 @@ final class FakeGateway implements AutoCloseable {
             {"id": "acct_1", "api_key": "sk_1"}
             {"id": "acct_2", "api_key": "sk_2"}
             """);
-    target = new LoadTarget(url, identity.certificateFile(), merchants, List.of(url));
+    target =
+        new LoadTarget(
+            List.of(url), identity.certificateFile(), merchants, List.of(url), List.of());
   }
 
   LoadTarget getTarget() {

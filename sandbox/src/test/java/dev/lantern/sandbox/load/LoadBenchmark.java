@@ -82,6 +82,7 @@ final class LoadBenchmark extends BufferingHttp2Server {
           1,
           List.of(
               "load",
+              "--client=multiplexed",
               "--url=https://localhost:" + startServer(secrets, directory),
               "--ca-certificate=" + secrets.getCaCertificateFile(),
               "--merchants-file=" + merchantsFile,

@@ -1,0 +1,136 @@
+package dev.lantern.sandbox.load;
+
+import dev.lantern.sandbox.history.proto.Failure;
+import dev.lantern.sandbox.load.Merchants.Merchant;
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http2.Http2Headers;
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The HTTP/1.1 keep-alive pools of one worker's merchants, which behave as those of Stripe's SDKs:
+ * a request takes its merchant's most recently used idle connection or else opens one, and only the
+ * server closes an idle connection. Used on one event loop.
+ */
+final class MerchantPools implements Http1Connection.Owner {
+  private final Handshakes handshakes;
+  private final EventLoop loop;
+  private final Request.Listener listener;
+  private final int maxConnectionCount;
+
+  /** May hold closed connections, which are dropped when they reach the top. */
+  private final IdentityHashMap<Merchant, Deque<Http1Connection>> idleConnections =
+      new IdentityHashMap<>();
+
+  /** Oldest first. The value is null until the request's connection is established. */
+  private final SequencedMap<Request, @Nullable Http1Connection> openRequests =
+      new LinkedHashMap<>();
+
+  private int establishedCount;
+  private int connectingCount;
+
+  MerchantPools(
+      Handshakes handshakes, EventLoop loop, Request.Listener listener, int maxConnectionCount) {
+    this.handshakes = handshakes;
+    this.loop = loop;
+    this.listener = listener;
+    this.maxConnectionCount = maxConnectionCount;
+  }
+
+  int getConnectionCount() {
+    return establishedCount;
+  }
+
+  void send(Request request) {
+    Deque<Http1Connection> pool = getPool(request);
+    while (pool.poll() instanceof Http1Connection connection) {
+      if (connection.isOpen()) {
+        openRequests.put(request, connection);
+        connection.send(request);
+        return;
+      }
+    }
+    if (establishedCount + connectingCount < maxConnectionCount) {
+      connectingCount++;
+      openRequests.put(request, null);
+      handshakes.connect(loop, new PendingConnection(request));
+    } else {
+      listener.handleFailure(
+          request, Failure.NOT_SENT, "Not sent: at the open-file limit; raise --processes");
+    }
+  }
+
+  /** Fails the requests that were sent before {@code cutoffUs}, and closes their connections. */
+  void cancelRequests(long cutoffUs, String reason) {
+    while (!openRequests.isEmpty() && openRequests.firstEntry().getKey().sentAtUs < cutoffUs) {
+      Map.Entry<Request, @Nullable Http1Connection> oldest = openRequests.pollFirstEntry();
+      listener.handleFailure(oldest.getKey(), Failure.TIMEOUT, reason);
+      if (oldest.getValue() instanceof Http1Connection connection) {
+        connection.close(reason);
+      }
+    }
+  }
+
+  @Override
+  public void handleResponse(
+      Http1Connection connection, Request request, Http2Headers headers, byte[] body) {
+    openRequests.remove(request);
+    getPool(request).push(connection);
+    listener.handleResponse(request, headers, body);
+  }
+
+  @Override
+  public void handleClose(@Nullable Request request, String reason) {
+    establishedCount--;
+    if (request != null) {
+      failRequest(request, Failure.RESET, reason);
+    }
+  }
+
+  private void failRequest(Request request, Failure failure, String reason) {
+    if (openRequests.sequencedKeySet().remove(request)) {
+      listener.handleFailure(request, failure, reason);
+    }
+  }
+
+  private Deque<Http1Connection> getPool(Request request) {
+    return idleConnections.computeIfAbsent(request.operation.merchant, _ -> new ArrayDeque<>(2));
+  }
+
+  /** The request waits for this connection even if another becomes idle meanwhile. */
+  private final class PendingConnection implements Handshakes.Listener {
+    private final Request request;
+
+    private PendingConnection(Request request) {
+      this.request = request;
+    }
+
+    @Override
+    public void handleConnection(Channel channel, URI url, long queueTimeUs) {
+      connectingCount--;
+      establishedCount++;
+      Http1Connection connection = Http1Connection.install(channel, url, MerchantPools.this);
+      if (openRequests.containsKey(request)) {
+        request.connectTimeUs = Math.max(1, handshakes.clock().getNowUs() - request.sentAtUs);
+        request.handshakeQueueTimeUs = queueTimeUs;
+        openRequests.put(request, connection);
+        connection.send(request);
+      } else {
+        connection.close("Request timeout");
+      }
+    }
+
+    @Override
+    public void handleConnectFailure(String reason) {
+      connectingCount--;
+      failRequest(request, Failure.CONNECT_FAILED, reason);
+    }
+  }
+}
