@@ -41,3 +41,9 @@ release checks no version, so it cannot be asked to stop. Two things that it alr
 it refuses a data directory with an unexpected shard count marker, and it acknowledges a connection
 with the byte 0, where newer releases send their format. Nodes send nothing to such a peer once the
 format is raised. Raising the preamble's version would not have ended connections that are open.
+
+`RollingUpgradeIT` passed every check with sales only. With 30% captures, cancellations and refunds,
+today's checker failed it twice, both times for faults of the previous release: 13 pending captures
+were answered with `outcome: approved`, and 4 refunds failed. `RollingUpgradeWithRefundsIT` therefore
+counts those two among the requests sent before the upgrade was complete, and requires exactly that
+many violations and no other.

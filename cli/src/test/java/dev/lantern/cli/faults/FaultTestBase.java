@@ -2,6 +2,7 @@ package dev.lantern.cli.faults;
 
 import dev.lantern.cli.fixture.TestCluster;
 import dev.lantern.sandbox.history.FaultRecord;
+import dev.lantern.sandbox.load.LoadProfile;
 import dev.lantern.sandbox.scenario.Scenario;
 import dev.lantern.sandbox.scenario.Scenario.Outcome;
 import java.io.IOException;
@@ -21,7 +22,11 @@ abstract class FaultTestBase {
 
   @BeforeEach
   final void startLoad() throws IOException, InterruptedException {
-    scenario = cluster.startScenario(TestCluster.createLoadProfile());
+    scenario = cluster.startScenario(createLoadProfile());
+  }
+
+  LoadProfile createLoadProfile() {
+    return TestCluster.createLoadProfile();
   }
 
   final Scenario getScenario() {

@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
 /** Upgrades a cluster of an earlier release node by node, under load. bin/test-upgrade runs it. */
 @Isolated
 @EnabledIfSystemProperty(named = RollingUpgradeIT.OLD_LAUNCHER_PROPERTY, matches = ".+")
-final class RollingUpgradeIT extends FaultTestBase {
+class RollingUpgradeIT extends FaultTestBase {
   static final String OLD_LAUNCHER_PROPERTY = "lantern.oldLauncher";
 
   private static final String LAUNCHER_PROPERTY = "lantern.launcher";
@@ -89,12 +89,17 @@ final class RollingUpgradeIT extends FaultTestBase {
     cluster.runCommand("ledger", "check");
     upgradeNodes(List.of("a-store-3"));
     await().atMost(TIMEOUT).until(() -> getStatus().get("format_version").asInt() == 2);
+    long upgradedAtUs = 1000 * System.currentTimeMillis();
 
     checkOldReleaseIsRefused("a-store-1");
     checkOldReleaseIsRefused("b-gateway-1");
     Thread.sleep(FaultAssertions.FAULT_DURATION);
-    verifyPromises();
+    verifyRun(upgradedAtUs);
     cluster.runCommand("ledger", "check");
+  }
+
+  void verifyRun(long upgradedAtUs) throws IOException, InterruptedException {
+    verifyPromises();
   }
 
   private void checkOldReleaseIsRefused(String node) throws IOException {

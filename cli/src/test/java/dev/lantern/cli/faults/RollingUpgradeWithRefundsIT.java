@@ -1,0 +1,64 @@
+package dev.lantern.cli.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.sandbox.history.proto.Exchange;
+import dev.lantern.sandbox.history.proto.Operation;
+import dev.lantern.sandbox.history.proto.Result;
+import dev.lantern.sandbox.load.LoadProfile;
+import dev.lantern.sandbox.scenario.Scenario.Outcome;
+import dev.lantern.sandbox.verify.Check;
+import dev.lantern.sandbox.verify.CheckResult;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+
+/**
+ * The same upgrade with captures, cancellations and refunds. Release 0.1.0 answers a pending
+ * capture with {@code outcome: approved}, and fails a refund that a takeover interrupts. Exactly
+ * those two violations are permitted, and only until the upgrade is complete.
+ */
+@EnabledIfSystemProperty(named = RollingUpgradeIT.OLD_LAUNCHER_PROPERTY, matches = ".+")
+final class RollingUpgradeWithRefundsIT extends RollingUpgradeIT {
+  @Override
+  LoadProfile createLoadProfile() {
+    return super.createLoadProfile().withLifecycleShare(0.3);
+  }
+
+  @Override
+  void verifyRun(long upgradedAtUs) throws IOException, InterruptedException {
+    Outcome outcome = getScenario().finish();
+    cluster.logProgress(outcome.load().format() + outcome.verification().format());
+    List<Exchange> earlyExchanges =
+        FaultAssertions.readExchanges(outcome).stream()
+            .filter(exchange -> exchange.getSentAtUs() < upgradedAtUs)
+            .toList();
+    long pendingCaptureCount =
+        earlyExchanges.stream()
+            .filter(it -> it.getOperation() == Operation.CAPTURE && it.getHttpStatus() == 202)
+            .filter(it -> it.getError().startsWith("outcome is 'approved', expected pending"))
+            .count();
+    long failedRefundCount =
+        earlyExchanges.stream()
+            .filter(it -> it.getOperation() == Operation.REFUND && it.getResult() == Result.FAILED)
+            .map(Exchange::getObjectId)
+            .distinct()
+            .count();
+    Map<Check, Long> expectedCounts =
+        Map.of(
+            Check.RESPONSES_VALID,
+            pendingCaptureCount,
+            Check.ACCEPTED_REFUND_PAID,
+            failedRefundCount);
+
+    assertThat(outcome.load().getUnresolvedCount()).isZero();
+    assertThat(outcome.verification().getResult(Check.ACCEPTED_REFUND_PAID).caseCount())
+        .isPositive();
+    for (CheckResult result : outcome.verification().results()) {
+      assertThat(result.violationCount())
+          .as("%s", result)
+          .isEqualTo(expectedCounts.getOrDefault(result.check(), 0L));
+    }
+  }
+}
