@@ -31,6 +31,7 @@ import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.StartAudit;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.cluster.Lease;
+import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.shard.ShardClient;
 import dev.lantern.testkit.SimulatedProcess;
@@ -64,6 +65,7 @@ final class SimulatedShards {
   final PaymentQueries queries;
   final List<TestShardGroup> shards = new ArrayList<>();
   final ShardClient shardClient;
+  final Map<Integer, AcquirerUsage> usageByShard = new HashMap<>();
   boolean isAtCapacity;
   boolean isRecoveryHold;
 
@@ -314,7 +316,8 @@ final class SimulatedShards {
         new BulkReadQueue(getProcess(store)),
         topology,
         List.of(),
-        loader);
+        loader,
+        usageByShard);
   }
 
   private void publishView() {

@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.proto.Operation;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -41,6 +42,11 @@ final class TestSettlement implements SettlementState, SettlementLeader {
 
   @Override
   public void recordJournalGap() {}
+
+  @Override
+  public Collection<String> getKnownAcquirers() {
+    return List.of("a", "b");
+  }
 
   @Override
   public Message captureImage() {
