@@ -113,7 +113,10 @@ final class WebhookIT {
     Response response =
         assertDoesNotThrow(() ->
             merchant.sendOnce(
-                merchant.createPost(path, form).header("Idempotency-Key", createKey())));
+                merchant
+                    .createPost(path, form)
+                    .header("Idempotency-Key", createKey())
+                    .header("Prefer", "wait=0")));
     assertThat(response.getStatus()).isEqualTo(202);
     return response;
   }

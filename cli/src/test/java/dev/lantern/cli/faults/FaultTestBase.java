@@ -7,6 +7,7 @@ import dev.lantern.sandbox.scenario.Scenario;
 import dev.lantern.sandbox.scenario.Scenario.Outcome;
 import java.io.IOException;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -16,9 +17,15 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** Gives each test a cluster of its own that is already under load. */
 @Execution(ExecutionMode.CONCURRENT)
 abstract class FaultTestBase {
-  @RegisterExtension final TestCluster cluster = new TestCluster("--machine-faults=true");
-
+  @RegisterExtension final TestCluster cluster;
   private @Nullable Scenario scenario;
+
+  FaultTestBase(String... options) {
+    cluster =
+        new TestCluster(
+            Stream.concat(Stream.of("--machine-faults=true"), Stream.of(options))
+                .toArray(String[]::new));
+  }
 
   @BeforeEach
   final void startLoad() throws IOException, InterruptedException {

@@ -55,6 +55,11 @@ class RollingUpgradeIT extends FaultTestBase {
 
   @TempDir private static Path directory;
 
+  /** Release 0.1.0 cannot read a configuration with edges. */
+  RollingUpgradeIT() {
+    super("--edges=0");
+  }
+
   /** Nodes run the old release until they have a marker file. Stand-ins and commands are new. */
   @BeforeAll
   static void installLauncher() throws IOException {

@@ -8,6 +8,7 @@ import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.OperationErrors;
 import dev.lantern.payments.client.SubmissionResult;
+import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Rejection;
@@ -28,6 +29,13 @@ record Submission(
     ObjectType resultType,
     BiConsumer<JsonGenerator, OperationView> writer,
     @Nullable ObjectId target) {
+
+  private static final int PAYMENT_WAIT_SECONDS = 60;
+
+  /**
+   * A capture or refund in doubt is carried out in the end, and no customer waits at a checkout.
+   */
+  private static final int FOLLOW_UP_WAIT_SECONDS = 10;
 
   MerchantResponse createResponse(SubmissionResult answer) {
     return switch (answer) {
@@ -57,10 +65,15 @@ record Submission(
         : response.addServerTiming(answer.acquirerMicros());
   }
 
-  /** A deferred capture or refund can wait for its acquirer for hours. */
+  /**
+   * Only the call that submitted an operation waits for it, and not if its acquirer is away (I3).
+   */
   private MerchantResponse.PendingOperation describePending(Operation operation) {
+    int waitSeconds =
+        Operations.isPayment(operation.getKind()) ? PAYMENT_WAIT_SECONDS : FOLLOW_UP_WAIT_SECONDS;
+    boolean isAwaited = call.isCreatorOf(operation) && !operation.hasDeferral();
     return new MerchantResponse.PendingOperation(
-        operation.getReference(), call.isCreatorOf(operation) && !operation.hasDeferral());
+        operation.getReference(), isAwaited ? waitSeconds : 0);
   }
 
   private MerchantResponse createObjectResponse(int status, OperationView view) {

@@ -56,7 +56,7 @@ public final class ForwardingCodec {
           UnsafeByteOperations.unsafeWrap(text.array(), text.arrayOffset(), text.length()));
     }
     if (response.getPendingOperation() instanceof MerchantResponse.PendingOperation pending) {
-      message.setPendingReference(pending.reference()).setIsAwaited(pending.isAwaited());
+      message.setPendingReference(pending.reference()).setWaitSeconds(pending.waitSeconds());
     }
     return message.build();
   }

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One merchant request at an edge, from its arrival to its response. */
 final class MerchantCall {
-  /** How long a call waits for the decision on a payment that it submitted itself (I3). */
-  private static final long DEFAULT_WAIT_SECONDS = 60;
 
   /** The official SDKs give up after 80 s. */
   private static final long MAX_WAIT_SECONDS = 70;
@@ -75,7 +73,7 @@ final class MerchantCall {
 
   /** Returns the age at which this call is answered with {@code pending} (RFC 7240, 4.3). */
   long getWaitNanos(ForwardResponse pending) {
-    long seconds = pending.getIsAwaited() ? DEFAULT_WAIT_SECONDS : 0;
+    long seconds = pending.getWaitSeconds();
     if (request.getHead().preference() instanceof String preference) {
       Matcher matcher = WAIT_PREFERENCE.matcher(preference);
       if (matcher.find()) {

@@ -20,10 +20,10 @@ public final class MerchantResponse {
   /**
    * What a 202 is about, for an edge.
    *
-   * @param isAwaited whether this call submitted the operation, and a decision is to be expected
-   *     soon
+   * @param waitSeconds how long the call should wait for the decision, unless the merchant says
+   *     otherwise
    */
-  public record PendingOperation(long reference, boolean isAwaited) {}
+  public record PendingOperation(long reference, int waitSeconds) {}
 
   private final int status;
   private final byte[] body;

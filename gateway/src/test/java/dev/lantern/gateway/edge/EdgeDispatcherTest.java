@@ -291,7 +291,7 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
     active.script =
         _ ->
             new MerchantResponse(202, new byte[0])
-                .setPendingOperation(new MerchantResponse.PendingOperation(7, isAwaited));
+                .setPendingOperation(new MerchantResponse.PendingOperation(7, isAwaited ? 60 : 0));
   }
 
   private void sendRequests(int count) {

@@ -91,6 +91,6 @@ public record ClusterSettings(
         // Off because three of the cuts need the proxy on every link. Turn it on to measure the
         // product without that hop; journal/stand-in-cost.md has the gain.
         /* directLinks= */ false,
-        /* edgeCount= */ 0);
+        /* edgeCount= */ 2);
   }
 }

@@ -33,7 +33,7 @@ public final class ClusterSettingsOptions {
   @Option(
       names = "--edges",
       paramLabel = "N",
-      description = "With 0, merchants' connections end at the gateways. Default: 0.")
+      description = "With 0, merchants' connections end at the gateways. Default: 2.")
   private @Nullable Integer edgeCount;
 
   @Option(names = "--gateways-per-site", paramLabel = "N", description = "Default: 2.")
