@@ -88,8 +88,8 @@ public final class SettingsRules {
     return Optional.empty();
   }
 
-  private static Optional<String> findAcquirerConflict(
-      NodeSettings local, ClusterSettings cluster) {
+  /** Describes how the acquirers of {@code local} contradict the cluster's, if they do. */
+  public static Optional<String> findAcquirerConflict(NodeSettings local, ClusterSettings cluster) {
     for (ClusterAcquirer entry : cluster.getAcquirersList()) {
       AcquirerIdentity expected = entry.getIdentity();
       Optional<AcquirerIdentity> found = findAcquirer(local, expected.getName());

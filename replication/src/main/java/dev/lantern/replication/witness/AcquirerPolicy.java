@@ -53,17 +53,22 @@ final class AcquirerPolicy {
     nodes.forEach(node -> node.getAcquirersList().forEach(it -> newNames.add(it.getName())));
     newNames.removeAll(entriesByName.keySet());
     for (String name : newNames) {
-      findNewIdentity(name)
-          .ifPresent(identity -> entriesByName.put(name, createEntry(identity, State.IN_USE)));
+      if (nodes.stream().allMatch(node -> SettingsRules.findAcquirer(node, name).isEmpty())) {
+        AcquirerIdentity nameOnly = AcquirerIdentity.newBuilder().setName(name).build();
+        entriesByName.put(name, createEntry(nameOnly, State.IN_USE));
+      }
     }
-    settings.clearAcquirers().addAllAcquirers(entriesByName.values());
-  }
-
-  private Optional<AcquirerIdentity> findNewIdentity(String name) {
-    AcquirerIdentity nameOnly = AcquirerIdentity.newBuilder().setName(name).build();
-    boolean isOnlyInLedger =
-        nodes.stream().noneMatch(it -> SettingsRules.hasAcquirer(it, nameOnly));
-    return isOnlyInLedger ? Optional.of(nameOnly) : findCommonIdentity(name);
+    ClusterSettings known =
+        settings.clearAcquirers().addAllAcquirers(entriesByName.values()).build();
+    // A name from a refused file would become required, and the repaired file be refused for ever.
+    if (nodes.stream()
+        .allMatch(node -> SettingsRules.findAcquirerConflict(node, known).isEmpty())) {
+      for (String name : newNames) {
+        findCommonIdentity(name)
+            .ifPresent(identity -> entriesByName.put(name, createEntry(identity, State.IN_USE)));
+      }
+      settings.clearAcquirers().addAllAcquirers(entriesByName.values());
+    }
   }
 
   private ClusterAcquirer updateEntry(ClusterAcquirer entry) {

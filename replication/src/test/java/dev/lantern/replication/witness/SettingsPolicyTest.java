@@ -200,6 +200,21 @@ final class SettingsPolicyTest {
   }
 
   @Test
+  void acceptsTheRepairedFileAfterEveryNodeRenamedAnAcquirer() {
+    startCluster();
+    // Without a restart the leaders stay, as do those that are appointed before their first view.
+    changeSettings("", RENAMING.andThen(settings -> settings.addRoutedAcquirers("e2")));
+    cluster.runFor(3_000);
+    assertThat(cluster.findFault(GATEWAY)).contains("renamed acquirer e to e2");
+
+    restartNodes("", settings -> settings.getAcquirersBuilder(0).setName("e"));
+    cluster.runFor(8_000);
+
+    assertNoFault();
+    assertThat(cluster.isServing("a")).isTrue();
+  }
+
+  @Test
   void changesWorkerCountsWhenAllNodesRestart() {
     startCluster();
 
