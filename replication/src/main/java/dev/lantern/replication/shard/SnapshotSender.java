@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotSender {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotSender.class);
-  private static final int RETRANSMIT_TICKS = 20;
+  private static final int FIRST_RETRANSMIT_TICKS = 20;
+  private static final int MAX_RETRANSMIT_TICKS = 320;
   private static final int PAUSE_FACTOR = 3;
   private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -30,6 +31,10 @@ final class SnapshotSender {
   private long sequence;
   private @Nullable ByteString chunk;
   private int ticksUntilSend;
+
+  /** Doubles with each send of one chunk, so that a slow link or disk gets few duplicates. */
+  private int retransmitTicks;
+
   private boolean isClosed;
   private long sentNanos;
   private long pauseEndNanos;
@@ -59,7 +64,8 @@ final class SnapshotSender {
     boolean isPaused = !isUrgent && getNowNanos() - pauseEndNanos < 0;
     if (chunk != null && !isPaused && --ticksUntilSend <= 0) {
       sentNanos = getNowNanos();
-      ticksUntilSend = RETRANSMIT_TICKS;
+      ticksUntilSend = retransmitTicks;
+      retransmitTicks = Math.min(2 * retransmitTicks, MAX_RETRANSMIT_TICKS);
       SnapshotChunk.Builder message =
           SnapshotChunk.newBuilder()
               .setTransferId(transferId)
@@ -90,6 +96,7 @@ final class SnapshotSender {
   private void readChunk() {
     chunk = null;
     ticksUntilSend = 0;
+    retransmitTicks = FIRST_RETRANSMIT_TICKS;
     reader.readChunk(data -> {
       chunk = isClosed ? null : data;
       pauseEndNanos = getNowNanos() + (sequence == 0 ? 0 : computePauseNanos());
