@@ -11,7 +11,11 @@ final class TransferWindow {
   static final int MAX_RANGE_BYTES = 128 << 10;
 
   private static final int MIN_RANGE_BYTES = 16 << 10;
-  private static final int RANGES_PER_WINDOW = 16;
+  private static final long RANGE_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  /** Within a site, one round trip has too few responses to tell a queue from a busy loop. */
+  private static final long MIN_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
   private static final long TARGET_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
   private static final long MIN_BYTES = 32 << 10;
   private static final long INCREMENT_BYTES = 32 << 10;
@@ -37,9 +41,13 @@ final class TransferWindow {
     return byteCount;
   }
 
-  /** Returns the size of the next range: small enough not to be a burst on a slow link. */
+  /**
+   * Returns about what the transfer moves in 4 ms. Smaller ranges cost more CPU time for each byte,
+   * and larger ones are bursts on a slow link.
+   */
   long getRangeBytes() {
-    return Math.clamp(byteCount / RANGES_PER_WINDOW, MIN_RANGE_BYTES, MAX_RANGE_BYTES);
+    long rangeCount = Math.max(2, baseRoundTripNanos / RANGE_NANOS);
+    return Math.clamp(byteCount / rangeCount, MIN_RANGE_BYTES, MAX_RANGE_BYTES);
   }
 
   /** Records a response that spent {@code serviceNanos} of its round trip at the source. */
@@ -47,7 +55,7 @@ final class TransferWindow {
     long roundTripNanos = Math.max(0, nowNanos - sentNanos - serviceNanos);
     baseRoundTripNanos = Math.min(baseRoundTripNanos, roundTripNanos);
     shortestInRoundNanos = Math.min(shortestInRoundNanos, roundTripNanos);
-    if (sentNanos - roundStartNanos >= 0) {
+    if (sentNanos - roundStartNanos >= 0 && nowNanos - roundStartNanos >= MIN_ROUND_NANOS) {
       byteCount = Math.clamp(finishRound(nowNanos), MIN_BYTES, maxBytes);
       roundStartNanos = nowNanos;
       shortestInRoundNanos = Long.MAX_VALUE;
