@@ -6,6 +6,7 @@ import dev.lantern.simulation.acquirer.ModelAcquirer;
 import dev.lantern.simulation.check.FaultHistory;
 import dev.lantern.simulation.check.SettlementChecker;
 import dev.lantern.simulation.machine.MachineSpeed;
+import dev.lantern.simulation.machine.ReplicaMachine;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -50,6 +51,7 @@ public final class Schedule {
       cluster
           .getMachines()
           .forEach(m -> m.setSpeed(MachineSpeed.draw(world.getRandom(), m.getNode().role())));
+      cluster.getMachines(ReplicaMachine.class).forEach(ReplicaMachine::drawSnapshotTimes);
     }
   }
 
