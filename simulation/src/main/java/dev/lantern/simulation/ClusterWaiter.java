@@ -3,6 +3,7 @@ package dev.lantern.simulation;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.simulation.check.InvariantViolation;
 import dev.lantern.simulation.machine.ReplicaMachine;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
@@ -31,6 +32,7 @@ final class ClusterWaiter {
       // location, so the adopted logs must still be complete, which the journal checkers verify.
       cluster.submitCommand(
           OperatorAction.OPERATOR_ACTION_ADOPT_SURVIVORS, "", () -> hasAdoptedSurvivors = true);
+      waitWhileReplicasMove();
       requireWithin("redundancy returns", cluster::isFullyRedundant, REDUNDANCY_TIMEOUT_NANOS);
     }
     requireCondition("the hold is released", this::releaseHold);
@@ -49,6 +51,28 @@ final class ClusterWaiter {
       }
     }
     return false;
+  }
+
+  /**
+   * A retired store's replicas move one at a time, so a large cluster needs longer than any fixed
+   * timeout. Each period must move one, and a cluster of up to three shards gets none.
+   */
+  private void waitWhileReplicasMove() {
+    for (int count = cluster.getTopology().getPaymentShardCount() / 4; count > 0; count--) {
+      List<List<String>> placement = getPlacement();
+      if (waitUntil(cluster::isFullyRedundant, REDUNDANCY_TIMEOUT_NANOS)) {
+        return;
+      }
+      if (placement.equals(getPlacement())) {
+        requireWithin("redundancy returns", cluster::isFullyRedundant, POLL_PERIOD_NANOS);
+      }
+    }
+  }
+
+  private List<List<String>> getPlacement() {
+    return cluster.getView().getShardsList().stream()
+        .map(shard -> List.copyOf(shard.getReplicasList()))
+        .toList();
   }
 
   /** Returns whether the hold has ended, and otherwise asks for its release. */
