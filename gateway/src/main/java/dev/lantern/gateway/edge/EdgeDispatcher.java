@@ -4,7 +4,6 @@ import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
-import dev.lantern.gateway.admission.RequestBudget;
 import dev.lantern.gateway.dispatch.ForwardingCodec;
 import dev.lantern.gateway.dispatch.Readiness;
 import dev.lantern.gateway.errors.ApiError;
@@ -69,7 +68,7 @@ public final class EdgeDispatcher implements MerchantHandler {
   private final Scheduler scheduler;
   private final Host host;
   private final GatewayPool gateways;
-  private final RequestBudget budget;
+  private final CallBudget budget;
   private final long instanceId;
   private final SequenceMap<MerchantCall> openCalls = new SequenceMap<>();
   private final Queue<MerchantCall> heldCalls =
@@ -82,7 +81,7 @@ public final class EdgeDispatcher implements MerchantHandler {
       Scheduler scheduler, Network network, Topology topology, int maxRequestCount, Host host) {
     this.scheduler = scheduler;
     this.host = host;
-    this.budget = new RequestBudget(maxRequestCount);
+    this.budget = new CallBudget(maxRequestCount);
     this.instanceId = scheduler.getRandom().nextLong();
     this.gateways =
         new GatewayPool(scheduler, network, topology, new SessionListener(), this::releaseCalls);
@@ -96,10 +95,8 @@ public final class EdgeDispatcher implements MerchantHandler {
           Readiness.createResponse(gateways.reachesActiveSite() && !host.isStopping()));
     } else if (gateways.isCutOff()) {
       responder.accept(recordResponse(ApiError.NOT_ACTIVE.createResponse()));
-    } else if (budget.tryAcquire(request.getSizeBytes())) {
-      startCall(request, responder);
     } else {
-      responder.accept(recordResponse(ApiError.OVERLOADED.createResponse()));
+      startCall(request, responder);
     }
   }
 
@@ -121,6 +118,14 @@ public final class EdgeDispatcher implements MerchantHandler {
     UUID id = new UUID(instanceId, scheduler.getRandom().nextLong());
     MerchantCall call =
         new MerchantCall(callCount++, id, request, responder, scheduler.getMonotonicNanos());
+    while (!budget.tryAddCall(call)) {
+      MerchantCall displacedCall = budget.findDisplacedCall(request);
+      if (displacedCall == null) {
+        responder.accept(recordResponse(ApiError.OVERLOADED.createResponse()));
+        return;
+      }
+      expireCall(displacedCall, ApiError.OVERLOADED);
+    }
     openCalls.add(call.number, call);
     if (gateways.selectSession() instanceof GatewaySession session) {
       session.sendRequest(call);
@@ -146,6 +151,7 @@ public final class EdgeDispatcher implements MerchantHandler {
 
   private void handlePending(MerchantCall call, ForwardResponse response) {
     call.pendingResponse = response;
+    call.hasUnknownResult = true;
     if (getAgeNanos(call) >= call.getWaitNanos(response)) {
       finishCall(call, ForwardingCodec.decodeResponse(response));
     } else if (gateways.selectSession() instanceof GatewaySession session) {
@@ -157,7 +163,7 @@ public final class EdgeDispatcher implements MerchantHandler {
 
   private void handleRefusal(
       MerchantCall call, ForwardResponse response, boolean isGatewayServing) {
-    call.refusal = response;
+    call.refusal = response.getStatus() == 503 ? response : null;
     // A gateway also answers 503 when it loses its lease or a shard after it wrote the intent.
     call.hasUnknownResult = true;
     if (!isGatewayServing) {
@@ -173,7 +179,7 @@ public final class EdgeDispatcher implements MerchantHandler {
           Math.clamp(2 * call.retryDelayNanos, FIRST_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
       scheduler.schedule(call.retryDelayNanos, () -> heldCalls.add(call));
     } else {
-      finishCall(call, ForwardingCodec.decodeResponse(response));
+      expireCall(call, ApiError.UNAVAILABLE);
     }
   }
 
@@ -195,19 +201,14 @@ public final class EdgeDispatcher implements MerchantHandler {
       }
     }
     for (MerchantCall call : endedCalls) {
-      ForwardResponse latest = call.pendingResponse != null ? call.pendingResponse : call.refusal;
       if (call.request.isAbandoned()) {
         dropCall(call);
       } else {
-        ApiError error = call.attemptNumber == 0 ? ApiError.NOT_ACTIVE : ApiError.UNAVAILABLE;
-        finishCall(
-            call, latest == null ? error.createResponse() : ForwardingCodec.decodeResponse(latest));
+        expireCall(call, call.attemptNumber == 0 ? ApiError.NOT_ACTIVE : ApiError.UNAVAILABLE);
       }
     }
-    if (!endedCalls.isEmpty()) {
-      // A finished call holds a card number (I5).
-      heldCalls.removeIf(call -> call.isFinished);
-    }
+    // A finished call holds a card number (I5).
+    heldCalls.removeIf(call -> call.isFinished);
     if (gateways.isCutOff()) {
       host.closeConnections();
     }
@@ -227,6 +228,13 @@ public final class EdgeDispatcher implements MerchantHandler {
     return scheduler.getMonotonicNanos() - call.arrivalNanos;
   }
 
+  /** Ends {@code call} with its latest 202 or 503, or with {@code error} if it has neither. */
+  private void expireCall(MerchantCall call, ApiError error) {
+    ForwardResponse latest = call.pendingResponse != null ? call.pendingResponse : call.refusal;
+    finishCall(
+        call, latest == null ? error.createResponse() : ForwardingCodec.decodeResponse(latest));
+  }
+
   private void finishCall(MerchantCall call, MerchantResponse response) {
     dropCall(call);
     call.responder.accept(recordResponse(response));
@@ -236,7 +244,7 @@ public final class EdgeDispatcher implements MerchantHandler {
     if (!call.isFinished) {
       call.isFinished = true;
       openCalls.remove(call.number);
-      budget.release(call.request.getSizeBytes());
+      budget.removeCall(call);
       if (call.session instanceof GatewaySession session) {
         session.removeAttempt(call.attemptNumber);
       }
@@ -253,9 +261,11 @@ public final class EdgeDispatcher implements MerchantHandler {
     public void handleResponse(
         MerchantCall call, ForwardResponse response, boolean isGatewayServing) {
       int status = response.getStatus();
+      // A gateway gives these without looking up the key, and they read as "nothing happened".
+      boolean isMisleading = call.hasUnknownResult && (status == 401 || status == 429);
       if (response.getPendingReference() != 0) {
         handlePending(call, response);
-      } else if (status == 503 || (status == 429 && call.hasUnknownResult)) {
+      } else if (status == 503 || isMisleading) {
         handleRefusal(call, response, isGatewayServing);
       } else {
         finishCall(call, ForwardingCodec.decodeResponse(response));

@@ -4,6 +4,7 @@ import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.dispatch.ForwardingCodec;
+import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.proto.EdgeMessage;
@@ -43,6 +44,21 @@ public final class EdgeService {
   /** With this many requests queued for the shards, held ones are better off at the edge. */
   private static final int MAX_QUEUED_COUNT = 256;
 
+  /** A watch can outlive its call by half a minute, so the edges' budgets do not bound them. */
+  static final int MAX_WATCH_COUNT = 16_384;
+
+  /** Beyond that count, a waiting call is repeated with this period. */
+  private static final long POLL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /**
+   * Half of the transport's buffer. A short request can ask for a page of megabytes, and the loss
+   * of any message makes the edge repeat every request of the session.
+   */
+  private static final long MAX_UNREAD_BYTES = 8 << 20;
+
+  /** Any ordinary payment's response, which is always sent. */
+  private static final int MAX_SMALL_RESPONSE_BYTES = 4 * 1024;
+
   private final Scheduler scheduler;
   private final Network network;
   private final Host host;
@@ -50,6 +66,7 @@ public final class EdgeService {
   private ClusterView view = ClusterView.getDefaultInstance();
   private boolean isServing;
   private long servingStartNanos;
+  private int watchCount;
 
   public EdgeService(Scheduler scheduler, Network network, Host host) {
     this.scheduler = scheduler;
@@ -81,11 +98,26 @@ public final class EdgeService {
     session.handleMessage(message);
   }
 
+  private void watchOperation(long reference, Runnable onOver) {
+    if (watchCount == MAX_WATCH_COUNT) {
+      scheduler.schedule(POLL_PERIOD_NANOS, onOver);
+      return;
+    }
+    watchCount++;
+    host.watchOperation(
+        reference,
+        () -> {
+          watchCount--;
+          onOver.run();
+        });
+  }
+
   private final class Session {
     private final Address edge;
     private final long id;
     private long receivedPosition;
     private long sentCount;
+    private long unreadBytes;
     private long lastMessageNanos = scheduler.getMonotonicNanos();
     private long lastStatusNanos = lastMessageNanos;
     private double releaseCredit;
@@ -104,6 +136,7 @@ public final class EdgeService {
       isBroken |= message.getPosition() != receivedPosition || isStale();
       lastMessageNanos = scheduler.getMonotonicNanos();
       receivedPosition += GatewaySession.getWeight(message);
+      unreadBytes -= message.getReadBodyBytes();
       long attemptNumber = message.getAttemptNumber();
       if (isBroken) {
         if (attemptNumber == 0) {
@@ -117,7 +150,7 @@ public final class EdgeService {
                 ForwardingCodec.decodeRequest(message.getRequest()),
                 response -> sendResponse(attemptNumber, response));
         case WATCHED_REFERENCE ->
-            host.watchOperation(
+            watchOperation(
                 message.getWatchedReference(),
                 () ->
                     sendMessage(
@@ -132,7 +165,13 @@ public final class EdgeService {
     }
 
     /** The edge judges a refusal by the status that precedes it. */
-    private void sendResponse(long attemptNumber, MerchantResponse response) {
+    private void sendResponse(long attemptNumber, MerchantResponse offeredResponse) {
+      MerchantResponse response =
+          unreadBytes > MAX_UNREAD_BYTES
+                  && offeredResponse.getBody().length > MAX_SMALL_RESPONSE_BYTES
+              ? ApiError.OVERLOADED.createResponse()
+              : offeredResponse;
+      unreadBytes += response.getBody().length;
       if (response.getStatus() == 503) {
         publishStatus();
       }

@@ -50,6 +50,7 @@ final class GatewaySession {
   private long sentPosition;
   private long acknowledgedPosition;
   private long receivedCount;
+  private long readBodyBytes;
   private int silentTickCount = FAILED_TICK_COUNT;
   private int releaseCount;
   private int watchCount;
@@ -143,6 +144,7 @@ final class GatewaySession {
       return;
     }
     acknowledgedPosition = message.getReceivedPosition();
+    readBodyBytes += message.getResponse().getBody().size();
     if (message.hasStatus()) {
       status = message.getStatus();
       releaseCount = status.getReleaseCount();
@@ -161,6 +163,7 @@ final class GatewaySession {
     sentPosition = 0;
     acknowledgedPosition = 0;
     receivedCount = 0;
+    readBodyBytes = 0;
     status = status.toBuilder().setIsServing(false).build();
     for (MerchantCall call : List.copyOf(callsByAttempt.values())) {
       removeAttempt(call.attemptNumber);
@@ -176,7 +179,13 @@ final class GatewaySession {
   }
 
   private void sendMessage(EdgeMessage.Builder builder) {
-    EdgeMessage message = builder.setSessionId(sessionId).setPosition(sentPosition).build();
+    EdgeMessage message =
+        builder
+            .setSessionId(sessionId)
+            .setPosition(sentPosition)
+            .setReadBodyBytes(readBodyBytes)
+            .build();
+    readBodyBytes = 0;
     sentPosition += getWeight(message);
     network.send(gateway, message);
   }

@@ -38,7 +38,7 @@ final class MerchantCall {
   /** The latest 202, which is the response if no decision comes in time. */
   @Nullable ForwardResponse pendingResponse;
 
-  /** The latest retryable error. */
+  /** The latest 503. */
   @Nullable ForwardResponse refusal;
 
   /** Not 0 while serving gateways refuse the request, which they have since the time below. */

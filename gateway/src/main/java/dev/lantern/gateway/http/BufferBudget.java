@@ -7,9 +7,15 @@ final class BufferBudget {
   /** A budget that is over its limit still admits this much, which is any ordinary message. */
   private static final int MIN_BYTES_TO_REFUSE = 64 * 1024;
 
+  private static final long CREDIT_BYTES_PER_REQUEST = 16 * 1024;
+
+  /** Above what the codec retains for the greatest number of streams. */
+  private static final long MAX_CREDIT_BYTES = 1 << 20;
+
   private final long limitBytes;
   private @Nullable BufferBudget parent;
   private long usedBytes;
+  private int processingCount;
 
   BufferBudget(long limitBytes, @Nullable BufferBudget parent) {
     this.limitBytes = limitBytes;
@@ -18,6 +24,15 @@ final class BufferBudget {
 
   long getUsedBytes() {
     return usedBytes;
+  }
+
+  /** Returns the used bytes, less a credit for each request that is being processed. */
+  long getExcessBytes() {
+    return usedBytes - Math.min(MAX_CREDIT_BYTES, processingCount * CREDIT_BYTES_PER_REQUEST);
+  }
+
+  void addProcessingRequests(int count) {
+    processingCount += count;
   }
 
   void addBytes(long byteCount) {

@@ -9,7 +9,8 @@ import java.util.Set;
 /**
  * Keeps the buffers of one loop's connections within their limit. From four fifths of it, large
  * messages are refused. At the limit, the connections that hold the most are closed, so many small
- * holders cannot exceed it either, and a client that sends and reads promptly is the last to go.
+ * holders cannot exceed it either, and a client that sends and reads promptly is the last to go. An
+ * HTTP/2 connection holds more the busier it is, so its requests in progress count in its favor.
  */
 final class BufferLimiter {
   private final long limitBytes;
@@ -43,7 +44,7 @@ final class BufferLimiter {
       return;
     }
     List<ConnectionMeter> largestFirst = new ArrayList<>(meters);
-    largestFirst.sort(Comparator.comparingLong(meter -> -meter.getBudget().getUsedBytes()));
+    largestFirst.sort(Comparator.comparingLong(meter -> -meter.getBudget().getExcessBytes()));
     for (ConnectionMeter meter : largestFirst) {
       if (budget.getUsedBytes() <= refusalBytes) {
         return;

@@ -63,7 +63,7 @@ final class Exchange {
     PartialRequest received = getRequest();
     enterPhase(Phase.PROCESSING, 0);
     return new MerchantRequest(
-        received.head(), received.body().takeBody(), () -> phase == Phase.FINISHED);
+        received.head(), received.body().takeBody(), budget, () -> phase == Phase.FINISHED);
   }
 
   /**
@@ -103,6 +103,8 @@ final class Exchange {
   }
 
   private void enterPhase(Phase newPhase, int bufferedBytes) {
+    budget.addProcessingRequests(
+        (newPhase == Phase.PROCESSING ? 1 : 0) - (phase == Phase.PROCESSING ? 1 : 0));
     phase = newPhase;
     request = null;
     chargeBytes(bufferedBytes);

@@ -17,6 +17,7 @@ public final class MerchantRequest {
 
   private final Head head;
   private final BooleanSupplier isAbandoned;
+  private final Object connectionKey;
   private final byte[] body;
 
   /**
@@ -96,10 +97,12 @@ public final class MerchantRequest {
   }
 
   public MerchantRequest(Head head, byte[] body) {
-    this(head, body, () -> false);
+    this(head, body, head, () -> false);
   }
 
-  public MerchantRequest(Head head, byte[] body, BooleanSupplier isAbandoned) {
+  public MerchantRequest(
+      Head head, byte[] body, Object connectionKey, BooleanSupplier isAbandoned) {
+    this.connectionKey = connectionKey;
     this.head = head;
     this.body = body;
     this.isAbandoned = isAbandoned;
@@ -108,6 +111,11 @@ public final class MerchantRequest {
   /** Returns whether the merchant has closed the request's connection or stream. */
   public boolean isAbandoned() {
     return isAbandoned.getAsBoolean();
+  }
+
+  /** Returns a key that is equal for all requests of one merchant connection. */
+  public Object getConnectionKey() {
+    return connectionKey;
   }
 
   public Head getHead() {

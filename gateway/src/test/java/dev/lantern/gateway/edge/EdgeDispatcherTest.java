@@ -43,6 +43,7 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
   private final ModelGateway sibling = new ModelGateway(world.startProcess("a2"));
   private final ModelGateway standby = new ModelGateway(world.startProcess("b"));
   private final List<MerchantResponse> responses = new ArrayList<>();
+  private String connectionKey = "first";
   private int sentCount;
   private int connectionCloseCount;
   private boolean isAbandoned;
@@ -210,6 +211,87 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
     assertThat(getStatuses()).containsExactly(429);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {401, 429})
+  void passesOnNoClientErrorThatIgnoresTheKeyAfterALostAttempt(int status) {
+    sendRequests(1);
+    runFor(100);
+    active.process.kill();
+    sibling.script = _ -> ApiError.ofStatus(status, "").createResponse();
+    sibling.setServing(true);
+    runFor(10_000);
+
+    assertThat(getStatuses()).containsExactly(503);
+  }
+
+  @Test
+  void oneConnectionCannotTakeTheBudgetFromOthersDuringATakeover() {
+    active.setServing(false);
+    runFor(20);
+    sendRequests(MAX_REQUEST_COUNT);
+    List<Integer> statuses = new ArrayList<>();
+    for (int index = 0; index < MAX_REQUEST_COUNT / 2; index++) {
+      MerchantRequest.Head head = new MerchantRequest.Head("POST", "/", "", "", null, null);
+      edge.handleRequest(
+          new MerchantRequest(head, new byte[500], index, () -> false),
+          response -> statuses.add(response.getStatus()));
+      sendRequests(1);
+    }
+    runFor(300);
+    assertThat(edge.getStatistics().heldCount()).isEqualTo(MAX_REQUEST_COUNT);
+    standby.setServing(true);
+    runFor(5_000);
+
+    assertThat(statuses).hasSize(MAX_REQUEST_COUNT / 2).containsOnly(200);
+    assertThat(getStatuses()).hasSize(sentCount).containsOnly(200, 503);
+  }
+
+  @Test
+  void waitingCallsOfOneConnectionYieldToAPaymentAndGetTheirPendingResponse() {
+    Function<MerchantRequest, MerchantResponse> approve = active.script;
+    answerPending(false);
+    for (int count = 0; count < MAX_REQUEST_COUNT; count++) {
+      sendRequest("/v1/refunds", "wait=70");
+    }
+    runFor(10_000);
+    active.script = approve;
+    connectionKey = "second";
+    sendRequests(1);
+    runFor(600);
+
+    assertThat(getStatuses()).containsExactly(202, 200);
+  }
+
+  @Test
+  void boundsTheWatchesThatOutliveTheirCalls() {
+    answerPending(false);
+    for (int count = 0; count < 20_000; count++) {
+      sendRequest("/v1/refunds", "wait=1");
+      runFor(1);
+    }
+    runFor(2_000);
+
+    assertThat(getStatuses()).hasSize(sentCount).containsOnly(202);
+    assertThat(active.watches).hasSize(EdgeService.MAX_WATCH_COUNT);
+  }
+
+  @Test
+  void largeResponsesDoNotOverflowTheLinkThatPaymentsShare() {
+    // The transport drops what exceeds 16 MiB of unsent frames.
+    long[] queuedBytes = {0};
+    world.setLinkModel((_, _, message) -> {
+      int sizeBytes = message.getSerializedSize();
+      assertThat(queuedBytes[0] += sizeBytes).isLessThan(16 << 20);
+      world.schedule(DELAY_NANOS, () -> queuedBytes[0] -= sizeBytes);
+      return new long[] {DELAY_NANOS};
+    });
+    active.script = _ -> new MerchantResponse(203, new byte[512 * 1024]);
+    sendRequests(40);
+    runFor(4_000);
+
+    assertThat(getStatuses()).hasSize(sentCount).containsOnly(203);
+  }
+
   @Test
   void refusesBeyondItsBudgetAndAfterTheHoldTimeout() {
     active.setServing(false);
@@ -305,7 +387,7 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
     MerchantRequest.Head head =
         new MerchantRequest.Head("POST", path, "Bearer key", "key", null, null, preference, null);
     edge.handleRequest(
-        new MerchantRequest(head, body, () -> isAbandoned),
+        new MerchantRequest(head, body, connectionKey, () -> isAbandoned),
         response -> {
           responses.add(response);
           if (response.getStatus() == 200 && !path.equals("/ready")) {

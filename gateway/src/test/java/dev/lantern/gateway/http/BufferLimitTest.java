@@ -86,6 +86,25 @@ final class BufferLimitTest {
   }
 
   @Test
+  void closesIdleHttp2ConnectionsBeforeOneWithRequestsInProgress() throws Exception {
+    int requestCount = 20;
+    try (RawHttp2Client merchant = new RawHttp2Client(server.openSocket("h2"))) {
+      for (int index = 0; index < requestCount; index++) {
+        merchant.addHeaders(2 * index + 1, RawHttp2Client.createHeaders("/defer"), true);
+      }
+      merchant.sendFrames();
+      await().until(() -> server.deferredResponses.size() == requestCount);
+      for (int count = 0; count < 40; count++) {
+        sockets.add(server.openSocket("h2"));
+      }
+      await().until(() -> server.groups.getFirst().getConnectionCount() < 20);
+      server.deferredResponses.remove().run();
+
+      assertThat(merchant.readFrame()).isEqualTo("1 HEADERS");
+    }
+  }
+
+  @Test
   void servesEveryRequestOfALongPipeline() throws IOException {
     int requestCount = 3_000;
     try (Socket socket = server.openSocket("http/1.1")) {

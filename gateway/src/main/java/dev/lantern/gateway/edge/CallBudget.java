@@ -1,0 +1,101 @@
+package dev.lantern.gateway.edge;
+
+import dev.lantern.gateway.admission.RequestBudget;
+import dev.lantern.gateway.http.MerchantRequest;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the open calls of one edge loop, and shares the bound among its connections (I4). An edge
+ * checks no API key, and one HTTP/2 connection can have 16,384 requests open.
+ */
+final class CallBudget {
+  private static final int BYTES_PER_WEIGHT = 2_048;
+
+  /** A heavier request would displace many others, and is refused if there is no room. */
+  private static final int MAX_DISPLACING_WEIGHT = 2;
+
+  /** The open calls of one connection. */
+  private static final class Share {
+    final long firstCallNumber;
+    final SequencedSet<MerchantCall> calls = LinkedHashSet.newLinkedHashSet(1);
+    long weight;
+
+    Share(long firstCallNumber) {
+      this.firstCallNumber = firstCallNumber;
+    }
+  }
+
+  private final RequestBudget budget;
+  private final Map<Object, Share> sharesByConnection = new HashMap<>();
+
+  /** Omits the shares of weight 1, which yield to no other. */
+  private final NavigableSet<Share> heavyShares =
+      new TreeSet<>(
+          Comparator.<Share>comparingLong(share -> share.weight)
+              .thenComparingLong(share -> share.firstCallNumber));
+
+  CallBudget(int maxCallCount) {
+    budget = new RequestBudget(maxCallCount);
+  }
+
+  /** Counts {@code call}, or returns false if it does not fit. */
+  boolean tryAddCall(MerchantCall call) {
+    if (!budget.tryAcquire(call.request.getSizeBytes())) {
+      return false;
+    }
+    Share share =
+        sharesByConnection.computeIfAbsent(
+            call.request.getConnectionKey(), _ -> new Share(call.number));
+    share.calls.add(call);
+    addWeight(share, getWeight(call.request));
+    return true;
+  }
+
+  void removeCall(MerchantCall call) {
+    budget.release(call.request.getSizeBytes());
+    sharesByConnection.computeIfPresent(
+        call.request.getConnectionKey(),
+        (_, share) -> {
+          share.calls.remove(call);
+          addWeight(share, -getWeight(call.request));
+          return share.calls.isEmpty() ? null : share;
+        });
+  }
+
+  /**
+   * Returns the newest call of the heaviest connection, if that is heavier than the connection of
+   * {@code request} would be with it.
+   */
+  @Nullable MerchantCall findDisplacedCall(MerchantRequest request) {
+    int weight = getWeight(request);
+    if (heavyShares.isEmpty() || weight > MAX_DISPLACING_WEIGHT) {
+      return null;
+    }
+    Share ownShare = sharesByConnection.get(request.getConnectionKey());
+    Share heaviest = heavyShares.getLast();
+    return heaviest.weight > weight + (ownShare == null ? 0 : ownShare.weight)
+        ? heaviest.calls.getLast()
+        : null;
+  }
+
+  private void addWeight(Share share, int weight) {
+    if (share.weight > 1) {
+      heavyShares.remove(share);
+    }
+    share.weight += weight;
+    if (share.weight > 1) {
+      heavyShares.add(share);
+    }
+  }
+
+  private static int getWeight(MerchantRequest request) {
+    return 1 + request.getSizeBytes() / BYTES_PER_WEIGHT;
+  }
+}
