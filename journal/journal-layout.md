@@ -25,7 +25,8 @@ appends and 0.16 ms when it overwrites; with eight files at once it takes 1.0 to
   falls between writing a spare file and renaming it, since the number is then used twice, so each
   segment has a random salt.
 - **One index point for each 256 KiB**, not for each entry. At average traffic every entry holds one
-  command, and a 7-day tail would otherwise need about 140 million points in memory.
+  command, and a 7-day tail would otherwise need about 140 million points in memory. It is now one for
+  each 2 MiB block: see [tail-reads.md](tail-reads.md).
 - **Removal waits for the frame that justified it.** The first design removed a segment as soon as no
   shard referred to it. If the reason was a truncation that was not yet durable, a crash would recover
   an uncommitted position as the start of the log, which is taken to be committed. Found by reasoning,

@@ -78,3 +78,50 @@ Gateways and stores have since begun to initialize all their classes at the star
 Five clusters leave each 6.4 cores. As a check, the 19 tests of `TakeoverIT`, `StrayAuthorizationIT` and
 `AcquirerFailureIT` ran once on 6 cores, and passed. Forking each module's tests was rejected: fixtures in
 different JVMs could pick the same free port.
+
+## Power loss everywhere: the last refusal
+
+18 or 19 virtual machines as in [separate-machines.md](separate-machines.md), 12 shards, 12,000 payments/s and 36,000
+retries/s. Every machine of the three locations lost power, and its processes were started 2 s later. On `7dee7a3` these
+machines gave the last refusal after 20 s. Times are seconds from the loss, in one run with a journal of about 260 MB:
+
+| Until | Step |
+| --- | --- |
+| 2.3 | The processes are started |
+| 2.9 | The JVM touches its heap: 0.4 to 0.6 s, but 4 to 10 s on a virtual machine that had returned its free memory to the host |
+| 5.5 | Classes, configuration, TLS and metrics, on one core. Gateways open their ports at 6.4. |
+| 7.5 | Journal recovery from an empty page cache, 1.3 s, and the shards' databases, 0.7 s |
+| 8.7 | Peers find each other: one that had never answered was probed once a second |
+| 9.4 | The witnesses wait until a store has been healthy for 1.5 s |
+| 10.3 | Elections, which wait for the standby's seals (R6) |
+| 11 | First approvals |
+| 16 | 503s for requests that the gateways had held for 5 s. They release held requests slowly. |
+| 20 | 429s for the flash-sale merchant, while cold gateways serve the backlog. Both optimizing compiler threads are busy throughout. |
+
+Half of the time was therefore refusals after service had resumed. One run for each row, read from the generator's line
+for each second. The journal grew to its full 512 MB during the first rows. From the fourth row on, each also has the
+changes marked as kept above it, unless it says otherwise.
+
+| Change | First approvals | Last refusal | Kept |
+| --- | --- | --- | --- |
+| None | 11 | 20 | |
+| An ahead-of-time cache from a training run under load. Ports open 1.4 s sooner. | 10 | 18 | No: it needs a training run for each build and JDK |
+| Libraries load in parallel and the journal is prefetched; no wait for a steady store. Stores open their ports after 4.4 s with twice the journal, from 5.2 s. | 10 | Over 21 | Yes |
+| Peers are probed every 200 ms; nothing is held before the merchants are loaded | 10 | 21 | Yes |
+| Six compiler threads in gateways | 11 | 19 | No |
+| The same, and the standby's warm-up while the gateway waits | 10 | 19 | No |
+| Only the first compiler | 9 | Over 39: it never catches up | No |
+| No heap pre-touch, earlier profiling limits, and that warm-up | 11 | 18 | No |
+| Six worker loops in gateways | 11 | 20 | No |
+| No rate limit for the gateway's own backlog, but requests are held | 11 | 21 | No |
+| No rate limit for that backlog | 11 | 11 | Yes, for 20 s after refusing for lack of merchants |
+
+The guess was that a faster start would do it. The start-up changes together gained about a second, within the noise, and the
+JIT options nothing. The last row ends the refusals, but **does not make the backlog drain sooner**: the median latency
+is normal again after about 20 s with and without it. It shows that those refusals bought nothing. For these 20 s, small
+merchants lose the protection that the limit gives them on connections of their own.
+
+Three losses on `cd3b3f0`, 55 s apart, timed from the history: first approvals after 10.1, 11.0 and 11.0 s, and the last
+refusal of the restart after 10.4, 11.2 and 11.0 s. In the first run, 36 storm retries on new connections reached the standby 34 and
+53 s after the loss, and were refused. The likely cause is that the example HAProxy file takes one late readiness check of
+a busy site for a failure.

@@ -1,0 +1,93 @@
+# Copying a tail, and telling slow from dead
+
+## Problem
+
+A stale site could not take over at 72 shards. In the sandbox, with 600,000 missed payments, 12 shards served
+again after 9 s, and 72 had not after 60 s. Three faults combined:
+
+- All shards share one journal, and each read its whole span for itself: 72 shards read the tail 72 times.
+- A result that took over 400 ms was discarded, and the request was repeated under a new id.
+- The repeats queued at the log replica without a bound, so every later result was late too.
+
+## Reading
+
+| Option | Assessment |
+| --- | --- |
+| An offset in memory for each entry | 2 GB for a tail at its quota, and random reads once the tail exceeds the page cache. Not built. |
+| Rewrite closed segments sorted by shard | Proportional for any readers, but it rewrites durable data, and its fsyncs compete with commits. Not built. |
+| One fetch for all of a store's shards | Ties the elections together, needs a new protocol, and does nothing for followers or for applying after a restart. Not built. |
+| A cache of verified blocks alone | Readers further apart than the cache never meet, so the cost returns to shards times tail. Not built alone. |
+| That cache, with waiting reads served lowest block first | Readers that trail catch up and then share the scan. Chosen. One block in four goes to the oldest read, so that none starves. |
+
+A read spans at most half a segment. That bounds what all shards together have in flight to 16 MiB, which is a
+link's buffer; 512 KiB for each of 128 shards would have overflowed it. The index has one extent for each shard and
+2 MiB block, an eighth of what it had.
+
+Without read-ahead the disk was idle during each round trip: 12 shards took 1.59 times the time of reading the tail
+in the test below. With it they meet the limit of 1.5.
+
+## Fetching
+
+A longer or adaptive timeout would still discard some reply. A request now has none. A retry is a probe, which the
+source answers from memory. Links keep order, so "not reading" without a result proves a loss, and only then is the
+request repeated. Release 0.1.0 ignores the probe flag and answers with data, which is accepted.
+
+## The other timeouts
+
+| Timeout | How slow looked dead | Now |
+| --- | --- | --- |
+| A candidate's 1.3 s | Its result queued behind other shards' on a slow link, or its read behind others on a slow disk | Blocks read at the source, or entries copied by any candidate of the store, count as progress |
+| A disk stall of 0.8 s | One 16 MiB frame on a slow disk | 0.1 s is allowed for each megabyte. An ordinary frame gains a few milliseconds. |
+| A worker loop's 0.8 s | Its tick waited behind a backlog of results to apply | It reports between them |
+| A leader's 1.3 s | It waited for slow log replicas, as its successor would | 15 s while a log replica answers or none is steady |
+| Joining within 250 ms of the leader | A log replica that was always later could never join, so a new term never started | The lag is waived when there is no other second location |
+| The witnesses' election, 250 to 450 ms | With slower writes, each attempt was abandoned for a new term and a new write | The timer waits for the write, and a late vote counts |
+| Seals, every 50 ms | Each queued a reply behind a slow fsync | One reply for each fsync |
+| Journal recovery | It has no timeout | Unchanged. A failed read is now damage, and nothing beyond a segment's frames is read, so a bad sector there cannot halt a node at every catch-up. |
+
+Needless new terms and the join rule together explain why a site with [saturated log replicas](scale-out.md) did not recover:
+the first replaced working leaders, and the second kept their successors from starting. `SlowLogReplicaTest` fails in
+all eight cases with both changes removed.
+
+Wrong guess: pausing the witnesses' timer would be enough. A witness that was still writing its promise told its rival
+the new term, the rival promised it without voting, and the livelock remained.
+
+## Tests that changed
+
+- The reproduction, `TailFetchTimeoutTest`, advanced its clock by measured CPU time and allowed 45 s. It now charges
+  for each byte read, so it is deterministic, and requires at most 1.1 reads of the tail, no entry sent twice, and 1.5 times
+  the disk's time, for 12 to 128 shards.
+- The witnesses' tests allow 3 s for a new cluster again. `e3c0b13` had made it 4 s, when leaders began to wait for a store
+  that had been healthy for 1.5 s. That wait is now skipped when all of a shard's stores in the site are healthy.
+
+The simulator's new speeds and shard counts found no further fault in 9,000 schedules. Its data is small and it allows
+105 s for redundancy, so it checks that slowness is safe; the tests above check that it is quick.
+
+## On separate machines
+
+The 19 machines of [separate-machines.md](separate-machines.md), with 6-core log replicas, 72 shards and 12,000 payments/s. Site b
+lost power. Ten minutes later it was started, as site a was cut off, lost power and was erased. The tail was 1.6 GB, for 7.3
+million payments. One run each; times are seconds from the loss of site a.
+
+| | Block cache of 64 MiB | `cd3b3f0` |
+| --- | --- | --- |
+| Site b's stores open their ports. About 9 s is heap pre-touch on memory that the host had reclaimed. | 12 to 15 | 11 to 13 |
+| Epoch 2 starts | 17 | 16 |
+| Stores that got shards | 2 | 3 |
+| First approvals | 33 | 32 |
+| Every shard has a leader, each in its first term | 48 | 43 |
+| Last refusal | 70 | 70 |
+
+The floor is 6.6 s: the three stores downloading the same segments from the two log replicas over plain HTTP, from an empty page
+cache. The copy took 27.6 s from the start of the epoch, which is **4.2 times the floor and misses the target of 1.5**. Refusals
+also outlast the 30 s that the brief allows for a takeover, and `lantern verify` reports that. No approval was lost.
+
+In the first run the slowest store was not yet steady and got no shard, so the others' loops were the limit, at about 12 µs
+for each payment that they applied. An epoch with a tail now uses every healthy store, and the cache is an eighth of the heap. That gained
+only 3 s, because the limit moved to the log replicas' reading thread. Each read the tail exactly once (1.64 and 1.61 GB), but took 27
+and 23 s of CPU time, nearly two thirds of it in the kernel, with about 250,000 page faults as its heap grew. The larger cache may
+thus cost as much as it saves on such machines; the two changes were not measured apart.
+
+Not tried: reusing the cache's buffers, a resident heap for log replicas, and forwarding entries without parsing them. Applying
+2.4 million payments on a store's two loops would still take about 14 s, or twice the floor. After the leaders start, their followers
+in the site catch up on the same cores that serve 400,000 waiting payments, which probably accounts for much of the remaining 27 s.
