@@ -82,6 +82,16 @@ class InterruptedRebuildTest {
     assertThat(fixture.exportIds).hasSize(1);
   }
 
+  /** The system shard's snapshot is far smaller, and was installed long before. */
+  @Test
+  void joinsNoSetWhileAnyShardIsCopying() {
+    fixture.submitPaymentsUntil(
+        "the copy ends", () -> isInPhase(RebuildPhase.REBUILD_PHASE_INSTALLING));
+
+    assertThat(fixture.settlement.isInAnySet(fixture.store)).isFalse();
+    fixture.settlement.waitUntil("it joins", cluster::isFullyRedundant, Duration.ofSeconds(10));
+  }
+
   @Test
   void repeatsOnlyLostRanges() {
     cluster.getNetwork().setAnomalyProbability(0.05);

@@ -13,6 +13,7 @@ final class Follower {
   private final ShardContext context;
   private final @Nullable Applier applier;
   private final long term;
+  private final CatchUpPacer pacer;
   private long durableIndex;
   private long durableVersion;
   private long newestRound;
@@ -23,6 +24,7 @@ final class Follower {
     this.context = context;
     this.applier = applier;
     this.term = context.log().getPromisedTerm();
+    this.pacer = new CatchUpPacer(context);
   }
 
   /** Returns the base that the leader has installed or is about to propose. */
@@ -52,9 +54,12 @@ final class Follower {
     }
     boolean needsSnapshot = applier != null && applier.needsSnapshot();
     EntryRange range = append.getRange();
+    boolean isPaced = pacer.shouldPace(range);
     if (needsSnapshot
         || !prepareLogReplica(append)
-        || !context.replicatedLog().acceptRange(range)) {
+        || !context
+            .replicatedLog()
+            .acceptRange(isPaced ? range.toBuilder().clearCommitIndex().build() : range)) {
       if (applier != null && append.hasBase() && context.log().containsPosition(append.getBase())) {
         // The base is committed and retained, so the leader can stream from there.
         context.replicatedLog().advanceCommitIndex(append.getBase().getIndex());
@@ -72,12 +77,18 @@ final class Follower {
       // A heartbeat proves only that this replica still follows the term; it needs no fsync.
       sendResult(leaderNode, createResult(append));
     }
-    log.sync(() -> {
-      durableIndex =
-          Math.max(durableIndex, range.getPrevious().getIndex() + range.getEntriesCount());
-      durableVersion = Math.max(durableVersion, append.getVersion());
-      sendResult(leaderNode, createResult(append));
-    });
+    long lastIndex = range.getPrevious().getIndex() + range.getEntriesCount();
+    Runnable acknowledge =
+        () -> {
+          durableIndex = Math.max(durableIndex, lastIndex);
+          durableVersion = Math.max(durableVersion, append.getVersion());
+          sendResult(leaderNode, createResult(append));
+        };
+    if (isPaced) {
+      pacer.addRange(range, acknowledge);
+    } else {
+      log.sync(acknowledge);
+    }
     return true;
   }
 

@@ -240,7 +240,10 @@ final class FollowerGroup {
         rejoinBackoff.recordBehind(node);
         continue;
       }
-      if (stream.isRebuilding() || stream.isBehind(history, PROMPT_LAG_TICKS)) {
+      if (stream.isRebuilding()) {
+        // It follows the journal already. As a member, it would delay every commit of the shard.
+        rejoinBackoff.recordBehind(node);
+      } else if (stream.isBehind(history, PROMPT_LAG_TICKS)) {
         rejoinBackoff.recordLate(node);
       }
       boolean mayJoin = needsMember || context.isLogReplica(node) || rejoinBackoff.allowsJoin(node);

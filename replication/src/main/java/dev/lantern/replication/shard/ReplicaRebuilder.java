@@ -131,7 +131,9 @@ final class ReplicaRebuilder {
       files.discardImport();
     }
     leaderCommitIndex = range.getCommitIndex();
-    if (range.getEntriesCount() > 0) {
+    if (state == State.CATCHING_UP && CatchUpPacer.isBacklog(range)) {
+      recordProgress();
+    } else if (range.getEntriesCount() > 0) {
       activeTicks = SnapshotServer.LEASE_TICKS;
     }
   }

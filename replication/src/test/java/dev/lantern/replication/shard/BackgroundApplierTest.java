@@ -4,12 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.common.rpc.Rpc;
+import dev.lantern.common.runtime.Network;
+import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.journal.FileDisk;
 import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.storage.CheckpointedStateMachine;
 import dev.lantern.replication.storage.MemoryShardStorage;
 import dev.lantern.testkit.SimulatedProcess;
@@ -70,6 +74,37 @@ class BackgroundApplierTest {
   }
 
   @Test
+  void appliesABacklogInSlicesBeforeItIsAcknowledged() {
+    ShardLog log = journal.openShardLog(1, process);
+    ReplicatedLog replicatedLog = openLog(1, log);
+    SnapshotActivity activity = new SnapshotActivity(process);
+    Network network = process.getNetwork(1);
+    LoopContext loop =
+        new LoopContext(
+            Member.getDefaultInstance(),
+            new Topology(List.of(), 1),
+            ReplicationSettings.DEFAULT,
+            process,
+            network,
+            new Rpc(process, network),
+            activity,
+            _ -> {});
+    CatchUpPacer pacer = new CatchUpPacer(new ShardContext(1, loop, log, replicatedLog));
+    List<Integer> countsAtAcknowledgement = new ArrayList<>();
+    activity.recordProgress();
+
+    replicatedLog.acceptRange(createRange(0, 64, 0));
+    pacer.addRange(
+        createRange(0, 64, 100), () -> countsAtAcknowledgement.add(appliedShards.size()));
+    assertThat(pacer.shouldPace(createRange(64, 0, 100))).isTrue();
+    world.runFor(MILLISECONDS.toNanos(1));
+
+    assertThat(countsBetweenSlices.stream().distinct()).hasSize(32);
+    assertThat(countsAtAcknowledgement).containsExactly(64);
+    assertThat(pacer.shouldPace(createRange(64, 1, 64))).isFalse();
+  }
+
+  @Test
   void skipsEntriesThatANewLeaderHasApplied() {
     ReplicatedLog log = openLog(1);
     log.acceptRange(createRange(0, 30, 0));
@@ -83,7 +118,10 @@ class BackgroundApplierTest {
   }
 
   private ReplicatedLog openLog(int shard) {
-    ShardLog log = journal.openShardLog(shard, process);
+    return openLog(shard, journal.openShardLog(shard, process));
+  }
+
+  private ReplicatedLog openLog(int shard, ShardLog log) {
     StateMachine machine =
         new CheckpointedStateMachine(
             process, new MemoryShardStorage(process), _ -> new RecordingState(shard));
