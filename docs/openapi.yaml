@@ -16,11 +16,11 @@ paths:
   /ready:
     get:
       operationId: getReadiness
-      summary: Tell a load balancer whether to send requests to this gateway
+      summary: Tell a load balancer whether to send requests to this edge or gateway
       security: []
       responses:
         "200":
-          description: The gateway serves requests, or is about to.
+          description: The node serves requests, or is about to.
           content:
             application/json:
               schema:
@@ -36,6 +36,7 @@ paths:
       summary: Authorize a payment, at most once for its key
       parameters:
         - $ref: "#/components/parameters/RequiredKey"
+        - $ref: "#/components/parameters/Prefer"
       requestBody:
         required: true
         content:
@@ -93,6 +94,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/OptionalKey"
+        - $ref: "#/components/parameters/Prefer"
       requestBody:
         content:
           application/x-www-form-urlencoded:
@@ -191,6 +193,7 @@ paths:
       summary: Refund a captured payment in full or in part, at most once for its key
       parameters:
         - $ref: "#/components/parameters/RequiredKey"
+        - $ref: "#/components/parameters/Prefer"
       requestBody:
         required: true
         content:
@@ -441,6 +444,15 @@ components:
       name: Idempotency-Key
       in: header
       schema: {type: string, minLength: 1, maxLength: 255}
+    Prefer:
+      name: Prefer
+      in: header
+      description: >-
+        `wait=N` lets an unresolved request wait for its outcome until N seconds after its arrival, at
+        most 70, before it gets 202. The default is 60 for the call that submitted a payment, 10 for a
+        capture or refund, and 0 for a repeat. Only an edge reads it.
+      schema: {type: string}
+      example: wait=0
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 10}}
     StartingAfter:
       {name: starting_after, in: query, description: Lists older objects., schema: {type: string}}

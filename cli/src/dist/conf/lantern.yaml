@@ -11,10 +11,10 @@ payment_shard_count: 12
 # With 2, the loss of one store is repaired within its site.
 replicas_per_site: 2
 
-# Each site's load balancer. The witnesses probe it to learn whether merchants can reach the site.
-sites:
-  a: {merchant_address: "10.1.0.10:443"}
-  b: {merchant_address: "10.2.0.10:443"}
+# Only if some merchants bypass the edges: each site's load balancer, which the witnesses then probe.
+# sites:
+#   a: {merchant_address: "10.1.0.10:443"}
+#   b: {merchant_address: "10.2.0.10:443"}
 
 # An address is host:port, or {listen: host:port, advertised: host:port} behind NAT.
 #   peer      other nodes, over mutual TLS
@@ -22,6 +22,24 @@ sites:
 #   merchant  the merchant API
 # worker_count is the number of event loops. Leave a node a few more cores than that.
 nodes:
+  # Merchants connect to the edges. Run at least two, anywhere outside both sites.
+  - name: edge-1
+    role: edge
+    location: third
+    worker_count: 4
+    data_directory: /var/lib/lantern/edge-1
+    peer: 10.3.0.11:7000
+    admin: 10.3.0.11:7001
+    merchant: 10.3.0.11:443
+  - name: edge-2
+    role: edge
+    location: third
+    worker_count: 4
+    data_directory: /var/lib/lantern/edge-2
+    peer: 10.3.0.12:7000
+    admin: 10.3.0.12:7001
+    merchant: 10.3.0.12:443
+
   - name: a-gateway-1
     role: gateway
     location: a

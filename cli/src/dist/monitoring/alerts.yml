@@ -56,10 +56,51 @@ groups:
         annotations:
           summary: "The p99 of the added latency is above 250 ms"
           runbook: docs/runbook.md#lanternhighlatency
+  - name: lantern-ingress
+    rules:
+      - alert: LanternEdgeDown
+        expr: max by (node) (lantern_node_healthy{role="edge"}) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The edge {{ $labels.node }} is down"
+          runbook: docs/runbook.md#lanternedgedown
+      - alert: LanternSingleEdge
+        expr: sum(max by (node) (lantern_node_healthy{role="edge"})) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Only one edge is running"
+          runbook: docs/runbook.md#lanternsingleedge
+      - alert: LanternEdgeCutOff
+        expr: |
+          lantern_edge_reachable_gateways == 0
+            and on (site) max by (site) (lantern_site_live_gateways) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no gateway of site {{ $labels.site }}"
+          runbook: docs/runbook.md#lanternedgecutoff
+      - alert: LanternRequestsHeld
+        expr: min_over_time(lantern_edge_held_requests[30s]) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has been holding requests for a minute"
+          runbook: docs/runbook.md#lanternrequestsheld
+      - alert: LanternConnectionsNearLimit
+        expr: |
+          lantern_edge_connections / lantern_edge_max_connections > 0.7
+            or lantern_gateway_connections / lantern_gateway_max_connections > 0.7
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has over 70% of its limit of merchant connections"
+          runbook: docs/runbook.md#lanternconnectionsnearlimit
   - name: lantern-redundancy
     rules:
       - alert: LanternNodeUnhealthy
-        expr: max by (node, role, location) (lantern_node_healthy) == 0
+        expr: max by (node, role, location) (lantern_node_healthy{role!="edge"}) == 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -198,6 +239,15 @@ groups:
         annotations:
           summary: "Operations at acquirer {{ $labels.acquirer }} have been in doubt for 4 minutes"
           runbook: docs/runbook.md#lanternindoubtbacklog
+      - alert: LanternDeferredBacklog
+        expr: |
+          max by (acquirer) (lantern_settlement_oldest_deferred_age_seconds) > 3600
+            or max by (acquirer) (lantern_settlement_deferred_operations) > 20000
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Captures or refunds are waiting for acquirer {{ $labels.acquirer }}"
+          runbook: docs/runbook.md#lanterndeferredbacklog
       - alert: LanternCutoffAtRisk
         expr: max by (acquirer) (lantern_settlement_cutoff_at_risk) == 1
         for: 1m

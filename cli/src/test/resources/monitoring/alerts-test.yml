@@ -46,6 +46,17 @@ tests:
       - {series: 'lantern_settlement_batch_closing{acquirer="d"}', values: 0x1613 1x386}
       - {series: 'lantern_settlement_settled_batches{acquirer="d"}', values: 1x1000 2x999}
       - {series: 'lantern_settlement_open_exceptions{acquirer="d"}', values: 0x1617 3x382}
+      - {series: 'lantern_node_healthy{node="edge-1", role="edge", location="third"}', values: 1x2000}
+      - {series: 'lantern_node_healthy{node="edge-2", role="edge", location="third"}', values: 1x2000}
+      - {series: 'lantern_site_live_gateways{site="a"}', values: 2x2000}
+      - {series: 'lantern_site_live_gateways{site="b"}', values: 0x2000}
+      - {series: 'lantern_edge_reachable_gateways{site="a"}', values: 1x2000}
+      - {series: 'lantern_edge_reachable_gateways{site="b"}', values: 0x2000}
+      - {series: 'lantern_edge_held_requests', values: 0x1619 9000 0x379}
+      - {series: 'lantern_edge_connections', values: 60x2000}
+      - {series: 'lantern_edge_max_connections', values: 100x2000}
+      - {series: 'lantern_settlement_deferred_operations{acquirer="d"}', values: 500x2000}
+      - {series: 'lantern_settlement_oldest_deferred_age_seconds{acquirer="d"}', values: 600x2000}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 27h
@@ -94,6 +105,14 @@ tests:
       - {series: 'lantern_settlement_batch_closing{acquirer="d"}', values: 1x2000}
       - {series: 'lantern_settlement_settled_batches{acquirer="d"}', values: 1x2000}
       - {series: 'lantern_settlement_open_exceptions{acquirer="d"}', values: 1x2000}
+      - {series: 'lantern_node_healthy{node="edge-1", role="edge", location="third"}', values: 0x2000}
+      - {series: 'lantern_node_healthy{node="edge-2", role="edge", location="third"}', values: 1x2000}
+      - {series: 'lantern_site_live_gateways{site="a"}', values: 2x2000}
+      - {series: 'lantern_edge_reachable_gateways{site="a"}', values: 0x2000}
+      - {series: 'lantern_edge_held_requests', values: 9000x2000}
+      - {series: 'lantern_edge_connections', values: 80x2000}
+      - {series: 'lantern_edge_max_connections', values: 100x2000}
+      - {series: 'lantern_settlement_oldest_deferred_age_seconds{acquirer="d"}', values: 4000x2000}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 27h
@@ -105,6 +124,11 @@ tests:
           - {labels: '{alertname="LanternPaymentsRefused"}', value: 1}
           - {labels: '{alertname="LanternServerErrors"}', value: 1}
           - {labels: '{alertname="LanternHighLatency"}', value: 1}
+          - {labels: '{alertname="LanternEdgeDown"}', value: 1}
+          - {labels: '{alertname="LanternSingleEdge"}', value: 1}
+          - {labels: '{alertname="LanternEdgeCutOff"}', value: 1}
+          - {labels: '{alertname="LanternRequestsHeld"}', value: 1}
+          - {labels: '{alertname="LanternConnectionsNearLimit"}', value: 1}
           - {labels: '{alertname="LanternNodeUnhealthy"}', value: 1}
           - {labels: '{alertname="LanternScrapeFailing"}', value: 1}
           - {labels: '{alertname="LanternStandbyOutOfSync"}', value: 1}
@@ -124,6 +148,7 @@ tests:
           - {labels: '{alertname="LanternAcquirerUnreachable"}', value: 1}
           - {labels: '{alertname="LanternAcquirerFailing"}', value: 1}
           - {labels: '{alertname="LanternInDoubtBacklog"}', value: 1}
+          - {labels: '{alertname="LanternDeferredBacklog"}', value: 1}
           - {labels: '{alertname="LanternCutoffAtRisk"}', value: 1}
           - {labels: '{alertname="LanternBatchCloseStuck"}', value: 1}
           - {labels: '{alertname="LanternSettlementMissed"}', value: 1}

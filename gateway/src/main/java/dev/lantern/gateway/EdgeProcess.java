@@ -2,6 +2,9 @@ package dev.lantern.gateway;
 
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
+import dev.lantern.common.runtime.Location;
+import dev.lantern.common.runtime.Role;
+import dev.lantern.common.runtime.Topology;
 import dev.lantern.common.warmup.ClassPreloader;
 import dev.lantern.gateway.admission.RequestBudget;
 import dev.lantern.gateway.edge.EdgeDispatcher;
@@ -52,7 +55,7 @@ public final class EdgeProcess {
             controlLoop.getNetwork(),
             runtime.getTopology(),
             this::listReachableGateways));
-    registerMetrics(runtime.getMetrics());
+    registerMetrics(runtime.getMetrics(), runtime.getTopology());
     port.startListening(() -> true, () -> sumStatistics(EdgeDispatcher.Statistics::openCount) == 0);
   }
 
@@ -69,7 +72,7 @@ public final class EdgeProcess {
     return workers.stream().map(worker -> worker.statistics).mapToLong(value).sum();
   }
 
-  private void registerMetrics(PrometheusRegistry registry) {
+  private void registerMetrics(PrometheusRegistry registry, Topology topology) {
     registerGauge(registry, "connections", "Open merchant connections", port::getConnectionCount);
     registerGauge(
         registry,
@@ -86,11 +89,21 @@ public final class EdgeProcess {
         "waiting_requests",
         "Requests that wait for the decision on an operation in doubt",
         () -> sumStatistics(EdgeDispatcher.Statistics::waitingCount));
-    registerGauge(
-        registry,
-        "reachable_gateways",
-        "Gateways of either site that respond",
-        () -> listReachableGateways().size());
+    GaugeWithCallback.builder()
+        .name("lantern_edge_reachable_gateways")
+        .help("Gateways of a site that respond")
+        .labelNames("site")
+        .callback(gauge -> {
+          for (Location site : List.of(Location.A, Location.B)) {
+            long count =
+                topology.getNodes(Role.GATEWAY, site).stream()
+                    .map(Topology.Node::name)
+                    .filter(listReachableGateways()::contains)
+                    .count();
+            gauge.call((double) count, site.getLabel());
+          }
+        })
+        .register(registry);
     CounterWithCallback.builder()
         .name("lantern_edge_replays_total")
         .help("Requests that were sent to a gateway again")

@@ -167,6 +167,8 @@ public final class GatewayWorker {
     if (mode == GatewayMode.STANDBY) {
       admission.refuseWaitingRequests();
       paymentClient.abandonWaitingAttempts();
+    } else if (mode == GatewayMode.SERVING) {
+      admission.getRateLimiter().expectTakeoverBacklog();
     }
     publishStatistics();
   }

@@ -3,6 +3,7 @@ package dev.lantern.gateway;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.security.TlsContexts;
+import dev.lantern.gateway.admission.LoopLagMonitor;
 import dev.lantern.gateway.http.ConnectionGroup;
 import dev.lantern.gateway.http.HttpLimits;
 import dev.lantern.gateway.http.MerchantHandler;
@@ -10,6 +11,7 @@ import dev.lantern.gateway.http.MerchantListener;
 import dev.lantern.gateway.http.OverloadControl;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -32,10 +34,13 @@ final class MerchantPort {
   private final NodeRuntime runtime;
   private final SslContext tlsContext;
   private final Map<NodeLoop, ConnectionGroup> groupsByLoop = new ConcurrentHashMap<>();
+  private final Map<NodeLoop, LoopLagMonitor> monitorsByLoop = new ConcurrentHashMap<>();
+  private final HttpLimits limits;
   private volatile boolean isStopping;
 
   MerchantPort(NodeRuntime runtime) {
     this.runtime = runtime;
+    this.limits = HttpLimits.createDefaults(runtime.getNode().workerCount());
     this.tlsContext =
         TlsContexts.createServerContext(
             runtime.getSecrets().getMerchantIdentity(),
@@ -53,10 +58,10 @@ final class MerchantPort {
 
   /** Returns the connections of {@code loop}, which {@code handler} serves. */
   ConnectionGroup addLoop(NodeLoop loop, MerchantHandler handler, OverloadControl overloadControl) {
-    HttpLimits limits = HttpLimits.createDefaults(runtime.getNode().workerCount());
     ConnectionGroup group =
         new ConnectionGroup(loop.getEventLoop(), limits, handler, overloadControl);
     groupsByLoop.put(loop, group);
+    monitorsByLoop.put(loop, new LoopLagMonitor(loop, overloadControl::recordLoopLag));
     return group;
   }
 
@@ -71,11 +76,31 @@ final class MerchantPort {
             runtime.getWorkerLoops().stream()
                 .map(loop -> Objects.requireNonNull(groupsByLoop.get(loop)))
                 .toList());
+    registerMetrics();
     runtime.addShutdownHook(() -> drainRequests(listener, isReady.getAsBoolean(), isIdle));
   }
 
   int getConnectionCount() {
     return groupsByLoop.values().stream().mapToInt(ConnectionGroup::getConnectionCount).sum();
+  }
+
+  private void registerMetrics() {
+    String prefix = "lantern_" + runtime.getNode().role().getLabel();
+    GaugeWithCallback.builder()
+        .name(prefix + "_max_connections")
+        .help("The limit on merchant connections, from the heap and the open-file limit")
+        .callback(gauge -> gauge.call(limits.maxConnectionCount()))
+        .register(runtime.getMetrics());
+    GaugeWithCallback.builder()
+        .name(prefix + "_loop_lag_seconds")
+        .help("The longest time that input recently waited for a worker loop")
+        .labelNames("loop")
+        .callback(gauge ->
+            monitorsByLoop.forEach((loop, monitor) ->
+                gauge.call(
+                    monitor.getRecentMaxLagNanos() / 1e9,
+                    String.valueOf(runtime.getWorkerLoops().indexOf(loop) + 1))))
+        .register(runtime.getMetrics());
   }
 
   private void drainRequests(MerchantListener listener, boolean wasReady, BooleanSupplier isIdle) {

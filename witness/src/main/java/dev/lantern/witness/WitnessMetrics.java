@@ -86,7 +86,7 @@ record WitnessMetrics(
         "site_live_gateways", "Gateways that report", ClusterStatus.Site::liveGatewayCount);
     sites.addValues(
         "site_ingress_reachable",
-        "The merchant address responds",
+        "The edges and the merchant address, where configured, reach the site",
         s -> s.ingressReachable() ? 1 : 0);
     sites.addValues(
         "site_reachable_acquirers",

@@ -68,16 +68,19 @@ class DeploymentIT {
   }
 
   @Test
-  void haproxyFollowsTakeoverAndRotatedCardKeyIsUsed() throws Exception {
+  void edgesHideATakeoverAndHaproxyFollowsItAndRotatedCardKeyIsUsed() throws Exception {
     assumeTrue(Installation.findHaproxy().isPresent() || System.getenv("CI") != null, "No haproxy");
     startCluster();
     String merchant =
         installation.runOperatorCommand("merchant", "create", "--name=Shop").requireSuccess();
     apiKey = Json.MAPPER.readTree(merchant).get("api_key").asString();
-    HttpResponse<String> original = submitUntilApproved("before");
-    assertThat(original.headers().firstValue("Lantern-Site")).contains("a");
 
+    HttpResponse<String> original = submitUntilApproved(globalAddress, "before");
+    assertThat(original.headers().firstValue("Lantern-Site")).contains("a");
+    assertThat(submitUntilApproved(getEdgeAddress("edge-1"), "before").body())
+        .isEqualTo(original.body());
     rotateCardKey();
+
     for (NodeConfiguration node : configuration.nodes()) {
       if (node.location() == Location.A) {
         installation.getProcess(node.name()).destroyForcibly();
@@ -85,20 +88,28 @@ class DeploymentIT {
     }
     installation.getProcess("haproxy-a").destroyForcibly();
 
-    assertThat(submitUntilApproved("after").headers().firstValue("Lantern-Site")).contains("b");
+    HttpResponse<String> held = submitPayment(getEdgeAddress("edge-2"), "during", TAKEOVER_TIMEOUT);
+    assertThat(held.statusCode()).as(held.body()).isEqualTo(200);
+    assertThat(held.headers().firstValue("Lantern-Site")).contains("b");
+    assertThat(submitUntilApproved(globalAddress, "after").headers().firstValue("Lantern-Site"))
+        .contains("b");
     assertThat(installation.runOperatorCommand("card-key", "activate", "1").errorOutput())
         .contains("a-gateway-1: unreachable", "a-gateway-2: unreachable");
-    HttpResponse<String> replay = submitUntilApproved("before");
+    HttpResponse<String> replay = submitUntilApproved(globalAddress, "before");
     assertThat(replay.body()).isEqualTo(original.body());
     assertThat(replay.headers().firstValue("Idempotent-Replayed")).contains("true");
-    for (String name : List.of("b-gateway-1", "b-store-1", "log-replica-1", "witness-1")) {
-      installation.getProcess(name).destroy();
-      assertThat(installation.getProcess(name).waitFor()).as("exit status of " + name).isZero();
-    }
+
+    stopNodes("edge-1", "edge-2");
+    await()
+        .atMost(TAKEOVER_TIMEOUT)
+        .until(() ->
+            installation.runOperatorCommand("status").output().contains("no edge is running"));
+    stopNodes("b-gateway-1", "b-store-1", "log-replica-1", "witness-1");
   }
 
   @ParameterizedTest
   @CsvSource({
+    "edge, edge-1, merchant.key",
     "gateway, a-gateway-1, merchant.key",
     "gateway, a-gateway-1, card-keys/active",
     "gateway, a-gateway-1, hmac.key",
@@ -114,6 +125,17 @@ class DeploymentIT {
 
     assertThat(result.exitCode()).isOne();
     assertThat(result.errorOutput()).contains(file + " does not exist").doesNotContain("\tat ");
+  }
+
+  private void stopNodes(String... names) throws InterruptedException {
+    for (String name : names) {
+      installation.getProcess(name).destroy();
+      assertThat(installation.getProcess(name).waitFor()).as("exit status of " + name).isZero();
+    }
+  }
+
+  private String getEdgeAddress(String name) {
+    return configuration.getNode(name).merchant().advertised().toString();
   }
 
   private void rotateCardKey() {
@@ -149,7 +171,7 @@ class DeploymentIT {
     globalAddress = "127.0.0.1:" + Installation.findFreePort();
     Map<String, String> globalEnvironment = new HashMap<>(Map.of("GLOBAL_ADDRESS", globalAddress));
     for (Location site : List.of(Location.A, Location.B)) {
-      String siteAddress = configuration.getSite(site).merchantAddress().toString();
+      String siteAddress = installation.getSiteAddress(site);
       List<String> gateways =
           configuration.getNodes(Role.GATEWAY).stream()
               .filter(node -> node.location() == site)
@@ -170,24 +192,30 @@ class DeploymentIT {
     installation.startHaproxy("haproxy-global", "haproxy-global.cfg", globalEnvironment);
   }
 
-  private HttpResponse<String> submitUntilApproved(String idempotencyKey) {
+  private HttpResponse<String> submitUntilApproved(String address, String idempotencyKey) {
+    return await()
+        .atMost(TAKEOVER_TIMEOUT)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(
+            () -> submitPayment(address, idempotencyKey, Duration.ofSeconds(10)),
+            response -> response.statusCode() == 200);
+  }
+
+  private HttpResponse<String> submitPayment(
+      String address, String idempotencyKey, Duration timeout)
+      throws IOException, InterruptedException {
     HttpRequest request =
-        HttpRequest.newBuilder(URI.create("https://" + globalAddress + "/v1/payment_intents"))
+        HttpRequest.newBuilder(URI.create("https://" + address + "/v1/payment_intents"))
             .header("Authorization", "Bearer " + apiKey)
             .header("Idempotency-Key", idempotencyKey)
             .header("Content-Type", "application/x-www-form-urlencoded")
-            .timeout(Duration.ofSeconds(10))
+            .timeout(timeout)
             .POST(HttpRequest.BodyPublishers.ofString(PAYMENT_FORM))
             .build();
     var tls =
         TlsContexts.createJdkClientContext(installation.getSecretsDirectory().resolve("ca.crt"));
     try (HttpClient client = HttpClient.newBuilder().sslContext(tls).build()) {
-      return await()
-          .atMost(TAKEOVER_TIMEOUT)
-          .ignoreExceptionsInstanceOf(IOException.class)
-          .until(
-              () -> client.send(request, HttpResponse.BodyHandlers.ofString()),
-              response -> response.statusCode() == 200);
+      return client.send(request, HttpResponse.BodyHandlers.ofString());
     }
   }
 }

@@ -3,6 +3,8 @@ package dev.lantern.cli.deployment;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.ConfigurationFile;
 import dev.lantern.common.config.NodeConfiguration;
+import dev.lantern.common.runtime.Location;
+import dev.lantern.common.runtime.Role;
 import dev.lantern.sandbox.cluster.Launcher;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -43,6 +45,7 @@ final class Installation implements AutoCloseable {
               .replaceAll("10\\.(\\d)\\.0\\.", addressPrefix + "$1.")
               .replaceAll(" /(var/lib|etc)/lantern", " " + root + "/$1/lantern")
               .replace(":443", ":9443")
+              .replaceAll("presetenv MAX_CONNECTIONS \\d+", "presetenv MAX_CONNECTIONS 400")
               .replace("worker_count: 4", "worker_count: 1");
       Files.writeString(configurationDirectory.resolve(name), text);
     }
@@ -69,11 +72,38 @@ final class Installation implements AutoCloseable {
   }
 
   void startNode(NodeConfiguration node) throws IOException {
+    Path directory = node.role() == Role.EDGE ? copyEdgeFiles(node.name()) : configurationDirectory;
     startProcess(
         node.name(),
         // All nodes share this machine, so none can keep a quarter of its memory resident.
         Map.of("LANTERN_JAVA_OPTS", "-Xms64m"),
-        createOperatorCommand(node.role().getLabel(), "--node", node.name()));
+        createCommand(
+            node.role().getLabel(),
+            "--node=" + node.name(),
+            "--config=" + directory.resolve("lantern.yaml")));
+  }
+
+  /** Returns the address of the load balancer of {@code site}. */
+  String getSiteAddress(Location site) {
+    return addressPrefix + (site == Location.A ? 1 : 2) + ".10:9443";
+  }
+
+  /** Returns a directory with only the files that the guide gives to an edge. */
+  private Path copyEdgeFiles(String name) throws IOException {
+    Path directory = root.resolve(name);
+    Files.createDirectories(directory.resolve("secrets/nodes"));
+    for (String file :
+        List.of(
+            "lantern.yaml",
+            "secrets/ca.crt",
+            "secrets/admin.sha256",
+            "secrets/nodes/" + name + ".crt",
+            "secrets/nodes/" + name + ".key",
+            "secrets/merchant.crt",
+            "secrets/merchant.key")) {
+      Files.copy(configurationDirectory.resolve(file), directory.resolve(file));
+    }
+    return directory;
   }
 
   void startHaproxy(String name, String fileName, Map<String, String> environment)

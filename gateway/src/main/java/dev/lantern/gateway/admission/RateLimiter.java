@@ -29,10 +29,25 @@ public final class RateLimiter implements OverloadControl {
    */
   private static final double READ_BACKLOG_ADMITTED_SHARE = 0.9;
 
-  /** Full acquirers limit only merchants above this rate; other requests need no acquirer. */
-  private static final double FULL_ACQUIRERS_MIN_RATE_LIMIT = 32;
+  /** Full acquirers and a lagging loop limit only merchants above this rate. */
+  private static final double MIN_RATE_LIMIT = 32;
 
   private static final double FULL_ACQUIRERS_FACTOR = 0.95;
+
+  /** The whole budget for added latency. A loop that keeps up iterates in a few milliseconds. */
+  private static final long MAX_LOOP_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  private static final long ENTRY_LOOP_LAG_DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Held requests and retries follow a takeover. They are finite, so they are not refused. */
+  private static final long TAKEOVER_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /**
+   * An HTTP/1.1 pool answers backpressure with more connections, and an edge has only a window, so
+   * the limit keeps falling until the lag ends.
+   */
+  private static final double LOOP_LAG_FACTOR = 0.8;
+
   private static final double SERVED_COUNT_SMOOTHING = 0.25;
   private static final double GROWTH_FACTOR_PER_TICK = 1.4;
 
@@ -42,6 +57,9 @@ public final class RateLimiter implements OverloadControl {
   private long refusalCount;
   private long readBacklogNanos;
   private long expectedBacklogEndNanos;
+  private long expectedLagEndNanos;
+  private long lagStartNanos;
+  private long lagDurationNanos;
   private int tickAdmittedCount;
   private int tickFullAcquirersCount;
   private double meanServedCount;
@@ -52,6 +70,8 @@ public final class RateLimiter implements OverloadControl {
   public RateLimiter(Scheduler scheduler) {
     this.scheduler = scheduler;
     this.expectedBacklogEndNanos = scheduler.getMonotonicNanos();
+    this.expectedLagEndNanos = expectedBacklogEndNanos;
+    this.lagStartNanos = expectedBacklogEndNanos;
     scheduler.schedulePeriodically(TICK_NANOS, this::finishTick);
   }
 
@@ -69,6 +89,22 @@ public final class RateLimiter implements OverloadControl {
   public void recordReadBacklog(long durationNanos) {
     boolean isExpected = scheduler.getMonotonicNanos() - expectedBacklogEndNanos < 0;
     readBacklogNanos = isExpected ? 0 : durationNanos;
+  }
+
+  @Override
+  public void recordLoopLag(long lagNanos) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    boolean isExpected =
+        nowNanos - expectedBacklogEndNanos < 0 || nowNanos - expectedLagEndNanos < 0;
+    if (isExpected || lagNanos < MAX_LOOP_LAG_NANOS) {
+      lagStartNanos = nowNanos;
+    }
+    lagDurationNanos = nowNanos - lagStartNanos;
+  }
+
+  /** Reports that the gateway has started to serve. */
+  public void expectTakeoverBacklog() {
+    expectedLagEndNanos = scheduler.getMonotonicNanos() + TAKEOVER_BACKLOG_NANOS;
   }
 
   /**
@@ -110,7 +146,9 @@ public final class RateLimiter implements OverloadControl {
     int servedCount = Math.max(0, tickAdmittedCount - tickFullAcquirersCount);
     meanServedCount += SERVED_COUNT_SMOOTHING * (servedCount - meanServedCount);
     boolean hasShortage =
-        readBacklogNanos >= ENTRY_READ_BACKLOG_NANOS || tickFullAcquirersCount > 0;
+        readBacklogNanos >= ENTRY_READ_BACKLOG_NANOS
+            || lagDurationNanos >= ENTRY_LOOP_LAG_DURATION_NANOS
+            || tickFullAcquirersCount > 0;
     shortageTickCount = hasShortage ? Math.min(ENTRY_TICK_COUNT, shortageTickCount + 1) : 0;
     if (shortageTickCount == ENTRY_TICK_COUNT || rateLimit < rates.getHighestRate()) {
       ticksUntilExit = EXIT_TICK_COUNT;
@@ -127,10 +165,9 @@ public final class RateLimiter implements OverloadControl {
     if (readBacklogNanos >= MIN_READ_BACKLOG_NANOS) {
       return rates.findRateLimit(READ_BACKLOG_ADMITTED_SHARE * rates.getMeanRequestCount());
     }
-    if (tickFullAcquirersCount > 0) {
-      return Math.max(
-          FULL_ACQUIRERS_MIN_RATE_LIMIT,
-          rates.findRateLimit(FULL_ACQUIRERS_FACTOR * meanServedCount));
+    if (lagDurationNanos > 0 || tickFullAcquirersCount > 0) {
+      double factor = lagDurationNanos > 0 ? LOOP_LAG_FACTOR : FULL_ACQUIRERS_FACTOR;
+      return Math.max(MIN_RATE_LIMIT, rates.findRateLimit(factor * meanServedCount));
     }
     return Math.max(
         GROWTH_FACTOR_PER_TICK * rateLimit,

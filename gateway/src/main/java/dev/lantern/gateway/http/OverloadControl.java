@@ -27,4 +27,7 @@ public interface OverloadControl {
 
   /** Reports for how long merchants' input has been waiting for the loop, or 0 if it is not. */
   void recordReadBacklog(long durationNanos);
+
+  /** Reports the duration of one iteration of the loop, for which input of any kind waits. */
+  default void recordLoopLag(long lagNanos) {}
 }

@@ -18,6 +18,7 @@ public final class SettlementAdminApi {
    * @param resolutionEstimateMs the time for one inquiry about each operation in doubt
    * @param voidCount the voids that the acquirer has not acknowledged
    * @param watchedVoidCount the voids that matched nothing and are being repeated
+   * @param deferredCount the captures and refunds that wait for the acquirer
    * @param cutoffAtRisk whether the backlog may outlast the cutoff, or a close has missed it
    * @param searchingGap whether transactions that a restore lost may have no exception yet
    */
@@ -28,6 +29,8 @@ public final class SettlementAdminApi {
       long voidCount,
       long watchedVoidCount,
       long oldestVoidAgeMs,
+      long deferredCount,
+      long oldestDeferredAgeMs,
       long openExceptionCount,
       String nextCutoff,
       boolean cutoffAtRisk,

@@ -35,6 +35,14 @@ record SettlementMetrics(
               "Age of the oldest void not yet acknowledged.",
               status -> status.oldestVoidAgeMs() / 1e3),
           new Gauge(
+              "deferred_operations",
+              "Captures and refunds that wait for the acquirer.",
+              AcquirerStatus::deferredCount),
+          new Gauge(
+              "oldest_deferred_age_seconds",
+              "Age of the oldest deferred capture or refund.",
+              status -> status.oldestDeferredAgeMs() / 1e3),
+          new Gauge(
               "cutoff_at_risk",
               "1 if the backlog may outlast the cutoff, or a close has missed it.",
               status -> status.cutoffAtRisk() ? 1 : 0),

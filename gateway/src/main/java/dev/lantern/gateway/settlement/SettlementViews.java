@@ -51,6 +51,8 @@ final class SettlementViews {
         progress.getSum(BatchStatus::getVoidCount),
         progress.getSum(BatchStatus::getWatchedVoidCount),
         progress.getOldestVoidAgeMs(),
+        progress.getSum(BatchStatus::getDeferredCount),
+        progress.getMaximum(BatchStatus::getOldestDeferredAgeMs),
         progress.getSum(BatchStatus::getOpenExceptionCount),
         formatTime(schedule.getNextCutoffMs(nowMs)),
         schedule.isCutoffAtRisk(progress, nowMs),

@@ -243,6 +243,33 @@ final class AdmissionControllerTest {
   }
 
   @Test
+  void refusesTheHeaviestMerchantWhileTheLoopLagsExceptJustAfterATakeover() {
+    RateLimiter limiter = traffic.loops.getFirst().getRateLimiter();
+    assertThat(offerTrafficWithLag(limiter, 24, 5).refusedCount).isZero();
+
+    limiter.expectTakeoverBacklog();
+    for (int second = 0; second < 10; second++) {
+      assertThat(offerTrafficWithLag(limiter, 200, 1).refusedCount).isZero();
+    }
+    offerTrafficWithLag(limiter, 200, 3);
+    double firstLimit = limiter.getRateLimit();
+    assertThat(offerTrafficWithLag(limiter, 200, 1).refusedCount).isPositive();
+    assertThat(limiter.getRateLimit()).isLessThan(firstLimit).isGreaterThanOrEqualTo(32);
+
+    offerTrafficWithLag(limiter, 1, 2);
+    assertThat(offerTrafficWithLag(limiter, 1, 5).refusedCount).isZero();
+  }
+
+  /** Returns the figures of the last second. */
+  private Figures offerTrafficWithLag(RateLimiter limiter, int lagMillis, int seconds) {
+    if (seconds > 1) {
+      offerTrafficWithLag(limiter, lagMillis, seconds - 1);
+    }
+    limiter.recordLoopLag(MILLISECONDS.toNanos(lagMillis));
+    return traffic.offerTraffic(0.1, 0.5, 1);
+  }
+
+  @Test
   void limitsNoMerchantForTheFirstSecondsOfABacklogThatAColdStartCaused() {
     RateLimiter limiter = traffic.loops.getFirst().getRateLimiter();
     limiter.expectBacklog();

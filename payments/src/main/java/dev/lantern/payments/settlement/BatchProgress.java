@@ -76,7 +76,11 @@ public record BatchProgress(List<BatchStatus> statuses) {
   }
 
   public long getOldestVoidAgeMs() {
-    return statuses.stream().mapToLong(BatchStatus::getOldestVoidAgeMs).max().orElseThrow();
+    return getMaximum(BatchStatus::getOldestVoidAgeMs);
+  }
+
+  public long getMaximum(ToLongFunction<BatchStatus> field) {
+    return statuses.stream().mapToLong(field).max().orElseThrow();
   }
 
   public long getSum(ToLongFunction<BatchStatus> field) {

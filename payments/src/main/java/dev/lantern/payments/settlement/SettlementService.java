@@ -48,6 +48,7 @@ import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -60,6 +61,7 @@ final class SettlementService implements SettlementLeader {
   private final CallDispatcher dispatcher;
   private final Resolver resolver;
   private final VoidSender voidSender;
+  private final Scheduler scheduler;
   private final DeferredOperationSender deferredSender;
 
   /** The acquirer of each drain that is proposed and not yet applied. */
@@ -79,6 +81,7 @@ final class SettlementService implements SettlementLeader {
         new LeaderContext(scheduler, leader, profiles, dispatcher, this::proposeResolution);
     this.resolver = new Resolver(context);
     this.voidSender = new VoidSender(context, state.getShardState(), state.getVoids());
+    this.scheduler = scheduler;
     this.deferredSender =
         new DeferredOperationSender(
             context,
@@ -292,7 +295,13 @@ final class SettlementService implements SettlementLeader {
     List<Operation> openIntents = batches.findOpenIntents();
     BatchState batchState = batches.captureState();
     List<Long> gapSequences = state.getGapSequences();
+    LongSummaryStatistics deferredTimesMs =
+        state.getShardState().getDeferredOperations().summarizeCreationTimesMs(acquirer);
     return BatchStatus.newBuilder()
+        .setDeferredCount(deferredTimesMs.getCount())
+        // The minimum of no operations is Long.MAX_VALUE.
+        .setOldestDeferredAgeMs(
+            Math.max(0, scheduler.getWallClockMillis() - deferredTimesMs.getMin()))
         .setState(batchState)
         .setIsFormatCurrent(isFormatCurrent())
         .addAllUnsearchedGapSequences(

@@ -4,6 +4,7 @@ import dev.lantern.payments.proto.Operation;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -23,6 +24,16 @@ public final class DeferredOperations {
   /** Returns a live view, in ascending order of reference. */
   public Collection<Operation> getOperations() {
     return Collections.unmodifiableCollection(operationsByReference.values());
+  }
+
+  /**
+   * Returns the count and the range of the creation times of the operations of {@code acquirer}.
+   */
+  public LongSummaryStatistics summarizeCreationTimesMs(String acquirer) {
+    return operationsByReference.values().stream()
+        .filter(operation -> operation.getAcquirer().equals(acquirer))
+        .mapToLong(Operation::getCreatedAtMs)
+        .summaryStatistics();
   }
 
   public @Nullable Operation findOperation(long reference) {

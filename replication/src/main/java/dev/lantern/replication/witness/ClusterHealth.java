@@ -101,36 +101,46 @@ final class ClusterHealth {
         .orElse(0);
   }
 
-  /**
-   * Returns false if the edges cannot reach {@code site}, or if two witnesses' probes of {@code
-   * site} fail and merchant requests stay away. Arriving requests tell an overloaded site from one
-   * that is cut off, unless nearly all go to the other site: a few clients may bypass a failed load
-   * balancer.
-   */
   boolean isIngressReachable(Location site) {
+    return !isCutOffFromEdges(site) && isMerchantAddressReachable(site);
+  }
+
+  /** Returns whether the cluster has edges and none of them runs. No takeover helps then. */
+  boolean areAllEdgesDown() {
+    return !topology.getNodes(Role.EDGE).isEmpty() && listEdgeReports().isEmpty();
+  }
+
+  /**
+   * Returns false if two witnesses' probes of {@code site} fail and merchant requests stay away.
+   * Arriving requests tell an overloaded site from one that is cut off, unless nearly all go to the
+   * other site: a few clients may bypass a failed load balancer.
+   */
+  boolean isMerchantAddressReachable(Location site) {
     long failedProbeCount =
         observationsByWitness.values().stream()
             .filter(this::isFresh)
             .filter(it -> it.message().getUnreachableSitesList().contains(site.getLabel()))
             .count();
-    return !isCutOffFromEdges(site)
-        && (failedProbeCount < 2 || (receivesRequests(site) && !isTrafficDiverted(site)));
+    return failedProbeCount < 2 || (receivesRequests(site) && !isTrafficDiverted(site));
   }
 
   /** Returns whether more than half of the running edges reach no gateway of {@code site} (I6). */
-  private boolean isCutOffFromEdges(Location site) {
+  boolean isCutOffFromEdges(Location site) {
     List<String> gateways =
         topology.getNodes(Role.GATEWAY, site).stream().map(Topology.Node::name).toList();
-    List<EdgeReport> reports =
-        topology.getNodes(Role.EDGE).stream()
-            .filter(edge -> getProcessCondition(edge.name()) != NodeCondition.FAILED)
-            .map(edge -> getNode(edge.name()).getReport().getEdge())
-            .toList();
+    List<EdgeReport> reports = listEdgeReports();
     long cutOffCount =
         reports.stream()
             .filter(report -> Collections.disjoint(report.getReachableGatewaysList(), gateways))
             .count();
     return 2 * cutOffCount > reports.size();
+  }
+
+  private List<EdgeReport> listEdgeReports() {
+    return topology.getNodes(Role.EDGE).stream()
+        .filter(edge -> getProcessCondition(edge.name()) != NodeCondition.FAILED)
+        .map(edge -> getNode(edge.name()).getReport().getEdge())
+        .toList();
   }
 
   private boolean isTrafficDiverted(Location site) {

@@ -41,6 +41,11 @@ record ServiceDiagnosis(
     boolean isOutage =
         !causes.isEmpty()
             || leaderlessShards.size() + fullShards.size() == topology.getPaymentShardCount();
+    if (health.areAllEdgesDown()) {
+      causes.add("no edge is running");
+      // Merchants that bypass the edges are still served.
+      isOutage |= !health.receivesRequests(activeSite);
+    }
     if (!leaderlessShards.isEmpty()) {
       causes.add("no leader works in " + formatShare(leaderlessShards));
     }
@@ -96,8 +101,11 @@ record ServiceDiagnosis(
       return List.of(subject + " has no working gateway");
     }
     List<String> outages = new ArrayList<>();
-    if (!assessment.isIngressReachable()) {
+    if (!health.isMerchantAddressReachable(site)) {
       outages.add("the merchant address of " + subject + " does not respond");
+    }
+    if (health.isCutOffFromEdges(site)) {
+      outages.add("most edges reach no gateway of " + subject);
     }
     if (assessment.acquirerCount() == 0) {
       outages.add(subject + " reaches no acquirer");

@@ -82,7 +82,7 @@ record StatusReporter(Topology topology, ClusterHealth health, ClusterController
     return new ClusterStatus.Site(
         site.getLabel(),
         health.getLiveGateways(site).size(),
-        assessment.isIngressReachable(),
+        assessment.isIngressReachable() && !health.areAllEdgesDown(),
         assessment.acquirerCount(),
         health.getLiveGateways(site).stream()
             .map(gateway -> health.getNode(gateway).getReport().getGateway())

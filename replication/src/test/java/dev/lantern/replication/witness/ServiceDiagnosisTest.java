@@ -12,7 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ServiceDiagnosisTest {
-  private final WitnessCluster cluster = WitnessCluster.startCluster(4);
+  private WitnessCluster cluster = WitnessCluster.startCluster(4);
 
   @Test
   void reportsNothingInAHealthyCluster() {
@@ -57,6 +57,27 @@ class ServiceDiagnosisTest {
     gateway.unservedPerReport = 0;
     assertPayments(Payments.SERVED);
     assertThat(cluster.getView().getEpoch()).isEqualTo(1);
+  }
+
+  @Test
+  void reportsAnOutageWhenTheLastEdgeStops() {
+    cluster = WitnessCluster.startCluster(4, 2);
+    cluster.killNodes("edge-1");
+    assertPayments(Payments.SERVED);
+    assertThat(cluster.getStatus().sites()).allMatch(ClusterStatus.Site::ingressReachable);
+
+    cluster.killNodes("edge-2");
+    assertPayments(Payments.NOT_SERVED, "no edge is running");
+    assertThat(cluster.getStatus().sites()).noneMatch(ClusterStatus.Site::ingressReachable);
+    assertThat(cluster.getView().getEpoch()).isEqualTo(1);
+  }
+
+  @Test
+  void namesTheEdgesWhenTheyReachNeitherSite() {
+    cluster = WitnessCluster.startCluster(4, 2);
+    List.of("a-", "b-").forEach(site -> cluster.cutBothWays("edge", site));
+    assertPayments(Payments.NOT_SERVED, "most edges reach no gateway of site a");
+    assertThat(cluster.getStatus().payments().causes()).hasSize(1);
   }
 
   @Test

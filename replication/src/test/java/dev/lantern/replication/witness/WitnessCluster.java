@@ -7,6 +7,7 @@ import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.EdgeReporter;
 import dev.lantern.replication.cluster.Lease;
 import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.proto.ClusterView;
@@ -61,15 +62,25 @@ final class WitnessCluster {
 
   /** Creates an initialized cluster in which no process runs. */
   WitnessCluster(long seed, int storesPerSite, int paymentShardCount) {
+    this(seed, createTopology(storesPerSite, paymentShardCount));
+  }
+
+  private WitnessCluster(long seed, Topology topology) {
     world = new SimulatedWorld(seed);
     world.setLinkModel(this::getDelaysNanos);
-    topology = createTopology(storesPerSite, paymentShardCount);
+    this.topology = topology;
     getWitnessDisk("witness-1").setContent(InitialState.createContent(topology, 2));
   }
 
   /** Returns a default cluster that has been serving for a few seconds. */
   static WitnessCluster startCluster(long seed) {
-    WitnessCluster cluster = new WitnessCluster(seed, 3, 12);
+    return startCluster(seed, 0);
+  }
+
+  static WitnessCluster startCluster(long seed, int edgeCount) {
+    List<Topology.Node> nodes = new ArrayList<>(createTopology(3, 12).getNodes());
+    addNodes(nodes, Role.EDGE, Location.THIRD, edgeCount);
+    WitnessCluster cluster = new WitnessCluster(seed, new Topology(nodes, 12));
     cluster.startNodes("");
     cluster.waitUntilServing("a", 3000);
     cluster.runFor(4000);
@@ -281,6 +292,15 @@ final class WitnessCluster {
                   event ->
                       events.add(world.getNowNanos() / 1_000_000 + " " + node + ": " + event)));
       case GATEWAY -> gateways.put(node, new ModelGateway(this, process));
+      case EDGE ->
+          EdgeReporter.startReporting(
+              process,
+              process.getNetwork(0),
+              topology,
+              () ->
+                  gateways.keySet().stream()
+                      .filter(gateway -> isRunning(gateway) && areConnected(node, gateway))
+                      .toList());
       case STORE, LOG_REPLICA -> {
         ModelStore.Disk disk =
             storeDisks.computeIfAbsent(

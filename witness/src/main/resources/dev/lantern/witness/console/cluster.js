@@ -73,7 +73,7 @@ function createSite(status, site, samples) {
     createElement("h3", "", `Site ${site.name}: ${describeRole(status, site.name)}`),
     ...createNodes(status, site.name, samples),
     createFact(site.ingress_reachable,
-      `Merchant address ${site.ingress_reachable ? "responds" : "does not respond"}`),
+      `Merchants ${site.ingress_reachable ? "can" : "cannot"} reach it`),
     site.live_gateway_count === 0
       ? createFact(false, "No working gateway")
       : createFact(missingAcquirers.length === 0, missingAcquirers.length === 0
