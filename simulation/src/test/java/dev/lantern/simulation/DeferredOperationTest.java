@@ -1,5 +1,8 @@
 package dev.lantern.simulation;
 
+import static dev.lantern.simulation.SettlementScenarios.findUnsettled;
+import static dev.lantern.simulation.SettlementScenarios.findRefundedIds;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CAPTURE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CLOSE_BATCH;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REFUND;
@@ -143,12 +146,34 @@ class DeferredOperationTest {
     assertPaidOnce(fixture, sales);
   }
 
-  @Test
-  void declinesACaptureThatIsAlwaysRejectedAndSettlesTheOtherPayments() {
+  @ParameterizedTest
+  @ValueSource(ints = {99, 100})
+  void paysOneRefundThatAMerchantRequestedUnderManyKeysDuringAnOutage(int extraKeyCount) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    List<Operation> sales = createSales(fixture).subList(0, 1);
+    fixture.acquirer.setMode(Mode.DOWN);
+    for (int index = 0; index <= extraKeyCount; index++) {
+      submitFollowUps(fixture, OperationKind.REFUND, sales);
+      fixture.runFor(Duration.ofMillis(100));
+    }
+    fixture.acquirer.setMode(Mode.NORMAL);
+    fixture.runFor(Duration.ofSeconds(45));
+
+    fixture.closeBatch();
+
+    assertThat(findRefundedIds(fixture)).containsExactly(sales.getFirst().getDecision().getTransactionId());
+    assertThat(findUnsettled(fixture)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void declinesACaptureThatIsAlwaysRejectedAndSettlesTheOtherPayments(boolean isRejected) {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1, Duration.ofMinutes(6));
     List<Operation> authorizations = fixture.createAuthorizations(3);
     long rejectedId = authorizations.getFirst().getDecision().getTransactionId();
-    fixture.acquirer.getUncapturableIds().add(rejectedId);
+    if (isRejected) {
+fixture.acquirer.getUncapturableIds().add(rejectedId);
+}
     submitFollowUps(fixture, OperationKind.CAPTURE, authorizations);
     fixture.startPayments(40);
 
@@ -159,7 +184,7 @@ class DeferredOperationTest {
     assertThat(fixture.cluster.getPaymentChecker().getFinalOperations())
         .filteredOn(operation -> operation.getOriginalTransactionId() == rejectedId)
         .extracting(Operation::getOutcome)
-        .containsExactly(Outcome.DECLINED);
+        .containsExactly(isRejected ? Outcome.DECLINED : Outcome.APPROVED);
   }
 
   @Test

@@ -187,10 +187,13 @@ class ResolutionTest {
     fixture.acquirer.hideReversalResults();
     fixture.acquirer.setMode(Mode.DROP_RESPONSES);
     fixture.startPayments(10);
-    fixture.runFor(Duration.ofSeconds(2));
-    fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
+    fixture.runFor(Duration.ofSeconds(1));
     fixture.setAllClockErrors(20_000);
-    fixture.runFor(FINAL_ANSWER_TIMEOUT);
+    // A response that is not dropped approves its sale, which then needs no void.
+    fixture.runFor(Duration.ofSeconds(1));
+    fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
+    fixture.runFor(FINAL_ANSWER_TIMEOUT.minusSeconds(1));
+    assertThat(fixture.getSentCalls(REVERSE)).isEmpty();
     fixture.acquirer.setMode(Mode.NORMAL);
 
     fixture.runFor(Duration.ofMinutes(4));

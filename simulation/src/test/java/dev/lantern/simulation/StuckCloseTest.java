@@ -1,5 +1,8 @@
 package dev.lantern.simulation;
 
+import static dev.lantern.simulation.RecoveryScenarios.findApprovals;
+import dev.lantern.payments.settlement.proto.BatchStage;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CLOSE_BATCH;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.LIST_SETTLED;
 import static dev.lantern.simulation.AcquirerContract.DRAIN_MARGIN_MS;
@@ -34,23 +37,29 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Closes in which a void, a capture or a refund cannot finish. */
 class StuckCloseTest {
-  @Test
-  void voidsDuplicatesBeforeTheCutoffWhileOneCancellationIsRefused() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void voidsDuplicatesBeforeTheCutoffWhileOneCancellationIsRefused(boolean isRefused) {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1, Duration.ofMinutes(7));
-    submitRefusedCancellation(fixture);
+    if (isRefused) {
+      submitRefusedCancellation(fixture);
+    } else {
+      submitFollowUps(fixture, OperationKind.CANCEL, fixture.createAuthorizations(3));
+    }
     createDuplicatedSales(fixture);
 
     runPastCutoff(fixture);
 
     fixture.readOutcomes();
     assertThat(countSettledStrays(fixture)).isZero();
-    assertThat(listOpenKinds(fixture)).containsExactly(ExceptionKind.VOID_REFUSED);
+    assertThat(listOpenKinds(fixture)).isEqualTo(isRefused ? List.of(ExceptionKind.VOID_REFUSED) : List.of());
   }
 
-  @Test
-  void voidsDuplicatesBeforeTheCutoffBehindABacklogOfCancellations() {
+  @ParameterizedTest
+  @ValueSource(ints = {100, 22_000})
+  void voidsDuplicatesBeforeTheCutoffBehindABacklogOfCancellations(int authorizationCount) {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1, Duration.ofMinutes(7));
-    List<Operation> authorizations = createAuthorizations(fixture, 22_000);
+    List<Operation> authorizations = createAuthorizations(fixture, authorizationCount);
     createDuplicatedSales(fixture);
     fixture.runUntilMs(fixture.cutoffMs - DRAIN_MARGIN_MS - 15_000);
     submitFollowUps(fixture, OperationKind.CANCEL, authorizations);
@@ -77,6 +86,26 @@ class StuckCloseTest {
     assertThat(resolveException(fixture, refusal, Action.MARK_FAILED)).isEmpty();
     assertThat(fixture.readProgress().getSum(BatchStatus::getVoidCount)).isZero();
     assertThat(findOpenExceptions(fixture)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void paysARefundAfterTheCutoffThatFollowsARefusedCancellation(boolean isClosedOnCommand) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1, Duration.ofMinutes(7));
+    submitRefusedCancellation(fixture);
+    fixture.startPayments(3);
+    fixture.runFor(Duration.ofSeconds(3));
+    Operation sale = findApprovals(fixture, OperationKind.SALE).getFirst();
+    if (isClosedOnCommand) {
+      fixture.startClose();
+    }
+    runPastCutoff(fixture);
+
+    submitFollowUps(fixture, OperationKind.REFUND, List.of(sale));
+    fixture.runFor(Duration.ofSeconds(3));
+
+    assertThat(findApprovals(fixture, OperationKind.REFUND)).hasSize(1);
+    assertThat(fixture.readProgress().getState().getStage()).isEqualTo(BatchStage.OPEN);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.lantern.simulation;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REVERSE;
 import static dev.lantern.simulation.AcquirerContract.DRAIN_MARGIN_MS;
 import static dev.lantern.simulation.RecoveryScenarios.countSettledStrays;
@@ -21,11 +23,12 @@ import org.junit.jupiter.api.Test;
 
 /** Voids that prevent a wrong charge, while other work competes for the acquirer's limits. */
 class VoidPriorityTest {
-  @Test
-  void voidsFailedSalesBeforeTheCutoffBehindABacklogOfCaptures() {
+  @ParameterizedTest
+  @ValueSource(ints = {100, 30_000})
+  void voidsFailedSalesBeforeTheCutoffBehindABacklogOfCaptures(int authorizationCount) {
     SettlementFixture fixture =
         new SettlementFixture(AcquirerContract.D, 1, Duration.ofMinutes(17));
-    List<Operation> authorizations = createAuthorizations(fixture, 30_000);
+    List<Operation> authorizations = createAuthorizations(fixture, authorizationCount);
     fixture.acquirer.setMode(Mode.DROP_RESPONSES);
     fixture.startPayments(40);
     fixture.runFor(Duration.ofSeconds(2));
