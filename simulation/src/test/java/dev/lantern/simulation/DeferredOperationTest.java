@@ -1,8 +1,5 @@
 package dev.lantern.simulation;
 
-import static dev.lantern.simulation.SettlementScenarios.findUnsettled;
-import static dev.lantern.simulation.SettlementScenarios.findRefundedIds;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CAPTURE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CLOSE_BATCH;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REFUND;
@@ -10,6 +7,8 @@ import static dev.lantern.simulation.AcquirerContract.DRAIN_MARGIN_MS;
 import static dev.lantern.simulation.RecoveryScenarios.findApprovals;
 import static dev.lantern.simulation.RecoveryScenarios.runPastCutoff;
 import static dev.lantern.simulation.RecoveryScenarios.submitFollowUps;
+import static dev.lantern.simulation.SettlementScenarios.findRefundedIds;
+import static dev.lantern.simulation.SettlementScenarios.findUnsettled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.Location;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Captures and refunds that their acquirer cannot take when the merchant submits them. */
 class DeferredOperationTest {
@@ -161,7 +161,8 @@ class DeferredOperationTest {
 
     fixture.closeBatch();
 
-    assertThat(findRefundedIds(fixture)).containsExactly(sales.getFirst().getDecision().getTransactionId());
+    assertThat(findRefundedIds(fixture))
+        .containsExactly(sales.getFirst().getDecision().getTransactionId());
     assertThat(findUnsettled(fixture)).isEmpty();
   }
 
@@ -172,8 +173,8 @@ class DeferredOperationTest {
     List<Operation> authorizations = fixture.createAuthorizations(3);
     long rejectedId = authorizations.getFirst().getDecision().getTransactionId();
     if (isRejected) {
-fixture.acquirer.getUncapturableIds().add(rejectedId);
-}
+      fixture.acquirer.getUncapturableIds().add(rejectedId);
+    }
     submitFollowUps(fixture, OperationKind.CAPTURE, authorizations);
     fixture.startPayments(40);
 

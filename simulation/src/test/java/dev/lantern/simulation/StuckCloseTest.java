@@ -1,13 +1,11 @@
 package dev.lantern.simulation;
 
-import static dev.lantern.simulation.RecoveryScenarios.findApprovals;
-import dev.lantern.payments.settlement.proto.BatchStage;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CLOSE_BATCH;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.LIST_SETTLED;
 import static dev.lantern.simulation.AcquirerContract.DRAIN_MARGIN_MS;
 import static dev.lantern.simulation.RecoveryScenarios.countSettledStrays;
 import static dev.lantern.simulation.RecoveryScenarios.createAuthorizations;
+import static dev.lantern.simulation.RecoveryScenarios.findApprovals;
 import static dev.lantern.simulation.RecoveryScenarios.runPastCutoff;
 import static dev.lantern.simulation.RecoveryScenarios.submitFollowUps;
 import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
@@ -20,6 +18,7 @@ import dev.lantern.payments.proto.GetShardStatistics;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.ShardStatistics;
+import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
@@ -34,6 +33,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Closes in which a void, a capture or a refund cannot finish. */
 class StuckCloseTest {
@@ -52,7 +52,8 @@ class StuckCloseTest {
 
     fixture.readOutcomes();
     assertThat(countSettledStrays(fixture)).isZero();
-    assertThat(listOpenKinds(fixture)).isEqualTo(isRefused ? List.of(ExceptionKind.VOID_REFUSED) : List.of());
+    assertThat(listOpenKinds(fixture))
+        .isEqualTo(isRefused ? List.of(ExceptionKind.VOID_REFUSED) : List.of());
   }
 
   @ParameterizedTest

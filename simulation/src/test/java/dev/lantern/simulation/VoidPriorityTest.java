@@ -1,7 +1,5 @@
 package dev.lantern.simulation;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REVERSE;
 import static dev.lantern.simulation.AcquirerContract.DRAIN_MARGIN_MS;
 import static dev.lantern.simulation.RecoveryScenarios.countSettledStrays;
@@ -20,6 +18,8 @@ import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Voids that prevent a wrong charge, while other work competes for the acquirer's limits. */
 class VoidPriorityTest {

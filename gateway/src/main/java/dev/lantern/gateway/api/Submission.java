@@ -110,6 +110,8 @@ record Submission(
       case ACQUIRER_RETIRED ->
           createError(
               "charge_not_refundable", "The acquirer of this payment is no longer connected.");
+      case LEDGER_FULL ->
+          createError("amount_too_large", "The ledger holds its maximum total in this currency.");
       case NOT_REJECTED, UNRECOGNIZED -> ApiError.INTERNAL;
     };
   }

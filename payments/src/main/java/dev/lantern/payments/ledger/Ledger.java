@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -156,6 +157,20 @@ public final class Ledger implements SettlementPostings {
   /** Returns whether {@code operation} is approved and in a batch that has settled. */
   public boolean hasSettled(Operation operation) {
     return Operations.isPosted(operation) && isSettled(getSource(operation));
+  }
+
+  /**
+   * Returns the currencies whose volume has reached {@code maxAmount}. The volume is what merchants
+   * are owed plus the unsettled refunds, which bounds each account and each batch's charges.
+   */
+  public Set<String> findFullCurrencies(long maxAmount) {
+    Map<String, Long> volumes = new HashMap<>();
+    books.forEach((key, book) ->
+        volumes.merge(key.currency(), -book.getBalance(Account.MERCHANT_PAYABLE), Long::sum));
+    openBatches.forEach((source, batch) ->
+        volumes.merge(source.currency(), batch.total().getRefundAmount(), Long::sum));
+    volumes.values().removeIf(volume -> volume < maxAmount);
+    return volumes.keySet();
   }
 
   /** Returns this shard's part of the merchant's balance. */

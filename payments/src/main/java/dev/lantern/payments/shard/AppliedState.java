@@ -49,6 +49,7 @@ final class AppliedState implements ShardState {
   private long journalTimeMs;
   private long epoch;
   private boolean isFormatCurrent;
+  private long adoptionCount;
 
   AppliedState(
       int shard,
@@ -218,12 +219,18 @@ final class AppliedState implements ShardState {
     if (!key.isEmpty()) {
       operations.indexKey(keySlot.slot(), intent.getReference());
     }
+    adoptionCount++;
     auditor.excludeLaterRecord(intent);
     lifecycle.recordIntent(intent);
     listIntent(intent);
     Decision.Builder decision =
         Decision.newBuilder().setTransactionId(transactionId).setSource(DecisionSource.RESOLUTION);
     return attemptOutcomes.applyOutcome(intent, Outcome.APPROVED, decision.build(), false);
+  }
+
+  /** Returns how many operations this instance has adopted. It is not replicated state. */
+  long getAdoptionCount() {
+    return adoptionCount;
   }
 
   OperationTable getOperations() {

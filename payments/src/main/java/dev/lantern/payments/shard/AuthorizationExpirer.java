@@ -28,6 +28,7 @@ final class AuthorizationExpirer {
   private final Proposer proposer;
   private Cancellable timer;
   private long oldestSequence;
+  private long adoptionCount;
 
   AuthorizationExpirer(
       Scheduler scheduler, AppliedState state, Leadership leadership, Proposer proposer) {
@@ -47,6 +48,11 @@ final class AuthorizationExpirer {
   }
 
   private void startPass() {
+    // An adopted authorization has the sequence number that the lost history gave it.
+    if (adoptionCount != state.getAdoptionCount()) {
+      adoptionCount = state.getAdoptionCount();
+      oldestSequence = 0;
+    }
     // Resuming at the oldest entry keeps each pass from reading over the same deleted ones. A
     // pending authorization may still add an entry before it.
     long endSequence =

@@ -20,6 +20,7 @@ import dev.lantern.replication.cluster.SettingsRules;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class IntentService {
   private final int paymentShardCount;
   private final Long2ObjectHashMap<List<Runnable>> waitersByProposedSlot =
       new Long2ObjectHashMap<>();
+  private Set<String> fullCurrencies = Set.of();
 
   IntentService(
       AppliedState state,
@@ -63,6 +65,14 @@ final class IntentService {
     if (begin.getEpoch() <= leadership.getEpoch()) {
       serveRequest(begin, responder, false);
     }
+  }
+
+  /**
+   * An overflow in the application of a command would halt every replica. Half of the range is left
+   * for operations that are already accepted, and each shard has a share, since reads add them up.
+   */
+  void updateFullCurrencies() {
+    fullCurrencies = state.getLedger().findFullCurrencies((1L << 62) / paymentShardCount);
   }
 
   /** Returns false, unless {@code task} will run after the uncommitted intent in {@code slot}. */
@@ -132,10 +142,18 @@ final class IntentService {
 
   private Admission checkAdmission(Operation request) {
     Admission admission = state.getLifecycle().checkAdmission(request);
-    return admission instanceof Admission.Admitted(Operation admitted)
-            && admitted.getKind() == OperationKind.REFUND
-            && isRetired(admitted)
-        ? new Admission.Rejected(Rejection.ACQUIRER_RETIRED)
+    if (!(admission instanceof Admission.Admitted(Operation admitted))) {
+      return admission;
+    }
+    OperationKind kind = admitted.getKind();
+    if (kind == OperationKind.REFUND && isRetired(admitted)) {
+      return new Admission.Rejected(Rejection.ACQUIRER_RETIRED);
+    }
+    boolean isNewCharge =
+        Operations.isPayment(kind)
+            || (kind == OperationKind.CAPTURE && !Attempts.hasParent(admitted));
+    return isNewCharge && fullCurrencies.contains(admitted.getCurrency())
+        ? new Admission.Rejected(Rejection.LEDGER_FULL)
         : admission;
   }
 

@@ -47,6 +47,7 @@ final class PaymentShardLeader implements ShardLeader {
   private final Proposer proposer;
   private final SettlementLeader settlement;
   private final InDoubtTracker inDoubtTracker;
+  private final IntentService intents;
   private final OutcomeService outcomes;
   private final DecisionWatchers watchers;
   private final AuthorizationExpirer expirer;
@@ -70,7 +71,7 @@ final class PaymentShardLeader implements ShardLeader {
             leadership.getEpoch(),
             getOverdueNanos(environment.acquirers()),
             settlement::resolveOperation);
-    IntentService intents =
+    this.intents =
         new IntentService(
             state,
             leadership,
@@ -213,6 +214,7 @@ final class PaymentShardLeader implements ShardLeader {
     }
     inDoubtTracker.sweepOperations(scheduler.getMonotonicNanos());
     watchers.sweepWatchers();
+    intents.updateFullCurrencies();
     usageTracker.publishUsage();
   }
 }

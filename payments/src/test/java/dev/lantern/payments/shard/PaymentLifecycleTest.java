@@ -14,6 +14,7 @@ import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.client.SubmissionResult.Reason;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.PaymentStatus;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -260,6 +261,39 @@ final class PaymentLifecycleTest {
         .hasSize(600);
     assertThat(cluster.submitOperation(createFollowUp(CAPTURE, "late", payment, 0)))
         .isEqualTo(UNEXPECTED_STATE);
+  }
+
+  @Test
+  void adoptedAuthorizationExpiresInTheSameTerm() {
+    long reference = References.createReference(1, 2);
+    TestSettlement settlement = cluster.getShardOf(reference).getSettlement();
+    settlement.proposeVoid(reference);
+    for (int index = 0; index < 40; index++) {
+      cluster.completeOperation(createSale("pay" + index, 100));
+    }
+    cluster.runForSeconds(61);
+    settlement.proposeAdoption(reference);
+    cluster.runForSeconds(1);
+
+    advanceLeaderClock(TimeUnit.DAYS.toMillis(8));
+
+    assertThat(settlement.decisions.getLast().getPaymentReference()).isEqualTo(reference);
+  }
+
+  /** Each sale stands for about 290,000 of the largest that the API accepts. */
+  @Test
+  void paymentsAreRejectedBeforeTheSumOfAllShardsOverflows() {
+    List<SubmissionResult> results = new ArrayList<>();
+    for (int index = 0; index < 160; index++) {
+      results.add(cluster.submitOperation(createSale("pay" + index, 1L << 58)));
+      cluster.runForSeconds(1);
+    }
+
+    assertThat(results.getLast()).isEqualTo(new SubmissionResult.Rejected(Rejection.LEDGER_FULL));
+    assertThat(getPendingAmount()).isEqualTo(1L << 62);
+    Operation sale = cluster.findByKey("pay0").getOperation();
+    cluster.completeOperation(createFollowUp(REFUND, "refund", sale, 0));
+    cluster.completeOperation(createSale("other", 100).toBuilder().setCurrency("eur").build());
   }
 
   @Test

@@ -6,6 +6,7 @@ import com.google.protobuf.Int64Value;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -36,6 +37,11 @@ final class TestSettlement implements SettlementState, SettlementLeader {
     proposeVoid(SETTLE_COMMAND);
   }
 
+  /** Adopts an authorization under {@code reference}. */
+  void proposeAdoption(long reference) {
+    proposeVoid(-reference);
+  }
+
   ShardLeader getLeader() {
     return leader;
   }
@@ -59,6 +65,15 @@ final class TestSettlement implements SettlementState, SettlementLeader {
     if (reference == SETTLE_COMMAND) {
       shard.getLedger().postSettlement("a", 1);
       shard.getLedger().postFee("a", "usd", 7);
+    } else if (reference < 0) {
+      Operation request = SimulatedShards.createPayment(OperationKind.AUTHORIZATION, "lost", 500);
+      shard.adoptOperation(
+          request.toBuilder()
+              .setReference(-reference)
+              .setAcquirer("a")
+              .clearIdempotencyKey()
+              .build(),
+          1);
     } else if (shard.findOperation(reference) == null) {
       shard.createTombstone(reference, "a");
     } else {
