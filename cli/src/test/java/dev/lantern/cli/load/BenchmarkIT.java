@@ -33,11 +33,14 @@ final class BenchmarkIT {
     JsonNode figures =
         runBenchmark(
             "takeover --fault=kill --duration=15 --storm-start=3 --storm-duration=5 --storm-rate=300"
-                + " --storm-connection-rate=5 --timeline="
+                + " --processes=2 --timeline="
                 + timeline);
 
     assertThat(figures.get("takeovers").asLong()).isEqualTo(1);
     assertThat(figures.get("in_doubt_payments").asLong()).isPositive();
+    assertThat(figures.get("in_doubt_final_in_call_percent").asDouble()).isPositive();
+    assertThat(figures.get("open_connections_max").asLong()).isGreaterThan(100);
+    assertThat(figures.get("errors").asLong()).isZero();
     assertThat(figures.get("resolution_floor_ms").asLong()).isPositive();
     assertThat(
             DocumentBuilderFactory.newInstance()

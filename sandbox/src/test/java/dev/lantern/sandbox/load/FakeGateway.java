@@ -9,21 +9,24 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
-import io.netty.handler.codec.http2.Http2DataFrame;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
-import io.netty.handler.codec.http2.Http2Headers;
-import io.netty.handler.codec.http2.Http2HeadersFrame;
 import io.netty.handler.codec.http2.Http2MultiplexHandler;
-import io.netty.handler.codec.http2.Http2StreamFrame;
+import io.netty.handler.codec.http2.Http2StreamFrameToHttpObjectCodec;
+import io.netty.handler.ssl.ApplicationProtocolNegotiationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -35,11 +38,12 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
-/** An HTTP/2 server whose answers a test scripts. Runs on one thread. */
+/** An HTTP/1.1 and HTTP/2 server whose answers a test scripts. Runs on one thread. */
 final class FakeGateway implements AutoCloseable {
   private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
   private final Map<String, Integer> requestCountsByKey = new HashMap<>();
@@ -63,7 +67,8 @@ final class FakeGateway implements AutoCloseable {
         new ServerBootstrap()
             .group(loop)
             .channel(NioServerSocketChannel.class)
-            .childHandler(createInitializer(TlsContexts.createServerContext(identity, "h2")))
+            .childHandler(
+                createInitializer(TlsContexts.createServerContext(identity, "h2", "http/1.1")))
             .bind(InetAddress.getLoopbackAddress(), 0)
             .sync()
             .channel();
@@ -95,37 +100,76 @@ final class FakeGateway implements AutoCloseable {
   }
 
   private ChannelInitializer<Channel> createInitializer(SslContext tls) {
-    ChannelInitializer<Channel> streamInitializer =
-        new ChannelInitializer<>() {
-          @Override
-          protected void initChannel(Channel stream) {
-            stream.pipeline().addLast(new Call(stream));
-          }
-        };
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
         connectionCount.incrementAndGet();
-        channel
-            .pipeline()
-            .addLast(
-                tls.newHandler(channel.alloc()),
-                Http2FrameCodecBuilder.forServer().gracefulShutdownTimeoutMillis(0).build(),
-                new Http2MultiplexHandler(streamInitializer),
-                new DiscardingHandler());
+        channel.pipeline().addLast(tls.newHandler(channel.alloc()), new ProtocolSelector());
       }
     };
   }
 
+  private final class ProtocolSelector extends ApplicationProtocolNegotiationHandler {
+    private ProtocolSelector() {
+      super("http/1.1");
+    }
+
+    @Override
+    protected void configurePipeline(ChannelHandlerContext context, String protocol) {
+      Channel connection = context.channel();
+      ChannelPipeline pipeline = connection.pipeline();
+      if (protocol.equals("h2")) {
+        pipeline.addLast(
+            Http2FrameCodecBuilder.forServer().gracefulShutdownTimeoutMillis(0).build(),
+            new Http2MultiplexHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel stream) {
+                    stream.pipeline().addLast(new Http2StreamFrameToHttpObjectCodec(true));
+                    addRequestHandlers(stream.pipeline(), connection);
+                  }
+                }));
+      } else {
+        addRequestHandlers(pipeline.addLast(new HttpServerCodec()), connection);
+      }
+      pipeline.addLast(new DiscardingHandler());
+    }
+
+    private void addRequestHandlers(ChannelPipeline pipeline, Channel connection) {
+      pipeline.addLast(
+          new HttpObjectAggregator(1 << 16),
+          new SimpleChannelInboundHandler<FullHttpRequest>() {
+            @Override
+            protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+              new Call(connection, context.channel(), request).handleRequest();
+            }
+          });
+    }
+  }
+
   /** One request. A request that changes the amount of a known key is rejected unscripted. */
-  final class Call extends SimpleChannelInboundHandler<Http2StreamFrame> {
+  final class Call {
+    private final Channel connection;
     private final Channel stream;
-    private final StringBuilder body = new StringBuilder();
-    private String key = "";
+    private final String body;
+    private final String key;
+    private final String authorization;
     private int requestNumber;
 
-    private Call(Channel stream) {
+    private Call(Channel connection, Channel stream, FullHttpRequest request) {
+      this.connection = connection;
       this.stream = stream;
+      body = request.content().toString(UTF_8);
+      key = Objects.requireNonNull(request.headers().get("idempotency-key"));
+      authorization = Objects.requireNonNull(request.headers().get("authorization"));
+    }
+
+    Channel getConnection() {
+      return connection;
+    }
+
+    String getAuthorization() {
+      return authorization;
     }
 
     /** Returns 1 for the first request with this key, 2 for the second, and so on. */
@@ -146,24 +190,12 @@ final class FakeGateway implements AutoCloseable {
     }
 
     void closeConnection() {
-      stream.parent().close();
+      connection.close();
     }
 
     /** Discards all further input, so that not even a PING is answered. */
     void silenceConnection() {
-      stream.parent().pipeline().addFirst(new DiscardingHandler());
-    }
-
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, Http2StreamFrame frame) {
-      if (frame instanceof Http2HeadersFrame headers) {
-        key = headers.headers().get("idempotency-key").toString();
-      } else if (frame instanceof Http2DataFrame data) {
-        body.append(data.content().toString(UTF_8));
-        if (data.isEndStream()) {
-          handleRequest();
-        }
-      }
+      connection.pipeline().addFirst(new DiscardingHandler());
     }
 
     private void handleRequest() {
@@ -177,7 +209,7 @@ final class FakeGateway implements AutoCloseable {
     }
 
     private String getParameter(String name) {
-      return new QueryStringDecoder(body.toString(), false).parameters().get(name).getFirst();
+      return new QueryStringDecoder(body, false).parameters().get(name).getFirst();
     }
 
     private String formatPayment(String idSuffix, String status, String outcome) {
@@ -189,18 +221,21 @@ final class FakeGateway implements AutoCloseable {
     }
 
     private void respond(int status, String json) {
-      Http2Headers headers =
-          new DefaultHttp2Headers()
-              .status(Integer.toString(status))
-              .add("lantern-site", "a")
-              .add("lantern-epoch", "1")
-              .add("retry-after", "0")
-              .add("stripe-should-retry", "true")
-              .add("server-timing", "acquirer;dur=0")
-              .add("idempotent-replayed", Boolean.toString(requestNumber > 1));
-      stream.write(new DefaultHttp2HeadersFrame(headers));
-      stream.writeAndFlush(
-          new DefaultHttp2DataFrame(ByteBufUtil.writeUtf8(stream.alloc(), json), true));
+      FullHttpResponse response =
+          new DefaultFullHttpResponse(
+              HttpVersion.HTTP_1_1,
+              HttpResponseStatus.valueOf(status),
+              ByteBufUtil.writeUtf8(stream.alloc(), json));
+      response
+          .headers()
+          .addInt("content-length", json.length())
+          .add("lantern-site", "a")
+          .add("lantern-epoch", "1")
+          .add("retry-after", "0")
+          .add("stripe-should-retry", "true")
+          .add("server-timing", "acquirer;dur=0")
+          .add("idempotent-replayed", Boolean.toString(requestNumber > 1));
+      stream.writeAndFlush(response);
     }
   }
 

@@ -38,6 +38,20 @@ class TimelineTest {
   }
 
   @Test
+  void leavesPaymentsInDoubtOutOfTheLongestWait() {
+    Timeline timeline =
+        createTimeline(timeMs -> timeMs == 5_500 ? 1_900 : timeMs == 9_000 ? 3_000 : 120);
+    timeline.addExchange(
+        Exchange.newBuilder()
+            .setSubmittedAtUs(5_050_000)
+            .setReceivedAtUs(40_000_000)
+            .setResult(Result.APPROVED)
+            .build());
+
+    assertThat(timeline.getLongestWait(FAULT_AT_MS, Duration.ofSeconds(2))).hasMillis(1_900);
+  }
+
+  @Test
   void subtractsTheAcquirerTime() {
     assertThat(createTimeline(_ -> 120).sumBySubmission(0, 20).getAddedLatencyMs(99))
         .isEqualTo(120);

@@ -1,12 +1,15 @@
 package dev.lantern.sandbox.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.lantern.sandbox.load.Merchants.Merchant;
 import io.netty.util.AsciiString;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TrafficShapeTest {
@@ -41,5 +44,29 @@ class TrafficShapeTest {
     assertThat(IntStream.of(countsByFifthOfSecond).sum()).isCloseTo(500_000, withinPercentage(1));
     assertThat(countsByFifthOfSecond[24])
         .isCloseTo(3 * countsByFifthOfSecond[0], withinPercentage(5));
+  }
+
+  @Test
+  void dividesTheTrafficAndGivesEachSmallMerchantToOnePartition() {
+    Merchants merchants =
+        new Merchants(
+            IntStream.range(0, 1_000)
+                .mapToObj(rank -> new Merchants.Merchant("acct_" + rank, AsciiString.EMPTY_STRING))
+                .toList(),
+            0.25);
+    Partition second = new Partition(1, 2);
+    List<Merchants> parts =
+        Stream.of(
+                new Partition(0, 2),
+                second.getPart(0, 3),
+                second.getPart(1, 3),
+                second.getPart(2, 3))
+            .map(merchants::selectPartition)
+            .toList();
+
+    assertThat(parts.stream().mapToDouble(Merchants::getTotalShare).sum())
+        .isCloseTo(1, within(1e-9));
+    // The first merchant and the next 20 have at least 0.5% each, and are in all four.
+    assertThat(parts.stream().mapToInt(Merchants::getCount).sum()).isEqualTo(1_000 + 3 * 21);
   }
 }
