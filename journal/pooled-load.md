@@ -46,3 +46,14 @@ while a request waits for its connection, its merchant's next request opens anot
 
 Removing the launcher's JIT options for this benchmark was right for the nodes and wrong for the generator, whose
 child processes each recompiled the same code at the fault. They now run without speculation.
+
+With that change, a warm-up of 32 s and the acquirers' lags at 5%, again single runs:
+
+| Payments + retries a second | Gap | Errors | Connect time p50 / p99 | Scheduling lag p99 | Stolen time |
+| --- | --- | --- | --- | --- | --- |
+| 6,000 + 0 | 2.8 s | Only the 303 calls open at the end | 3 ms / 0.7 s | 48 ms | 0.7% |
+| 3,000 + 9,000 | Not recovered | 0 | 4.8 s / 10.8 s | 2.8 s | 8.3% |
+
+The compilers fell from 4.6 to 2.0 cores, but the second run's stolen time hides any effect on the gap. With a storm, the
+generator is therefore still a limit on one machine. Dividing the handshake threads' time by the growth of the open
+connections gives about 1 to 1.5 ms a handshake at each end, against a published 0.2 ms for a BoringSSL server. That cost has not been profiled.
