@@ -89,6 +89,9 @@ class InterruptedRebuildTest {
         "the copy ends", () -> isInPhase(RebuildPhase.REBUILD_PHASE_INSTALLING));
 
     assertThat(fixture.settlement.isInAnySet(fixture.store)).isFalse();
+    RebuildProgress systemShard = fixture.store.createReport().getReplicas(0).getRebuild();
+    assertThat(systemShard.hasRemainingSeconds()).isTrue();
+    assertThat(systemShard.getRemainingSeconds()).isZero();
     fixture.settlement.waitUntil("it joins", cluster::isFullyRedundant, Duration.ofSeconds(10));
   }
 

@@ -1,6 +1,7 @@
 package dev.lantern.simulation;
 
 import dev.lantern.common.runtime.Location;
+import dev.lantern.common.runtime.Role;
 import dev.lantern.replication.proto.RangeResponse;
 import dev.lantern.replication.proto.RebuildProgress;
 import dev.lantern.replication.proto.ShardMessage;
@@ -101,6 +102,8 @@ final class RebuildFixture {
         .mapToObj(seed -> new SettlementFixture(AcquirerContract.A, seed))
         .filter(fixture -> fixture.cluster.getTopology().getPaymentShardCount() == 1)
         .filter(fixture -> fixture.cluster.getView().getShards(SHARD).getReplicasCount() == 4)
+        // Every store then hosts both shards.
+        .filter(fixture -> fixture.cluster.getTopology().getNodes(Role.STORE).size() == 4)
         .findFirst()
         .orElseThrow();
   }

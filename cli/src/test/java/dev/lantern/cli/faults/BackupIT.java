@@ -63,6 +63,11 @@ final class BackupIT extends FaultTestBase {
 
     cluster.runCommand("cluster", "release-hold", "--reason=test");
     getScenario().waitUntilWhole();
+    // Restored journals start at their snapshots, so this store must copy another one's files.
+    repairCluster("kill b-store-1", "wipe b-store-1", "restart b-store-1");
+    assertThat(cluster.getSandbox().getDirectory().getLogFile("b-store-1"))
+        .content()
+        .contains("Copying a snapshot", "Installed a snapshot");
     Thread.sleep(FAULT_DURATION);
     verifyPromises();
     cluster.runCommand("ledger", "check");

@@ -215,6 +215,9 @@ final class ReplicaRebuilder {
       progress.setPhase(RebuildPhase.REBUILD_PHASE_WAITING_FOR_SPACE);
     } else if (download != null && download.getSilentTicks() > RETRY_TICKS) {
       progress.setPhase(RebuildPhase.REBUILD_PHASE_WAITING_FOR_SOURCE);
+    } else if (state == State.CATCHING_UP && context.log().getLastIndex() >= leaderCommitIndex) {
+      // It only waits for the store's other replicas.
+      progress.setRemainingSeconds(0);
     } else {
       progress.setBytesPerSecond(state == State.COPYING ? (long) estimator.getRate() : 0);
       estimator.estimateRemainingSeconds().ifPresent(progress::setRemainingSeconds);

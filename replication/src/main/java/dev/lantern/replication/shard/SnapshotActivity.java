@@ -34,7 +34,7 @@ final class SnapshotActivity {
   }
 
   boolean isActive() {
-    return clock.getMonotonicNanos() - endNanos < 0;
+    return downloadCount.get() > 0 || clock.getMonotonicNanos() - endNanos < 0;
   }
 
   long getProgressCount() {
