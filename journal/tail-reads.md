@@ -80,7 +80,8 @@ million payments. One run each; times are seconds from the loss of site a.
 
 The floor is 6.6 s: the three stores downloading the same segments from the two log replicas over plain HTTP, from an empty page
 cache. The copy took 27.6 s from the start of the epoch, which is **4.2 times the floor and misses the target of 1.5**. Refusals
-also outlast the 30 s that the brief allows for a takeover, and `lantern verify` reports that. No approval was lost.
+also outlast the 30 s that the brief allows for a takeover, and `lantern verify` reports that. Its other checks passed: before settlement in the first
+run, and after it in the second, with 8,088,065 approvals that each settled once.
 
 In the first run the slowest store was not yet steady and got no shard, so the others' loops were the limit, at about 12 µs
 for each payment that they applied. An epoch with a tail now uses every healthy store, and the cache is an eighth of the heap. That gained
