@@ -84,7 +84,7 @@ final class ClusterWaiter {
     return !isHeld && cluster.getView().getShardsCount() > 0;
   }
 
-  private void requireWithin(String invariant, BooleanSupplier condition, long timeoutNanos) {
+  void requireWithin(String invariant, BooleanSupplier condition, long timeoutNanos) {
     if (!waitUntil(condition, timeoutNanos)) {
       cluster.addTrace(cluster.getView().toString());
       cluster

@@ -91,8 +91,9 @@ public final class Schedule {
     waiter.requireCondition("batches close", closer::isFinished);
     // No acquirer refuses anything for good and no cutoff passes, so no exception is an excuse.
     for (ModelAcquirer acquirer : cluster.getAcquirerLinks().getAcquirers()) {
-      new SettlementChecker(acquirer, merchants.getLastAnswers(), List.of(), history)
-          .checkRecords();
+      SettlementChecker checker = new SettlementChecker(acquirer, merchants.getLastAnswers(), List.of(), history);
+checker.checkRecords();
+checker.checkOperations();
     }
     return Result.create(cluster, waiter);
   }

@@ -1,5 +1,6 @@
 package dev.lantern.simulation;
 
+import dev.lantern.common.config.AcquirerProfile.CaptureKind;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
@@ -83,7 +84,14 @@ final class SettlementFaultInjector {
                   pickSubset(ITEM_KINDS),
                   pickElement(List.of(0.05, 0.2)),
                   /* isPermanent= */ true));
-      case GATEWAY_LINK -> cutGatewayLinks(acquirer);
+      case OMITTED_LINE -> {
+ if (acquirer.getProfile().settlement().captureKind() == CaptureKind.TERMINAL && !acquirer.getTransactions().isEmpty()) {
+   long id = pickElement(acquirer.getTransactions()).getId();
+   cluster.addTrace(acquirer.getProfile().name() + " will omit id=" + id);
+   acquirer.getOmittedIds().add(id);
+ }
+ }
+ case GATEWAY_LINK -> cutGatewayLinks(acquirer);
       case BACKLOG -> {
         OperationKind kind = random.nextBoolean() ? OperationKind.CANCEL : OperationKind.CAPTURE;
         cluster.addTrace("Backlog of kind " + kind);

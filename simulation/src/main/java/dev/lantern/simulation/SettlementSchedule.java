@@ -44,6 +44,7 @@ public final class SettlementSchedule {
   private static final long AFTER_CUTOFF_MS = 12_000;
   private static final long MAX_CLUSTER_FAULT_MS = 10_000;
   private static final long MAX_REVIEW_MS = 10_000;
+private static final long MAX_PENDING_NANOS = TimeUnit.MINUTES.toNanos(15);
 
   private final SimulatedWorld world;
   private final RandomGenerator random;
@@ -58,26 +59,24 @@ public final class SettlementSchedule {
   private @Nullable SimulatedArchive archive;
 
   private SettlementSchedule(
-      long seed, Set<SettlementFault> allowedFaults, Consumer<String> trace) {
-    world = new SimulatedWorld(seed);
+      long seed, Set<SettlementFault> chosenFaults, Consumer<String> trace) { world = new SimulatedWorld(seed);
     random = world.getRandom();
-    faults = drawFaults(allowedFaults);
+    Set<SettlementFault> drawnFaults = drawFaults();
+faults = chosenFaults.isEmpty() ? drawnFaults : EnumSet.copyOf(chosenFaults);
     cutoffMs = getNowMs() + START_UP_MS + TRAFFIC_BEFORE_DRAIN_MS + DRAIN_MARGIN_MS;
     cluster =
         new SimulatedCluster(world, trace, drawProfiles(), SimulatedCluster.Purpose.SETTLEMENT);
     merchants = new Merchants(cluster);
     waiter = new ClusterWaiter(cluster);
-    operator = new SimulatedOperator(cluster);
+    operator = new SimulatedOperator(cluster, history);
     injector = new SettlementFaultInjector(cluster, merchants, history);
   }
 
   /**
-   * Runs the schedule of {@code seed} with some of {@code allowedFaults}, and throws if the product
-   * fails or breaks an invariant.
+   * Runs the schedule of {@code seed} with {@code chosenFaults}, or if that is empty with those that the seed picks. Throws if the product fails or breaks an invariant.
    */
   public static Schedule.Result runSchedule(
-      long seed, Set<SettlementFault> allowedFaults, Consumer<String> trace) {
-    return new SettlementSchedule(seed, allowedFaults, trace).run();
+      long seed, Set<SettlementFault> chosenFaults, Consumer<String> trace) { return new SettlementSchedule(seed, chosenFaults, trace).run();
   }
 
   private Schedule.Result run() {
@@ -89,19 +88,38 @@ public final class SettlementSchedule {
     for (int dayCount = random.nextInt(4) == 0 ? 2 : 1; dayCount > 0; dayCount--) {
       runFaultyDay(dayCount == 1);
     }
-    if (faults.contains(MANUAL_CLOSE)) {
+    resolveExceptions();
+if (faults.contains(MANUAL_CLOSE)) {
       closeManually();
     }
-    runCalmDay(/* hasTraffic= */ true);
-    try {
-      checkRecords();
-    } catch (InvariantViolation notYet) {
-      cluster.addTrace("Waiting for the second cutoff: " + notYet.getMessage());
-      runCalmDay(/* hasTraffic= */ false);
-      checkRecords();
-    }
-    return Schedule.Result.create(cluster, waiter);
-  }
+    long firstCalmCutoffMs = cutoffMs;
+runCalmDay(/* hasTraffic= */ true);
+    if (!isSettled()) {
+ runCalmDay(/* hasTraffic= */ false);
+ createCheckers(merchants.getAnswersAt(firstCalmCutoffMs)).forEach(SettlementChecker::checkRecords);
+ if (!isSettled()) {
+ finishPendingOperations();
+ }
+ }
+ return Schedule.Result.create(cluster, waiter);
+ }
+
+ /** A capture or refund that keeps failing needs more attempts than fit into two short days. */
+ private void finishPendingOperations() {
+ waiter.waitUntil(merchants::isFinished, MAX_PENDING_NANOS);
+ runCalmDay(/* hasTraffic= */ false);
+ checkEverything();
+ }
+
+ private boolean isSettled() {
+ try {
+ checkEverything();
+ return true;
+ } catch (InvariantViolation violation) {
+ cluster.addTrace("Not yet: " + violation.getMessage().lines().findFirst().orElseThrow());
+ return false;
+ }
+ }
 
   private void runFaultyDay(boolean isLast) {
     startDay(TRAFFIC_BEFORE_DRAIN_MS, /* hasTraffic= */ true);
@@ -119,7 +137,7 @@ public final class SettlementSchedule {
       runUntilMs(drawFaultTimeMs());
       injectClusterFaults();
     }
-    if (faults.contains(CONFIGURATION_CHANGE) && isLast) {
+    if (faults.contains(CONFIGURATION_CHANGE)) {
       runUntilMs(drawFaultTimeMs());
       runDisruption(new ConfigurationEditor(cluster)::changeRandomSetting);
     }
@@ -138,6 +156,7 @@ public final class SettlementSchedule {
   private void startDay(long timeBeforeDrainMs, boolean hasTraffic) {
     long drainMs = cutoffMs - DRAIN_MARGIN_MS;
     skipUntilMs(drainMs - timeBeforeDrainMs);
+history.addCutoff(cutoffMs);
     if (hasTraffic) {
       merchants.start();
       scheduleAtMs(drainMs + TRAFFIC_IN_DRAIN_MS, merchants::stop);
@@ -163,7 +182,8 @@ public final class SettlementSchedule {
     merchants.stop();
     BatchCloser closer = new BatchCloser(cluster);
     closer.startClose();
-    waiter.requireCondition("a close on command ends", closer::isFinished);
+    // An operation whose inquiries are refused is voided only after eight minutes.
+waiter.requireWithin("a close on command ends", closer::isFinished, MAX_PENDING_NANOS);
   }
 
   private void injectClusterFaults() {
@@ -178,30 +198,39 @@ public final class SettlementSchedule {
   private void restoreCluster(SimulatedArchive source) {
     history.setGap(source.getOldestSyncMs(), getNowMs());
     merchants.abandonRequests(history);
+cluster.getAcquirerLinks().getAcquirers().forEach(ModelAcquirer::allowReplacedParts);
     runDisruption(() -> {
       source.restoreCluster();
       waiter.requireCondition("the restored cluster starts", cluster::isFullyRedundant);
       runUntilMs(getNowMs() + random.nextLong(MAX_REVIEW_MS));
+if (random.nextBoolean()) { resolveExceptions(); }
     });
   }
 
-  private void runDisruption(Runnable disruption) {
+  private void resolveExceptions() {
+ if (faults.contains(SettlementFault.OPERATOR_REMEDIES)) {
+ operator.resolveExceptions();
+ }
+ }
+
+ private void runDisruption(Runnable disruption) {
     long startMs = getNowMs();
     disruption.run();
     waiter.restoreRedundancy();
     history.addDisruption(startMs, getNowMs());
   }
 
-  private void checkRecords() {
-    List<SettlementException> exceptions = operator.readExceptions();
-    exceptions.forEach(exception ->
-        cluster.addTrace("Exception: " + exception.toString().replaceAll("\\s+", " ")));
-    List<Operation> operations = merchants.getLastAnswers();
-    for (ModelAcquirer acquirer : cluster.getAcquirerLinks().getAcquirers()) {
-      SettlementChecker checker = new SettlementChecker(acquirer, operations, exceptions, history);
-      checker.checkRecords();
-      checker.checkOperations();
-    }
+  private void checkEverything() {
+    List<SettlementChecker> checkers = createCheckers(merchants.getLastAnswers());
+    checkers.forEach(SettlementChecker::checkRecords);
+    checkers.forEach(SettlementChecker::checkOperations);
+  }
+
+  private List<SettlementChecker> createCheckers(List<Operation> answers) {
+    operator.traceBatches();
+List<SettlementException> exceptions = operator.readExceptions();
+    exceptions.forEach(exception -> cluster.addTrace("Exception: " + exception.toString().replaceAll("\\s+", " ")));
+    return cluster.getAcquirerLinks().getAcquirers().stream().map(acquirer -> new SettlementChecker(acquirer, answers, exceptions, history)).toList();
   }
 
   /** Most faults start before the drain, so that the product has the time to mask them. */
@@ -211,10 +240,10 @@ public final class SettlementSchedule {
     return getNowMs() + random.nextLong(Math.max(1, endMs - getNowMs()));
   }
 
-  private Set<SettlementFault> drawFaults(Set<SettlementFault> allowedFaults) {
+  private Set<SettlementFault> drawFaults() {
     Set<SettlementFault> drawnFaults = EnumSet.noneOf(SettlementFault.class);
     for (SettlementFault fault : SettlementFault.values()) {
-      if (random.nextInt(100) < fault.getPercent() && allowedFaults.contains(fault)) {
+      if (random.nextInt(100) < fault.getPercent() ) {
         drawnFaults.add(fault);
       }
     }

@@ -1,5 +1,12 @@
 package dev.lantern.simulation;
 
+import dev.lantern.replication.proto.NodeSettings;
+import dev.lantern.replication.proto.AcquirerUsage;
+import dev.lantern.replication.cluster.LocalSettings;
+import java.util.function.Supplier;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.TreeMap;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Location;
@@ -64,7 +71,8 @@ final class SimulatedCluster {
   private final ProtocolChecker protocolChecker;
   private final PaymentChecker paymentChecker = new PaymentChecker();
   private final List<Machine> machines = new ArrayList<>();
-  private List<AcquirerProfile> storeProfiles;
+  private final Map<String, Map<Integer, AcquirerUsage>> usageByStore = new HashMap<>();
+private List<AcquirerProfile> storeProfiles;
   private BiConsumer<GatewayMachine, AcquirerCall> callObserver = (_, _) -> {};
   private Consumer<Message> messageObserver = _ -> {};
 
@@ -128,8 +136,10 @@ final class SimulatedCluster {
                 new GatewayMachine(world, topology, node, acquirerLinks, this::observeCall);
           });
     }
-    machines.forEach(Machine::start);
-  }
+    if (purpose == Purpose.SETTLEMENT) {
+ machines.forEach(machine -> machine.setSettingsLoader(this::loadSettings));
+ }
+ machines.forEach(Machine::start); }
 
   SimulatedWorld getWorld() {
     return world;
@@ -254,13 +264,25 @@ final class SimulatedCluster {
     callObserver.accept(gateway, call);
   }
 
-  private Optional<WitnessNode> findWitnessLeader() {
+  private Supplier<NodeSettings> loadSettings(Topology.Node node) {
+ NodeSettings settings = LocalSettings.describeNode(topology, storeProfiles).build();
+ Map<Integer, AcquirerUsage> usageByShard = getUsage(node.name());
+ usageByShard.clear();
+ return () -> usageByShard.isEmpty() ? settings : settings.toBuilder().putAllUsageByShard(usageByShard).build();
+ }
+
+ private Map<Integer, AcquirerUsage> getUsage(String store) {
+ return usageByStore.computeIfAbsent(store, _ -> new TreeMap<>());
+ }
+
+ private Optional<WitnessNode> findWitnessLeader() {
     return getMachines(WitnessMachine.class).stream()
         .flatMap(machine -> machine.findLeader().stream())
         .findFirst();
   }
 
   private StateMachine buildStateMachine(int shard, ReplicaNode.Loop loop, ShardStorage storage) {
+String node = loop.network().getLocalAddress().node();
 
     StateMachine stateMachine =
         shard == Topology.SYSTEM_SHARD
@@ -277,8 +299,8 @@ final class SimulatedCluster {
                     new BulkReadQueue(loop.scheduler()),
                     topology,
                     storeProfiles,
-                    ShardSettlement.createLoader(loop.scheduler(), storeProfiles)));
-    String node = loop.network().getLocalAddress().node();
+                    ShardSettlement.createLoader(loop.scheduler(), storeProfiles), getUsage(node)));
+    
     return new CheckedStateMachine(
         stateMachine,
         journalCheckers.get(shard),

@@ -59,7 +59,7 @@ public final class Simulator {
   }
 
   void runSchedules(long firstSeed, long count) {
-    LongStream.range(firstSeed, firstSeed + count).parallel().forEach(this::runSchedule);
+    LongStream.range(firstSeed, firstSeed + count).parallel().forEach(this::recordSchedule);
   }
 
   Map<Long, RuntimeException> getFailuresBySeed() {
@@ -89,13 +89,18 @@ public final class Simulator {
         .toString();
   }
 
-  /**
-   * Returns the runner of {@code kind}; any other word lists the faults of a settlement schedule.
+  /** Runs one schedule of {@code kind}, for a caller in another class loader. */
+ public static void runSchedule(String kind, long seed) {
+ findRunner(kind).runSchedule(seed, _ -> {});
+ }
+
+ /**
+  * Returns the runner of {@code kind}; any other word lists the faults of a settlement schedule.
    */
   static ScheduleRunner findRunner(String kind) {
     return switch (kind) {
       case "replication" -> Schedule::runSchedule;
-      case "settlement" -> createSettlementRunner(EnumSet.allOf(SettlementFault.class));
+      case "settlement" -> createSettlementRunner(Set.of());
       case "both" ->
           (seed, trace) ->
               findRunner(seed % 2 == 0 ? "replication" : "settlement").runSchedule(seed, trace);
@@ -134,7 +139,7 @@ public final class Simulator {
             + Stream.of(failure.getStackTrace()).limit(2).toList();
   }
 
-  private void runSchedule(long seed) {
+  private void recordSchedule(long seed) {
     try {
       Schedule.Result result = runner.runSchedule(seed, _ -> {});
       passedCount.increment();

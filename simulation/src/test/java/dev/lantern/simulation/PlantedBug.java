@@ -65,24 +65,45 @@ enum PlantedBug {
             acquirerPort.send(call.build(), () -> result.getTransactionId() != 0, _ -> {});
             refuseSubmission(Reason.SHARD_TIMEOUT);
           });
-          """));
+          """)),
+
+  KEEP_THE_DUTY_AT_A_CUT_GATEWAY("gateway_link", "every approval settles", new Edit("payments.resolution.AcquirerDuty", "candidates.remove(exclusion.getGateway());", "")),
+
+  HIDE_A_REFUSED_VOID("permanent_rejections,outage", "every stray is voided", new Edit("payments.settlement.StuckItems", "if (findVoid(createKey(entry)).isPresent()) {", "if (false) {")),
+
+  FAIL_AN_UNSENT_REFUND("outage", "an accepted refund is paid", new Edit("payments.shard.AttemptOutcomes", ": outcome == Outcome.APPROVED ||", ": outcome == Outcome.NOT_SENT || outcome == Outcome.APPROVED ||")),
+
+  SKIP_RECONCILIATION("outage", "a stray is voided before the cutoff", new Edit("payments.settlement.BatchSubmission", "if (isListClean || !isUploaded) {", "isListClean = true; if (isListClean) {")),
+
+  VOID_THE_GAP_AUTOMATICALLY("restore", "no approval is voided", new Edit("payments.settlement.AutomaticRemedies", "settlement.reserveReference(acquirer, line.getReference());", "settlement.reserveReference(acquirer, line.getReference()); settlement.voidUnrecordedTransaction(acquirer, line);"));
 
   /**
    * Replaces the only occurrence of {@code original} in the class {@code dev.lantern.className}.
    */
   record Edit(String className, String original, String replacement) {}
 
-  private final String expectedFailurePattern;
+  private final String scheduleKind;
+private final String expectedFailurePattern;
 
   @SuppressWarnings("ImmutableEnumChecker")
   private final List<Edit> edits;
 
   PlantedBug(String expectedFailurePattern, Edit... edits) {
+ this("replication", expectedFailurePattern, edits);
+ }
+
+ /** {@code scheduleKind} is the third argument of {@code bin/simulate}. */
+ PlantedBug(String scheduleKind, String expectedFailurePattern, Edit... edits) {
+ this.scheduleKind = scheduleKind;
     this.expectedFailurePattern = expectedFailurePattern;
     this.edits = List.of(edits);
   }
 
-  String getExpectedFailurePattern() {
+  String getScheduleKind() {
+return scheduleKind;
+}
+
+String getExpectedFailurePattern() {
     return expectedFailurePattern;
   }
 

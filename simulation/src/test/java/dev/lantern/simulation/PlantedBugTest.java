@@ -41,14 +41,13 @@ class PlantedBugTest {
     try (URLClassLoader loader = createClassLoader()) {
       Method runSchedule =
           loader
-              .loadClass(Schedule.class.getName())
-              .getMethod("runSchedule", long.class, Consumer.class);
+              .loadClass(Simulator.class.getName()).getMethod("runSchedule", String.class, long.class);
       // findAny would let each thread continue until it finds a failure of its own.
       Queue<String> failures = new ConcurrentLinkedQueue<>();
       LongStream.range(0, MAX_SCHEDULE_COUNT)
           .parallel()
           .filter(_ -> failures.isEmpty())
-          .mapToObj(seed -> findFailure(runSchedule, seed))
+          .mapToObj(seed -> findFailure(runSchedule, bug.getScheduleKind(), seed))
           .filter(text -> expectedFailure.matcher(text).find())
           .forEach(failures::add);
 
@@ -89,10 +88,9 @@ class PlantedBugTest {
   }
 
   /** Returns the failure's description, or an empty string if the schedule passes. */
-  private static String findFailure(Method runSchedule, long seed) {
-    Consumer<String> discardTrace = _ -> {};
+  private static String findFailure(Method runSchedule, String kind, long seed) {
     try {
-      runSchedule.invoke(null, seed, discardTrace);
+      runSchedule.invoke(null, kind, seed);
       return "";
     } catch (InvocationTargetException e) {
       return "seed=" + seed + " " + e.getCause();

@@ -55,7 +55,12 @@ public final class SimulatedWorld {
     return WALL_CLOCK_ORIGIN_MILLIS + nowNanos / 1_000_000;
   }
 
-  public RandomGenerator getRandom() {
+  /** Returns the seconds from the start of a simulation until the true Unix time {@code timeMs}. */
+ public static double toElapsedSeconds(long timeMs) {
+ return (timeMs - WALL_CLOCK_ORIGIN_MILLIS) / 1e3;
+ }
+
+ public RandomGenerator getRandom() {
     return random;
   }
 

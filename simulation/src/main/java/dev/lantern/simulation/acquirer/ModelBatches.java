@@ -1,5 +1,6 @@
 package dev.lantern.simulation.acquirer;
 
+import java.util.function.Function;
 import static dev.lantern.simulation.acquirer.ModelAcquirer.createResult;
 
 import dev.lantern.common.config.AcquirerProfile;
@@ -26,14 +27,19 @@ final class ModelBatches {
 
   final Set<Long> omittedIds = new HashSet<>();
 
-  private final boolean isHostCapture;
+  /** Set when the processor has lost its history, and so cannot know what it uploaded. */
+boolean allowsReplacedParts;
+
+private final Function<ModelTransaction, String> callDescriber;
+private final boolean isHostCapture;
   private final boolean comparesTotals;
   private final List<ModelTransaction> transactions;
   private final Map<Long, Map<Long, List<AcquirerTransaction>>> partsByBatch = new HashMap<>();
   private final Map<Long, List<BatchTotal>> totalsByClosedBatch = new HashMap<>();
 
   ModelBatches(
-      AcquirerProfile profile, List<ModelTransaction> transactions, boolean comparesTotals) {
+      AcquirerProfile profile, List<ModelTransaction> transactions, boolean comparesTotals, Function<ModelTransaction, String> callDescriber) {
+this.callDescriber = callDescriber;
     this.isHostCapture = profile.settlement().captureKind() == AcquirerProfile.CaptureKind.HOST;
     this.comparesTotals = comparesTotals || !isHostCapture;
     this.transactions = transactions;
@@ -81,7 +87,7 @@ final class ModelBatches {
     }
     List<AcquirerTransaction> previousItems =
         getParts(call.getBatchId()).put(call.getPartId(), call.getItemsList());
-    if (previousItems != null && !previousItems.equals(call.getItemsList())) {
+    if (previousItems != null && !allowsReplacedParts && !previousItems.equals(call.getItemsList())) {
       throw new InvariantViolation("a batch has one content", "batch=" + call.getBatchId());
     }
     return createResult(Status.OK);
@@ -102,7 +108,7 @@ final class ModelBatches {
     items = items.stream().filter(item -> !omittedIds.contains(item.id)).toList();
     for (ModelTransaction item : items) {
       if (item.batchId != 0 || !item.isLive()) {
-        throw new InvariantViolation("only live approvals settle, once", item.toString());
+        throw new InvariantViolation("only live approvals settle, once", item + callDescriber.apply(item));
       }
       item.batchId = batchId;
       item.markSettled(nowMs);

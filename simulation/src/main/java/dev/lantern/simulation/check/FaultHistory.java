@@ -1,5 +1,6 @@
 package dev.lantern.simulation.check;
 
+import dev.lantern.simulation.acquirer.ModelTransaction;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +15,9 @@ public final class FaultHistory {
   private final List<Interval> disruptions = new ArrayList<>();
   private final Set<String> abandonedKeys = new HashSet<>();
   private final Set<Long> abandonedPayments = new HashSet<>();
-  private Interval gap = new Interval(0, 0);
+  private final Set<ModelTransaction> voidsByOperator = new HashSet<>();
+private final List<Long> cutoffTimesMs = new ArrayList<>();
+private Interval gap = new Interval(0, 0);
   private long upgradedAtMs;
 
   /** Records a period in which no node may have been able to work with an acquirer. */
@@ -41,7 +44,24 @@ public final class FaultHistory {
     abandonedPayments.add(paymentReference);
   }
 
-  boolean isAbandoned(String key, long paymentReference) {
+  public void addVoidByOperator(ModelTransaction transaction) {
+ voidsByOperator.add(transaction);
+ }
+
+ boolean isVoidedByOperator(ModelTransaction transaction) {
+ return voidsByOperator.contains(transaction);
+ }
+
+ public void addCutoff(long timeMs) {
+ cutoffTimesMs.add(timeMs);
+ }
+
+ /** Returns the cutoff within a minute after {@code timeMs}, or else {@code timeMs}. */
+ long getDeadlineMs(long timeMs) {
+ return cutoffTimesMs.stream().filter(cutoffMs -> timeMs <= cutoffMs && cutoffMs - timeMs < 60_000).findFirst().orElse(timeMs);
+ }
+
+ boolean isAbandoned(String key, long paymentReference) {
     return abandonedKeys.contains(key) || abandonedPayments.contains(paymentReference);
   }
 

@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  * operator sees, after the last close. Only an exception that names a transaction excuses it.
  */
 public final class SettlementChecker {
-  /** A stray is voided in time if nothing was disrupted for this long before it would settle. */
+  /** A stray is voided in time if nothing was disrupted for this long before its deadline. */
   private static final long RECOVERY_TIME_MS = 35_000;
 
   private final ModelAcquirer acquirer;
@@ -50,8 +50,10 @@ public final class SettlementChecker {
     this.history = history;
     Set<Long> releasedIds = new HashSet<>();
     for (Operation operation : this.operations) {
-      if (operation.getOutcome() == Outcome.PENDING) {
-        pendingIds.add(operation.getOriginalTransactionId());
+      // No acquirer can reveal a cancellation that a restore lost before its void was sent.
+ boolean isLostCancellation = operation.getKind() == OperationKind.CANCEL && history.overlapsGap(operation.getCreatedAtMs(), operation.getCreatedAtMs());
+ if (operation.getOutcome() == Outcome.PENDING || isLostCancellation) { pendingIds.add(operation.getOriginalTransactionId());
+pendingIds.add(operation.getDecision().getTransactionId());
       }
       if (operation.getOutcome() != Outcome.APPROVED) {
         continue;
@@ -90,7 +92,7 @@ public final class SettlementChecker {
           transaction);
     } else if (transaction.isLive()) {
       requireInvariant(
-          isUndetectable(transaction) || hasOpenException(transaction) || isInGap(transaction),
+          isUndetectable(transaction) || isRecentCompensation(transaction) || hasOpenException(transaction) || isUnknowable(transaction),
           "every stray is voided",
           transaction);
     }
@@ -122,18 +124,16 @@ public final class SettlementChecker {
             .mapToLong(ModelTransaction::getAmount)
             .sum();
     requireInvariant(refundedAmount <= stray.getAmount(), "a stray is refunded once", stray);
-    if (isInGap(stray)) {
-      // A restored ledger cannot know that the merchant was told of a failure.
-      return;
-    }
+    if (isUnknowable(stray)) { return; }
     requireInvariant(
         refundedAmount == stray.getAmount() || hasOpenException(stray),
         isRefund ? "no refund is paid unasked" : "only approvals settle",
         stray);
-    long startMs = stray.getSettledAtMs() - RECOVERY_TIME_MS;
+    // A close before the cutoff could have waited, so it gains no excuse by being early.
+long startMs = Math.min(stray.getSettledAtMs(), history.getDeadlineMs(stray.getSettledAtMs()) - RECOVERY_TIME_MS);
     // A wrong wall clock defeats a host's age limit, which leaves the refund as the defence (S4).
     requireInvariant(
-        stray.isPostdated()
+        stray.isPostdated() || isInGap(stray)
             || acquirer.hasFailedCallAbout(stray)
             || acquirer.hasFailedBatchCall(startMs, stray.getSettledAtMs())
             || history.isDisrupted(startMs, stray.getSettledAtMs()),
@@ -149,20 +149,26 @@ public final class SettlementChecker {
 
   private void checkOperation(Operation operation) {
     long originalId = operation.getOriginalTransactionId();
-    if (operation.getOutcome() == Outcome.PENDING
-        && (originalId == 0
-            || !hasOpenExceptionAboutPayment(acquirer.getTransaction(originalId)))) {
-      throw new InvariantViolation("every key gets an outcome", operation.toString());
+    // Such a refund is repeated for over a day, and the fault that stops it has not ended.
+boolean isStillFailing = operation.getKind() == OperationKind.REFUND && acquirer.isFailingRefundsOf(originalId);
+if (operation.getOutcome() == Outcome.PENDING && !isStillFailing && (originalId == 0
+            || !hasOpenExceptionAboutPayment(operation))) {
+      throw createViolation("every key gets an outcome", operation);
     }
     if (operation.getKind() == OperationKind.REFUND
         && !Set.of(Outcome.APPROVED, Outcome.PENDING).contains(operation.getOutcome())
         && !acquirer.hasRefusedRefundOf(originalId)
         && !history.isBeforeUpgrade(operation.getCreatedAtMs())) {
-      throw new InvariantViolation("an accepted refund is paid", operation.toString());
+      throw createViolation("an accepted refund is paid", operation);
     }
   }
 
-  private void expectSettlement(long transactionId, Operation operation) {
+  private InvariantViolation createViolation(String invariant, Operation operation) {
+ long originalId = operation.getOriginalTransactionId();
+ return new InvariantViolation(invariant, "%s reference=%d at %s%s".formatted(operation.getKind(), operation.getReference(), acquirer.getProfile(), originalId == 0 ? "" : acquirer.describeCalls(acquirer.getTransaction(originalId))));
+ }
+
+ private void expectSettlement(long transactionId, Operation operation) {
     if (settledAmountsById.put(transactionId, operation.getAmount()) != null) {
       throw new InvariantViolation("a transaction serves one key", operation.toString());
     }
@@ -199,7 +205,17 @@ public final class SettlementChecker {
         && (stray.isDelayed() || acquirer.getTransactions().stream().anyMatch(stray::isCopyOf));
   }
 
-  private boolean isInGap(ModelTransaction transaction) {
+  /** A restored ledger cannot know that a merchant was told of a failure, until an operator says so. */
+ private boolean isUnknowable(ModelTransaction stray) {
+ return isInGap(stray) && !history.isVoidedByOperator(stray);
+ }
+
+ /** The refund of a stray follows a close, and settles with the next. */
+ private boolean isRecentCompensation(ModelTransaction refund) {
+ return refund.getOriginalId() != 0 && !settledAmountsById.containsKey(refund.getOriginalId()) && !acquirer.hasClosedBatchAfter(refund.getReceivedAtMs());
+ }
+
+ private boolean isInGap(ModelTransaction transaction) {
     return history.overlapsGap(transaction.getReceivedAtMs(), transaction.getLastCallAtMs());
   }
 
@@ -211,8 +227,9 @@ public final class SettlementChecker {
     return acquirer.getTransactions().stream().filter(t -> t.getOriginalId() == charge.getId());
   }
 
-  private boolean hasOpenExceptionAboutPayment(ModelTransaction payment) {
-    return hasOpenException(payment) || findRefunds(payment).anyMatch(this::hasOpenException);
+  private boolean hasOpenExceptionAboutPayment(Operation operation) {
+ModelTransaction payment = acquirer.getTransaction(operation.getOriginalTransactionId());
+    return exceptions.stream().filter(exception -> !exception.getIsClosed()).map(exception -> exception.getTransaction().getReference()).anyMatch(reference -> reference == operation.getReference() || acquirer.isAboutPayment(reference, payment));
   }
 
   private boolean hasOpenException(ModelTransaction transaction) {
@@ -229,7 +246,7 @@ public final class SettlementChecker {
 
   private void requireInvariant(boolean condition, String invariant, ModelTransaction transaction) {
     if (!condition) {
-      throw new InvariantViolation(invariant, transaction + " at " + acquirer.getProfile());
+      throw new InvariantViolation(invariant, transaction + " at " + acquirer.getProfile() + acquirer.describeCalls(transaction));
     }
   }
 }

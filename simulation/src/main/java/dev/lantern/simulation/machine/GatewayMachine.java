@@ -1,5 +1,7 @@
 package dev.lantern.simulation.machine;
 
+import dev.lantern.replication.proto.NodeSettings;
+import java.util.function.Supplier;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.AcquirerPort;
 import dev.lantern.payments.acquirer.AcquirerRouter;
@@ -86,7 +88,8 @@ public final class GatewayMachine extends Machine {
     private final ShardClient shardClient;
     private final PaymentClient payments;
     private final GatewaySettlement settlement;
-    private long requestCount;
+    private final Supplier<NodeSettings> settings = createSettingsSource();
+private long requestCount;
 
     private Gateway(ReplicaNode.Loop control, ReplicaNode.Loop worker) {
       this.worker = worker;
@@ -118,7 +121,12 @@ public final class GatewayMachine extends Machine {
     }
 
     @Override
-    public void updateMode(GatewayMode mode) {}
+public NodeSettings getSettings() {
+return settings.get();
+}
+
+@Override
+public void updateMode(GatewayMode mode) {}
 
     @Override
     public List<String> getReachableAcquirers() {

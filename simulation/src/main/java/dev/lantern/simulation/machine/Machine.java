@@ -1,5 +1,8 @@
 package dev.lantern.simulation.machine;
 
+import dev.lantern.replication.proto.NodeSettings;
+import java.util.function.Supplier;
+import java.util.function.Function;
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Role;
@@ -25,6 +28,7 @@ public abstract class Machine {
   private final Topology.Node node;
   private @Nullable SimulatedProcess process;
   private boolean isDiskHung;
+private Function<Topology.Node, Supplier<NodeSettings>> settingsLoader = _ -> NodeSettings::getDefaultInstance;
   private MachineSpeed speed = MachineSpeed.UNLIMITED;
 
   protected Machine(SimulatedWorld world, Topology.Node node) {
@@ -96,7 +100,16 @@ public abstract class Machine {
   /** Damages the disk of a node that is not running. */
   public void damageDisk(DiskDamage damage) {}
 
-  protected final boolean isDiskHung() {
+  /** {@code loader} reads the configuration for each new process. By default it is not checked. */
+ public final void setSettingsLoader(Function<Topology.Node, Supplier<NodeSettings>> loader) {
+ settingsLoader = loader;
+ }
+
+ protected final Supplier<NodeSettings> createSettingsSource() {
+ return settingsLoader.apply(node);
+ }
+
+ protected final boolean isDiskHung() {
     return isDiskHung;
   }
 

@@ -1,0 +1,70 @@
+# Simulating days of settlement
+
+## The problem
+
+A million schedules passed on 0.1.0, and a review then found a dozen ways in which a failed sale
+settles or an approved one does not. The schedules could not have found them. They lasted 25 s, reached
+no scheduled cutoff, and ended every fault before they checked anything. Their acquirers refused
+nothing for good, and a cut took all of a gateway's links or none.
+
+## Reaching several cutoffs
+
+| Option | Verdict |
+| --- | --- |
+| Run whole days | A simulated second costs about 3 ms, mostly the witnesses' ticks, so a day takes over four minutes. |
+| A day length in the acquirer's profile | A test hook in the product, and 0.1.0 could not be run with it. |
+| A faster wall clock | The cutoff follows the monotonic clock between two readings of the acquirer's, so the two disagree. |
+| **Jump both clocks between cutoffs** | The product sees every machine suspended, which it must survive anyway. No product change. |
+
+The jump has a cost in realism: work that takes minutes of retries, such as a refund under permanent
+5xx, gets only a minute a day. The first version reported those as liveness failures. A schedule
+that still has a pending key now runs 15 more minutes, and counts cutoffs from the decision.
+
+The target was 0.3 core-seconds a schedule. It cost 0.56 with the code of 0.1.0 and costs 0.8 to 1.1
+today, on virtual machines with eight cores. In a profile, 41% is the witnesses' tick.
+
+## The invariants had to be stricter than the promise
+
+"Nothing that failed settles without an exception" holds on 0.1.0 under a backlog: the stray settles,
+and is then reported and refunded. So the checker also requires that no stray settles when nothing
+stood in the way of its void, and the link, backlog and rejection faults never end.
+
+That rule first excused any disruption in the 35 s before the settlement. A planted bug that skips
+reconciliation then went unnoticed, because it closed early, while the disruption was still recent. The
+window now ends at the cutoff.
+
+## On 0.1.0
+
+The simulator was built against commit 7dee7a3, with no change to the product. Each row turns on the
+named faults; time, target, call kinds and shares are random. A seed counts under its first violation.
+
+| Known fault | Faults on | Violation | Seeds |
+| --- | --- | --- | --- |
+| The designated gateway loses a link | `gateway_link` | An approval never settles; a failed sale settles with no exception; any | 134; 15; 346 of 500 |
+| A backlog of cancellations or captures delays voids | `outage,backlog` | A stray settles although nothing prevented its void. Both kinds of backlog occur among the seeds | 13 of 1,000 |
+| A capture that is always rejected | `permanent_rejections` | An approval never settles; a key has no outcome | 22; 23 of 500 |
+| A refused void | The same | A stray stays, with no exception | 35 of 500 |
+| A stuck item, then a close on command | `outage,permanent_rejections,manual_close` | The close does not end in 5 minutes. This limit was too short: it also catches an operation that waits 8 minutes for its void | 271 of 500 |
+| Strays' refunds end as `refund_failed` | `outage,triggered_outage,permanent_rejections` | A stray's refund fails although it was not refused. The seed has 5xx on refunds, not the reported 10 s outage | 1 of 1,500 |
+| A restore | `restore` | An approval is voided; is refunded; never settles; any | 154; 94; 20; 375 of 500 |
+| An acquirer is renamed or removed | `configuration_change` in 15% of the seeds | An approval is voided; never settles; is refunded | 62; 53; 6 of 2,000 |
+| A refund fails in an outage | `outage` | An accepted refund is not paid | 61 of 500 |
+| Not known before | `outage,permanent_rejections` | A stray is refunded twice, after the void of its first refund was refused | 2 of 500 |
+
+With the faults that each seed picks, 2,147 of 4,000 failed. With `outage` alone, the only violation
+is the refund's, so the other rows are not noise of the checker. Three known faults are out of reach
+or were not isolated: the ISO codes are in the connector, the scan of a new acquirer's first close is
+a matter of speed, and no failing seed was traced to a lost `settle` command.
+
+## On the fixes
+
+| Found | Cause |
+| --- | --- |
+| A captured payment is voided after a restore | The inquiry listed the partial capture's amount, which was taken for a partial approval |
+| A capture settles twice after a restore | Its new attempt was open while the lost batch's report was matched |
+| Every close gets a mismatch for ever | The lost history had uploaded more parts than the restored ledger has |
+| An accepted refund fails after eight 5xx | Voided attempts counted as refusals |
+| A deferred capture is never sent | A held refund stayed first in the queue |
+| No node serves after a rename is undone | The new name had been admitted as an acquirer in use |
+| A held approval is voided or refunded after a restore | It was open in the archive, and its inquiries were refused until a deadline |
+| With real processes: an adopted refund is exported under a reference that the acquirer never saw | The ledger posts it through an attempt that is never sent |
