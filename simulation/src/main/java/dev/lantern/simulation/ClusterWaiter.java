@@ -14,7 +14,10 @@ final class ClusterWaiter {
   private static final long REDUNDANCY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(90);
   private static final long RESOLUTION_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
-  private final SimulatedCluster cluster;
+  /** 128 inquiries at 20 a second. A refund from before the gap waits for the search. */
+private static final long GAP_SEARCH_NANOS_PER_SHARD = TimeUnit.MILLISECONDS.toNanos(6_400);
+
+private final SimulatedCluster cluster;
   private boolean hasAdoptedSurvivors;
 
   ClusterWaiter(SimulatedCluster cluster) {
@@ -38,9 +41,10 @@ final class ClusterWaiter {
     requireCondition("the hold is released", this::releaseHold);
   }
 
-  /** Throws unless {@code condition} holds within five minutes. */
+  /** Throws unless {@code condition} holds within five minutes, plus the search for a gap. */
   void requireCondition(String invariant, BooleanSupplier condition) {
-    requireWithin(invariant, condition, RESOLUTION_TIMEOUT_NANOS);
+    long searchNanos = hasAdoptedSurvivors ? GAP_SEARCH_NANOS_PER_SHARD * cluster.getTopology().getPaymentShardCount() : 0;
+requireWithin(invariant, condition, RESOLUTION_TIMEOUT_NANOS + searchNanos);
   }
 
   boolean waitUntil(BooleanSupplier condition, long timeoutNanos) {

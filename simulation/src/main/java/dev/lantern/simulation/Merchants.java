@@ -86,12 +86,17 @@ final class Merchants {
   /** Returns the outcome of each key that has one, and the operations that are still pending. */
   List<Operation> getLastAnswers() {
     return getAnswersAt(Long.MAX_VALUE);
- }
+  }
 
- /** As {@link #getLastAnswers}, but an operation that was decided after {@code timeMs} is pending. */
- List<Operation> getAnswersAt(long timeMs) {
- return requests.stream().map(request -> request.findAnswerAt(timeMs)).filter(Objects::nonNull).toList();
- }
+  /**
+   * As {@link #getLastAnswers}, but an operation that was decided after {@code timeMs} is pending.
+   */
+  List<Operation> getAnswersAt(long timeMs) {
+    return requests.stream()
+        .map(request -> request.findAnswerAt(timeMs))
+        .filter(Objects::nonNull)
+        .toList();
+  }
 
   private void submitPayments() {
     if (isStopped) {
@@ -178,17 +183,19 @@ final class Merchants {
     private boolean isAnswered;
     private boolean isAbandoned;
     private @Nullable Operation lastAnswer;
-private long decidedAtMs;
+    private long decidedAtMs;
 
     private Request(Operation operation) {
       this.operation = operation;
     }
 
     private @Nullable Operation findAnswerAt(long timeMs) {
- return lastAnswer != null && decidedAtMs > timeMs  ? lastAnswer.toBuilder().setOutcome(Outcome.PENDING).build() : lastAnswer;
- }
+      return lastAnswer != null && decidedAtMs > timeMs
+          ? lastAnswer.toBuilder().setOutcome(Outcome.PENDING).build()
+          : lastAnswer;
+    }
 
- private void submitBacklogFollowUp(OperationKind kind) {
+    private void submitBacklogFollowUp(OperationKind kind) {
       if (lastAnswer != null && lastAnswer.getOutcome() == Outcome.APPROVED && !isAbandoned) {
         submitRequest(
             Operation.newBuilder()
@@ -219,7 +226,7 @@ private long decidedAtMs;
     private void handleAnswer(SubmissionResult answer, boolean isNewOutcome) {
       if (answer instanceof SubmissionResult.Completed completed) {
         lastAnswer = completed.view().getOperation();
-decidedAtMs = isNewOutcome ? world.getWallClockMillis() : decidedAtMs;
+        decidedAtMs = isNewOutcome ? world.getWallClockMillis() : decidedAtMs;
       } else if (answer instanceof SubmissionResult.Pending pending && lastAnswer == null) {
         lastAnswer = pending.view().getOperation();
       }

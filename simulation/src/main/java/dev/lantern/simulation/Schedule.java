@@ -91,9 +91,10 @@ public final class Schedule {
     waiter.requireCondition("batches close", closer::isFinished);
     // No acquirer refuses anything for good and no cutoff passes, so no exception is an excuse.
     for (ModelAcquirer acquirer : cluster.getAcquirerLinks().getAcquirers()) {
-      SettlementChecker checker = new SettlementChecker(acquirer, merchants.getLastAnswers(), List.of(), history);
-checker.checkRecords();
-checker.checkOperations();
+      SettlementChecker checker =
+          new SettlementChecker(acquirer, merchants.getLastAnswers(), List.of(), history);
+      checker.checkRecords();
+      checker.checkOperations();
     }
     return Result.create(cluster, waiter);
   }

@@ -13,10 +13,10 @@ public enum SettlementFault {
   /** Calls about some transactions are refused until the end of the schedule. */
   PERMANENT_REJECTIONS(40),
   /** A terminal-capture acquirer leaves a line of a batch unsettled. */
-OMITTED_LINE(15),
-/** The operator adopts, voids and resubmits what the exceptions name. */
-OPERATOR_REMEDIES(60),
-/** One gateway of each site loses an acquirer or a store until the end of the schedule. */
+  OMITTED_LINE(15),
+  /** The operator adopts, voids and resubmits what the exceptions name. */
+  OPERATOR_REMEDIES(60),
+  /** One gateway of each site loses an acquirer or a store until the end of the schedule. */
   GATEWAY_LINK(25),
   /** More cancellations or captures arrive at once than the acquirer takes in a drain margin. */
   BACKLOG(10),

@@ -85,13 +85,14 @@ final class SettlementFaultInjector {
                   pickElement(List.of(0.05, 0.2)),
                   /* isPermanent= */ true));
       case OMITTED_LINE -> {
- if (acquirer.getProfile().settlement().captureKind() == CaptureKind.TERMINAL && !acquirer.getTransactions().isEmpty()) {
-   long id = pickElement(acquirer.getTransactions()).getId();
-   cluster.addTrace(acquirer.getProfile().name() + " will omit id=" + id);
-   acquirer.getOmittedIds().add(id);
- }
- }
- case GATEWAY_LINK -> cutGatewayLinks(acquirer);
+        if (acquirer.getProfile().settlement().captureKind() == CaptureKind.TERMINAL
+            && !acquirer.getTransactions().isEmpty()) {
+          long id = pickElement(acquirer.getTransactions()).getId();
+          cluster.addTrace(acquirer.getProfile().name() + " will omit id=" + id);
+          acquirer.getOmittedIds().add(id);
+        }
+      }
+      case GATEWAY_LINK -> cutGatewayLinks(acquirer);
       case BACKLOG -> {
         OperationKind kind = random.nextBoolean() ? OperationKind.CANCEL : OperationKind.CAPTURE;
         cluster.addTrace("Backlog of kind " + kind);

@@ -44,7 +44,7 @@ public final class SettlementSchedule {
   private static final long AFTER_CUTOFF_MS = 12_000;
   private static final long MAX_CLUSTER_FAULT_MS = 10_000;
   private static final long MAX_REVIEW_MS = 10_000;
-private static final long MAX_PENDING_NANOS = TimeUnit.MINUTES.toNanos(15);
+  private static final long MAX_PENDING_NANOS = TimeUnit.MINUTES.toNanos(15);
 
   private final SimulatedWorld world;
   private final RandomGenerator random;
@@ -58,11 +58,11 @@ private static final long MAX_PENDING_NANOS = TimeUnit.MINUTES.toNanos(15);
   private long cutoffMs;
   private @Nullable SimulatedArchive archive;
 
-  private SettlementSchedule(
-      long seed, Set<SettlementFault> chosenFaults, Consumer<String> trace) { world = new SimulatedWorld(seed);
+  private SettlementSchedule(long seed, Set<SettlementFault> chosenFaults, Consumer<String> trace) {
+    world = new SimulatedWorld(seed);
     random = world.getRandom();
     Set<SettlementFault> drawnFaults = drawFaults();
-faults = chosenFaults.isEmpty() ? drawnFaults : EnumSet.copyOf(chosenFaults);
+    faults = chosenFaults.isEmpty() ? drawnFaults : EnumSet.copyOf(chosenFaults);
     cutoffMs = getNowMs() + START_UP_MS + TRAFFIC_BEFORE_DRAIN_MS + DRAIN_MARGIN_MS;
     cluster =
         new SimulatedCluster(world, trace, drawProfiles(), SimulatedCluster.Purpose.SETTLEMENT);
@@ -73,10 +73,12 @@ faults = chosenFaults.isEmpty() ? drawnFaults : EnumSet.copyOf(chosenFaults);
   }
 
   /**
-   * Runs the schedule of {@code seed} with {@code chosenFaults}, or if that is empty with those that the seed picks. Throws if the product fails or breaks an invariant.
+   * Runs the schedule of {@code seed} with {@code chosenFaults}, or if that is empty with those
+   * that the seed picks. Throws if the product fails or breaks an invariant.
    */
   public static Schedule.Result runSchedule(
-      long seed, Set<SettlementFault> chosenFaults, Consumer<String> trace) { return new SettlementSchedule(seed, chosenFaults, trace).run();
+      long seed, Set<SettlementFault> chosenFaults, Consumer<String> trace) {
+    return new SettlementSchedule(seed, chosenFaults, trace).run();
   }
 
   private Schedule.Result run() {
@@ -89,37 +91,38 @@ faults = chosenFaults.isEmpty() ? drawnFaults : EnumSet.copyOf(chosenFaults);
       runFaultyDay(dayCount == 1);
     }
     resolveExceptions();
-if (faults.contains(MANUAL_CLOSE)) {
+    if (faults.contains(MANUAL_CLOSE)) {
       closeManually();
     }
     long firstCalmCutoffMs = cutoffMs;
-runCalmDay(/* hasTraffic= */ true);
+    runCalmDay(/* hasTraffic= */ true);
     if (!isSettled()) {
- runCalmDay(/* hasTraffic= */ false);
- createCheckers(merchants.getAnswersAt(firstCalmCutoffMs)).forEach(SettlementChecker::checkRecords);
- if (!isSettled()) {
- finishPendingOperations();
- }
- }
- return Schedule.Result.create(cluster, waiter);
- }
+      runCalmDay(/* hasTraffic= */ false);
+      createCheckers(merchants.getAnswersAt(firstCalmCutoffMs))
+          .forEach(SettlementChecker::checkRecords);
+      if (!isSettled()) {
+        finishPendingOperations();
+      }
+    }
+    return Schedule.Result.create(cluster, waiter);
+  }
 
- /** A capture or refund that keeps failing needs more attempts than fit into two short days. */
- private void finishPendingOperations() {
- waiter.waitUntil(merchants::isFinished, MAX_PENDING_NANOS);
- runCalmDay(/* hasTraffic= */ false);
- checkEverything();
- }
+  /** A capture or refund that keeps failing needs more attempts than fit into two short days. */
+  private void finishPendingOperations() {
+    waiter.waitUntil(merchants::isFinished, MAX_PENDING_NANOS);
+    runCalmDay(/* hasTraffic= */ false);
+    checkEverything();
+  }
 
- private boolean isSettled() {
- try {
- checkEverything();
- return true;
- } catch (InvariantViolation violation) {
- cluster.addTrace("Not yet: " + violation.getMessage().lines().findFirst().orElseThrow());
- return false;
- }
- }
+  private boolean isSettled() {
+    try {
+      checkEverything();
+      return true;
+    } catch (InvariantViolation violation) {
+      cluster.addTrace("Not yet: " + violation.getInvariant());
+      return false;
+    }
+  }
 
   private void runFaultyDay(boolean isLast) {
     startDay(TRAFFIC_BEFORE_DRAIN_MS, /* hasTraffic= */ true);
@@ -156,7 +159,7 @@ runCalmDay(/* hasTraffic= */ true);
   private void startDay(long timeBeforeDrainMs, boolean hasTraffic) {
     long drainMs = cutoffMs - DRAIN_MARGIN_MS;
     skipUntilMs(drainMs - timeBeforeDrainMs);
-history.addCutoff(cutoffMs);
+    history.addCutoff(cutoffMs);
     if (hasTraffic) {
       merchants.start();
       scheduleAtMs(drainMs + TRAFFIC_IN_DRAIN_MS, merchants::stop);
@@ -183,7 +186,7 @@ history.addCutoff(cutoffMs);
     BatchCloser closer = new BatchCloser(cluster);
     closer.startClose();
     // An operation whose inquiries are refused is voided only after eight minutes.
-waiter.requireWithin("a close on command ends", closer::isFinished, MAX_PENDING_NANOS);
+    waiter.requireWithin("a close on command ends", closer::isFinished, MAX_PENDING_NANOS);
   }
 
   private void injectClusterFaults() {
@@ -198,22 +201,24 @@ waiter.requireWithin("a close on command ends", closer::isFinished, MAX_PENDING_
   private void restoreCluster(SimulatedArchive source) {
     history.setGap(source.getOldestSyncMs(), getNowMs());
     merchants.abandonRequests(history);
-cluster.getAcquirerLinks().getAcquirers().forEach(ModelAcquirer::allowReplacedParts);
+    cluster.getAcquirerLinks().getAcquirers().forEach(ModelAcquirer::allowReplacedParts);
     runDisruption(() -> {
       source.restoreCluster();
       waiter.requireCondition("the restored cluster starts", cluster::isFullyRedundant);
       runUntilMs(getNowMs() + random.nextLong(MAX_REVIEW_MS));
-if (random.nextBoolean()) { resolveExceptions(); }
+      if (random.nextBoolean()) {
+        resolveExceptions();
+      }
     });
   }
 
   private void resolveExceptions() {
- if (faults.contains(SettlementFault.OPERATOR_REMEDIES)) {
- operator.resolveExceptions();
- }
- }
+    if (faults.contains(SettlementFault.OPERATOR_REMEDIES)) {
+      operator.resolveExceptions();
+    }
+  }
 
- private void runDisruption(Runnable disruption) {
+  private void runDisruption(Runnable disruption) {
     long startMs = getNowMs();
     disruption.run();
     waiter.restoreRedundancy();
@@ -228,9 +233,12 @@ if (random.nextBoolean()) { resolveExceptions(); }
 
   private List<SettlementChecker> createCheckers(List<Operation> answers) {
     operator.traceBatches();
-List<SettlementException> exceptions = operator.readExceptions();
-    exceptions.forEach(exception -> cluster.addTrace("Exception: " + exception.toString().replaceAll("\\s+", " ")));
-    return cluster.getAcquirerLinks().getAcquirers().stream().map(acquirer -> new SettlementChecker(acquirer, answers, exceptions, history)).toList();
+    List<SettlementException> exceptions = operator.readExceptions();
+    exceptions.forEach(exception ->
+        cluster.addTrace("Exception: " + exception.toString().replaceAll("\\s+", " ")));
+    return cluster.getAcquirerLinks().getAcquirers().stream()
+        .map(acquirer -> new SettlementChecker(acquirer, answers, exceptions, history))
+        .toList();
   }
 
   /** Most faults start before the drain, so that the product has the time to mask them. */
@@ -243,7 +251,7 @@ List<SettlementException> exceptions = operator.readExceptions();
   private Set<SettlementFault> drawFaults() {
     Set<SettlementFault> drawnFaults = EnumSet.noneOf(SettlementFault.class);
     for (SettlementFault fault : SettlementFault.values()) {
-      if (random.nextInt(100) < fault.getPercent() ) {
+      if (random.nextInt(100) < fault.getPercent()) {
         drawnFaults.add(fault);
       }
     }

@@ -1,12 +1,5 @@
 package dev.lantern.simulation;
 
-import dev.lantern.replication.proto.NodeSettings;
-import dev.lantern.replication.proto.AcquirerUsage;
-import dev.lantern.replication.cluster.LocalSettings;
-import java.util.function.Supplier;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.TreeMap;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Location;
@@ -17,8 +10,11 @@ import dev.lantern.payments.settlement.ShardSettlement;
 import dev.lantern.payments.shard.BulkReadQueue;
 import dev.lantern.payments.shard.PaymentShard;
 import dev.lantern.replication.cluster.Lease;
+import dev.lantern.replication.cluster.LocalSettings;
+import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.Member;
+import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.replication.proto.OperatorCommand;
 import dev.lantern.replication.proto.ShardConfiguration;
@@ -40,12 +36,16 @@ import dev.lantern.simulation.machine.ReplicaMachine;
 import dev.lantern.simulation.machine.WitnessMachine;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -72,7 +72,7 @@ final class SimulatedCluster {
   private final PaymentChecker paymentChecker = new PaymentChecker();
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Map<Integer, AcquirerUsage>> usageByStore = new HashMap<>();
-private List<AcquirerProfile> storeProfiles;
+  private List<AcquirerProfile> storeProfiles;
   private BiConsumer<GatewayMachine, AcquirerCall> callObserver = (_, _) -> {};
   private Consumer<Message> messageObserver = _ -> {};
 
@@ -137,9 +137,10 @@ private List<AcquirerProfile> storeProfiles;
           });
     }
     if (purpose == Purpose.SETTLEMENT) {
- machines.forEach(machine -> machine.setSettingsLoader(this::loadSettings));
- }
- machines.forEach(Machine::start); }
+      machines.forEach(machine -> machine.setSettingsLoader(this::loadSettings));
+    }
+    machines.forEach(Machine::start);
+  }
 
   SimulatedWorld getWorld() {
     return world;
@@ -265,24 +266,27 @@ private List<AcquirerProfile> storeProfiles;
   }
 
   private Supplier<NodeSettings> loadSettings(Topology.Node node) {
- NodeSettings settings = LocalSettings.describeNode(topology, storeProfiles).build();
- Map<Integer, AcquirerUsage> usageByShard = getUsage(node.name());
- usageByShard.clear();
- return () -> usageByShard.isEmpty() ? settings : settings.toBuilder().putAllUsageByShard(usageByShard).build();
- }
+    NodeSettings settings = LocalSettings.describeNode(topology, storeProfiles).build();
+    Map<Integer, AcquirerUsage> usageByShard = getUsage(node.name());
+    usageByShard.clear();
+    return () ->
+        usageByShard.isEmpty()
+            ? settings
+            : settings.toBuilder().putAllUsageByShard(usageByShard).build();
+  }
 
- private Map<Integer, AcquirerUsage> getUsage(String store) {
- return usageByStore.computeIfAbsent(store, _ -> new TreeMap<>());
- }
+  private Map<Integer, AcquirerUsage> getUsage(String store) {
+    return usageByStore.computeIfAbsent(store, _ -> new TreeMap<>());
+  }
 
- private Optional<WitnessNode> findWitnessLeader() {
+  private Optional<WitnessNode> findWitnessLeader() {
     return getMachines(WitnessMachine.class).stream()
         .flatMap(machine -> machine.findLeader().stream())
         .findFirst();
   }
 
   private StateMachine buildStateMachine(int shard, ReplicaNode.Loop loop, ShardStorage storage) {
-String node = loop.network().getLocalAddress().node();
+    String node = loop.network().getLocalAddress().node();
 
     StateMachine stateMachine =
         shard == Topology.SYSTEM_SHARD
@@ -299,8 +303,9 @@ String node = loop.network().getLocalAddress().node();
                     new BulkReadQueue(loop.scheduler()),
                     topology,
                     storeProfiles,
-                    ShardSettlement.createLoader(loop.scheduler(), storeProfiles), getUsage(node)));
-    
+                    ShardSettlement.createLoader(loop.scheduler(), storeProfiles),
+                    getUsage(node)));
+
     return new CheckedStateMachine(
         stateMachine,
         journalCheckers.get(shard),

@@ -1,40 +1,43 @@
 package dev.lantern.simulation;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
-import dev.lantern.payments.settlement.proto.BatchStatus;
-import dev.lantern.payments.settlement.proto.GetBatchStatus;
-import dev.lantern.payments.settlement.proto.ResolveException;
-import dev.lantern.payments.settlement.proto.ResolveException.Action;
-import dev.lantern.payments.settlement.proto.ExceptionResolution;
-import dev.lantern.simulation.acquirer.ModelAcquirer;
-import dev.lantern.simulation.acquirer.ModelTransaction;
+import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
-import dev.lantern.payments.acquirer.proto.TransactionKind;
-import java.util.Optional;
-import dev.lantern.simulation.check.FaultHistory;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.Message;
+import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.ExceptionPage;
+import dev.lantern.payments.settlement.proto.ExceptionResolution;
+import dev.lantern.payments.settlement.proto.GetBatchStatus;
 import dev.lantern.payments.settlement.proto.ListExceptions;
+import dev.lantern.payments.settlement.proto.ResolveException;
+import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.simulation.acquirer.ModelAcquirer;
+import dev.lantern.simulation.acquirer.ModelTransaction;
+import dev.lantern.simulation.check.FaultHistory;
 import dev.lantern.simulation.check.InvariantViolation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
-/** Reads and ends exceptions, as {@code lantern settlement} does. The operator learns the truth from the merchants and the acquirers. */
+/**
+ * Reads and ends exceptions, as {@code lantern settlement} does. The operator learns the truth from
+ * the merchants and the acquirers.
+ */
 final class SimulatedOperator {
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_ATTEMPT_COUNT = 60;
 
   private final SimulatedCluster cluster;
-private final FaultHistory history;
+  private final FaultHistory history;
 
   SimulatedOperator(SimulatedCluster cluster, FaultHistory history) {
-this.cluster = cluster;
-this.history = history;
+    this.cluster = cluster;
+    this.history = history;
   }
 
   /** Returns the open and closed exceptions. */
@@ -47,55 +50,103 @@ this.history = history;
   }
 
   void traceBatches() {
- for (AcquirerProfile profile : cluster.getAcquirerLinks().getProfiles()) {
- for (int shard = 1; shard <= cluster.getTopology().getPaymentShardCount(); shard++) {
- BatchStatus status = callShard(shard, GetBatchStatus.newBuilder().setAcquirer(profile.name()).build(), BatchStatus.getDefaultInstance());
- cluster.addTrace("Status: acquirer=%s shard=%d batch=%d stage=%s open=%d voids=%d".formatted(profile.name(), shard, status.getState().getBatchId(), status.getState().getStage(), status.getOpenCount(), status.getVoidCount()));
- }
- }
- }
+    for (AcquirerProfile profile : cluster.getAcquirerLinks().getProfiles()) {
+      for (int shard = 1; shard <= cluster.getTopology().getPaymentShardCount(); shard++) {
+        BatchStatus status =
+            callShard(
+                shard,
+                GetBatchStatus.newBuilder().setAcquirer(profile.name()).build(),
+                BatchStatus.getDefaultInstance());
+        cluster.addTrace(
+            "Status: acquirer=%s shard=%d batch=%d stage=%s open=%d voids=%d"
+                .formatted(
+                    profile.name(),
+                    shard,
+                    status.getState().getBatchId(),
+                    status.getState().getStage(),
+                    status.getOpenCount(),
+                    status.getVoidCount()));
+      }
+    }
+  }
 
- /** Ends each open exception that has a command. The second pass adopts refunds of adoptions. */
- void resolveExceptions() {
- for (int pass = 0; pass < 2; pass++) {
-   for (int shard = 1; shard <= cluster.getTopology().getPaymentShardCount(); shard++) {
-     for (SettlementException exception : readExceptions(shard)) {
-       if (!exception.getIsClosed()) {
-         resolveException(shard, exception);
-       }
-     }
-   }
- }
- }
+  /** Ends each open exception that has a command. The second pass adopts refunds of adoptions. */
+  void resolveExceptions() {
+    for (int pass = 0; pass < 2; pass++) {
+      for (int shard = 1; shard <= cluster.getTopology().getPaymentShardCount(); shard++) {
+        for (SettlementException exception : readExceptions(shard)) {
+          if (!exception.getIsClosed()) {
+            resolveException(shard, exception);
+          }
+        }
+      }
+    }
+  }
 
- private void resolveException(int shard, SettlementException exception) {
- ModelAcquirer acquirer = cluster.getAcquirerLinks().getAcquirer(exception.getKey().getAcquirer());
- long id = exception.getTransaction().getTransactionId();
- Optional<ResolveException.Builder> decision = id == 0 ? Optional.empty() : decideAction(exception, acquirer, acquirer.getTransaction(id));
- decision.ifPresent(request -> {
-   ExceptionResolution resolution = callShard(shard, request.setKey(exception.getKey()).build(), ExceptionResolution.getDefaultInstance());
-   cluster.addTrace("%s %s %s id=%d %s".formatted(request.getAction(), exception.getKey().getKind(), exception.getKey().getAcquirer(), id, resolution.getRefusal()));
-   if (resolution.getRefusal().isEmpty() && request.getAction() == Action.VOID) {
-     history.addVoidByOperator(acquirer.getTransaction(id));
-   }
- });
- }
+  private void resolveException(int shard, SettlementException exception) {
+    ModelAcquirer acquirer =
+        cluster.getAcquirerLinks().getAcquirer(exception.getKey().getAcquirer());
+    long id = exception.getTransaction().getTransactionId();
+    Optional<ResolveException.Builder> decision =
+        id == 0 ? Optional.empty() : decideAction(exception, acquirer, acquirer.getTransaction(id));
+    decision.ifPresent(request -> {
+      ExceptionResolution resolution =
+          callShard(
+              shard,
+              request.setKey(exception.getKey()).build(),
+              ExceptionResolution.getDefaultInstance());
+      cluster.addTrace(
+          "%s %s %s id=%d %s"
+              .formatted(
+                  request.getAction(),
+                  exception.getKey().getKind(),
+                  exception.getKey().getAcquirer(),
+                  id,
+                  resolution.getRefusal()));
+      if (resolution.getRefusal().isEmpty() && request.getAction() == Action.VOID) {
+        history.addVoidByOperator(acquirer.getTransaction(id));
+      }
+    });
+  }
 
- private Optional<ResolveException.Builder> decideAction(SettlementException exception, ModelAcquirer acquirer, ModelTransaction transaction) {
- ResolveException.Builder request = ResolveException.newBuilder();
- return switch (exception.getKey().getKind()) {
-   case UNRECORDED_TRANSACTION -> Optional.of(findApproval(acquirer, transaction).map(approval -> request.setAction(Action.ADOPT).setMerchant(approval.getMerchant()).setPaymentReference(approval.getKind() == OperationKind.REFUND ? approval.getPaymentReference() : 0)).orElseGet(() -> request.setAction(Action.VOID)));
-   case MISSING_FROM_REPORT -> acquirer.getOmittedIds().remove(transaction.getId()) ? Optional.of(request.setAction(Action.RESUBMIT)) : Optional.empty();
-   case CAPTURE_UNRESOLVED -> transaction.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE ? Optional.of(request.setAction(Action.MARK_APPROVED)) : Optional.empty();
-   default -> Optional.empty();
- };
- }
+  private Optional<ResolveException.Builder> decideAction(
+      SettlementException exception, ModelAcquirer acquirer, ModelTransaction transaction) {
+    ResolveException.Builder request = ResolveException.newBuilder();
+    return switch (exception.getKey().getKind()) {
+      case UNRECORDED_TRANSACTION ->
+          Optional.of(
+              findApproval(acquirer, transaction)
+                  .map(approval ->
+                      request
+                          .setAction(Action.ADOPT)
+                          .setMerchant(approval.getMerchant())
+                          .setPaymentReference(
+                              approval.getKind() == OperationKind.REFUND
+                                  ? approval.getPaymentReference()
+                                  : 0))
+                  .orElseGet(() -> request.setAction(Action.VOID)));
+      case MISSING_FROM_REPORT ->
+          acquirer.getOmittedIds().remove(transaction.getId())
+              ? Optional.of(request.setAction(Action.RESUBMIT))
+              : Optional.empty();
+      case CAPTURE_UNRESOLVED ->
+          transaction.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
+              ? Optional.of(request.setAction(Action.MARK_APPROVED))
+              : Optional.empty();
+      default -> Optional.empty();
+    };
+  }
 
- private Optional<Operation> findApproval(ModelAcquirer acquirer, ModelTransaction transaction) {
- return cluster.getPaymentChecker().getFinalOperations().stream().filter(operation -> operation.getOutcome() == Outcome.APPROVED && acquirer.hasName(operation.getAcquirer()) && operation.getDecision().getTransactionId() == transaction.getId()).findFirst();
- }
+  private Optional<Operation> findApproval(ModelAcquirer acquirer, ModelTransaction transaction) {
+    return cluster.getPaymentChecker().getFinalOperations().stream()
+        .filter(operation ->
+            operation.getOutcome() == Outcome.APPROVED
+                && acquirer.hasName(operation.getAcquirer())
+                && operation.getDecision().getTransactionId() == transaction.getId())
+        .findFirst();
+  }
 
- private List<SettlementException> readExceptions(int shard) {
+  private List<SettlementException> readExceptions(int shard) {
     List<SettlementException> exceptions = new ArrayList<>();
     ByteString cursor = ByteString.EMPTY;
     do {

@@ -90,12 +90,12 @@ public final class Simulator {
   }
 
   /** Runs one schedule of {@code kind}, for a caller in another class loader. */
- public static void runSchedule(String kind, long seed) {
- findRunner(kind).runSchedule(seed, _ -> {});
- }
+  public static void runSchedule(String kind, long seed) {
+    findRunner(kind).runSchedule(seed, _ -> {});
+  }
 
- /**
-  * Returns the runner of {@code kind}; any other word lists the faults of a settlement schedule.
+  /**
+   * Returns the runner of {@code kind}; any other word lists the faults of a settlement schedule.
    */
   static ScheduleRunner findRunner(String kind) {
     return switch (kind) {

@@ -43,7 +43,9 @@ import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.simulation.acquirer.CallFault;
+import dev.lantern.simulation.acquirer.ModelAcquirer;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
+import dev.lantern.simulation.acquirer.ModelTransaction;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -307,6 +309,96 @@ class LostHistoryTest {
     assertThat(findOpenExceptions(fixture))
         .extracting(exception -> exception.getKey().getKind())
         .containsOnly(ExceptionKind.UNEXPECTED_IN_REPORT);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"A", "B", "E"})
+  void leavesTheVoidOfAPaymentThatWasOpenAtTheGapToAnOperator(AcquirerContract contract) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1);
+    Runnable acceptInquiries = rejectCalls(fixture, AcquirerCall.KindCase.INQUIRE);
+    fixture.acquirer.setMode(ModelAcquirer.Mode.DROP_RESPONSES);
+    fixture.startPayments(10);
+    setHold(fixture);
+    releaseHold(fixture);
+    fixture.acquirer.setMode(ModelAcquirer.Mode.NORMAL);
+
+    fixture.waitUntilResolved(Duration.ofMinutes(9));
+    acceptInquiries.run();
+    fixture.runFor(Duration.ofMinutes(1));
+
+    assertThat(fixture.getSentCalls(REVERSE)).isEmpty();
+    List<SettlementException> withheldVoids =
+        findOpenExceptions(fixture).stream()
+            .filter(item -> item.getKey().getKind() == ExceptionKind.VOID_WITHHELD)
+            .toList();
+    assertThat(withheldVoids).hasSize(10);
+    for (SettlementException item : withheldVoids) {
+      assertThat(
+              resolveException(fixture, item, ResolveException.newBuilder().setAction(Action.VOID)))
+          .isEmpty();
+    }
+    fixture.runFor(Duration.ofSeconds(10));
+    assertThat(fixture.acquirer.getTransactions()).noneMatch(ModelTransaction::isLive);
+  }
+
+  @Test
+  void reportsAFailingRefundAndPaysItDespiteThatException() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    fixture.startPayments(3);
+    fixture.runFor(Duration.ofSeconds(3));
+    Operation sale = findApprovals(fixture, OperationKind.SALE).getFirst();
+    Runnable healLinks = fixture.cluster.getAcquirerLinks().addCut(_ -> true, false);
+    fixture.submitOperation(
+        Operation.newBuilder()
+            .setKind(OperationKind.REFUND)
+            .setPaymentReference(sale.getReference()));
+    fixture.runFor(Duration.ofMillis(300));
+    healLinks.run();
+    // Each attempt is then lost in the same way.
+    fixture.setCallListener(call -> {
+      if (call.hasRefund()) {
+        fixture.world.schedule(1, fixture.cluster.getAcquirerLinks().addCut(_ -> true, false));
+      }
+    });
+    searchGap(fixture);
+    releaseHold(fixture);
+
+    fixture.waitUntil(
+        "an exception is raised",
+        () -> !findOpenExceptions(fixture).isEmpty(),
+        Duration.ofMinutes(5));
+    assertThat(findOpenExceptions(fixture).getFirst().getKey().getKind())
+        .isEqualTo(ExceptionKind.REFUND_UNRESOLVED);
+    fixture.setCallListener(_ -> {});
+    fixture.runFor(Duration.ofMinutes(2));
+
+    assertThat(findRefundedIds(fixture)).containsExactly(sale.getDecision().getTransactionId());
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+  }
+
+  @Test
+  void reportsARejectedCaptureThatWasQueuedBeforeTheGap() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    Operation authorization = fixture.createAuthorizations(3).getFirst();
+    rejectCalls(fixture, AcquirerCall.KindCase.CAPTURE);
+    fixture.submitOperation(
+        Operation.newBuilder()
+            .setKind(OperationKind.CAPTURE)
+            .setPaymentReference(authorization.getReference()));
+    fixture.runFor(Duration.ofSeconds(1));
+    searchGap(fixture);
+    releaseHold(fixture);
+
+    fixture.runFor(Duration.ofMinutes(4));
+
+    assertThat(findOpenExceptions(fixture))
+        .extracting(item -> item.getKey().getKind())
+        .containsExactly(ExceptionKind.CAPTURE_UNRESOLVED);
+  }
+
+  private static Runnable rejectCalls(SettlementFixture fixture, AcquirerCall.KindCase kind) {
+    return fixture.acquirer.addCallFault(
+        new CallFault(CallFault.Effect.REJECTION, Set.of(kind), 1, /* isPermanent= */ true));
   }
 
   private static void assertBalanceIsSettled(SettlementFixture fixture) {

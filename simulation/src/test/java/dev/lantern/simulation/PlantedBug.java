@@ -67,15 +67,43 @@ enum PlantedBug {
           });
           """)),
 
-  KEEP_THE_DUTY_AT_A_CUT_GATEWAY("gateway_link", "every approval settles", new Edit("payments.resolution.AcquirerDuty", "candidates.remove(exclusion.getGateway());", "")),
+  KEEP_THE_DUTY_AT_A_CUT_GATEWAY(
+      "gateway_link",
+      "every approval settles",
+      new Edit(
+          "payments.resolution.AcquirerDuty", "candidates.remove(exclusion.getGateway());", "")),
 
-  HIDE_A_REFUSED_VOID("permanent_rejections,outage", "every stray is voided", new Edit("payments.settlement.StuckItems", "if (findVoid(createKey(entry)).isPresent()) {", "if (false) {")),
+  HIDE_A_REFUSED_VOID(
+      "permanent_rejections,outage",
+      "every stray is voided",
+      new Edit(
+          "payments.settlement.StuckItems",
+          "if (findVoid(createKey(entry)).isPresent()) {",
+          "if (false) {")),
 
-  FAIL_AN_UNSENT_REFUND("outage", "an accepted refund is paid", new Edit("payments.shard.AttemptOutcomes", ": outcome == Outcome.APPROVED ||", ": outcome == Outcome.NOT_SENT || outcome == Outcome.APPROVED ||")),
+  FAIL_AN_UNSENT_REFUND(
+      "outage",
+      "an accepted refund is paid",
+      new Edit(
+          "payments.shard.AttemptOutcomes",
+          ": outcome == Outcome.APPROVED ||",
+          ": outcome == Outcome.NOT_SENT || outcome == Outcome.APPROVED ||")),
 
-  SKIP_RECONCILIATION("outage", "a stray is voided before the cutoff", new Edit("payments.settlement.BatchSubmission", "if (isListClean || !isUploaded) {", "isListClean = true; if (isListClean) {")),
+  SKIP_RECONCILIATION(
+      "outage",
+      "a stray is voided before the cutoff",
+      new Edit(
+          "payments.settlement.BatchSubmission",
+          "this.isListClean = !schedule.hasList();",
+          "this.isListClean = true;")),
 
-  VOID_THE_GAP_AUTOMATICALLY("restore", "no approval is voided", new Edit("payments.settlement.AutomaticRemedies", "settlement.reserveReference(acquirer, line.getReference());", "settlement.reserveReference(acquirer, line.getReference()); settlement.voidUnrecordedTransaction(acquirer, line);"));
+  VOID_THE_GAP_AUTOMATICALLY(
+      "restore",
+      "no approval is voided",
+      new Edit(
+          "payments.settlement.AutomaticRemedies",
+          "settlement.reserveReference(acquirer, line.getReference());",
+          "settlement.reserveReference(acquirer, line.getReference()); settlement.voidUnrecordedTransaction(acquirer, line);"));
 
   /**
    * Replaces the only occurrence of {@code original} in the class {@code dev.lantern.className}.
@@ -83,27 +111,27 @@ enum PlantedBug {
   record Edit(String className, String original, String replacement) {}
 
   private final String scheduleKind;
-private final String expectedFailurePattern;
+  private final String expectedFailurePattern;
 
   @SuppressWarnings("ImmutableEnumChecker")
   private final List<Edit> edits;
 
   PlantedBug(String expectedFailurePattern, Edit... edits) {
- this("replication", expectedFailurePattern, edits);
- }
+    this("replication", expectedFailurePattern, edits);
+  }
 
- /** {@code scheduleKind} is the third argument of {@code bin/simulate}. */
- PlantedBug(String scheduleKind, String expectedFailurePattern, Edit... edits) {
- this.scheduleKind = scheduleKind;
+  /** {@code scheduleKind} is the third argument of {@code bin/simulate}. */
+  PlantedBug(String scheduleKind, String expectedFailurePattern, Edit... edits) {
+    this.scheduleKind = scheduleKind;
     this.expectedFailurePattern = expectedFailurePattern;
     this.edits = List.of(edits);
   }
 
   String getScheduleKind() {
-return scheduleKind;
-}
+    return scheduleKind;
+  }
 
-String getExpectedFailurePattern() {
+  String getExpectedFailurePattern() {
     return expectedFailurePattern;
   }
 

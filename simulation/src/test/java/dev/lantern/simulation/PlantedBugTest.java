@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import javax.tools.ToolProvider;
@@ -41,7 +40,8 @@ class PlantedBugTest {
     try (URLClassLoader loader = createClassLoader()) {
       Method runSchedule =
           loader
-              .loadClass(Simulator.class.getName()).getMethod("runSchedule", String.class, long.class);
+              .loadClass(Simulator.class.getName())
+              .getMethod("runSchedule", String.class, long.class);
       // findAny would let each thread continue until it finds a failure of its own.
       Queue<String> failures = new ConcurrentLinkedQueue<>();
       LongStream.range(0, MAX_SCHEDULE_COUNT)

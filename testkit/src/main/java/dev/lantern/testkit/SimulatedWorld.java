@@ -56,11 +56,11 @@ public final class SimulatedWorld {
   }
 
   /** Returns the seconds from the start of a simulation until the true Unix time {@code timeMs}. */
- public static double toElapsedSeconds(long timeMs) {
- return (timeMs - WALL_CLOCK_ORIGIN_MILLIS) / 1e3;
- }
+  public static double toElapsedSeconds(long timeMs) {
+    return (timeMs - WALL_CLOCK_ORIGIN_MILLIS) / 1e3;
+  }
 
- public RandomGenerator getRandom() {
+  public RandomGenerator getRandom() {
     return random;
   }
 

@@ -111,7 +111,7 @@ public final class Resolver {
     long nowNanos = getNowNanos();
     for (Resolution resolution : resolutions.values()) {
       if (!resolution.isObsolete() && !resolution.isCapture() && resolution.isOverdue(nowNanos)) {
-        resolution.proposeVoid();
+        resolution.proposeVoid(/* isUnproven= */ true);
       }
     }
   }
@@ -279,11 +279,19 @@ public final class Resolver {
     }
 
     private void proposeVoid() {
+      proposeVoid(/* isUnproven= */ false);
+    }
+
+    private void proposeVoid(boolean isUnproven) {
       isProposed = true;
       logProposal("voided");
       context
           .proposer()
-          .accept(ResolutionCommand.newBuilder().setVoidReference(intent.getReference()).build());
+          .accept(
+              ResolutionCommand.newBuilder()
+                  .setVoidReference(intent.getReference())
+                  .setIsUnproven(isUnproven)
+                  .build());
     }
 
     /** Another decision may commit first (P2), so only the ledger is authoritative. */

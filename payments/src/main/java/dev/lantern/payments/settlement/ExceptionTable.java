@@ -3,6 +3,7 @@ package dev.lantern.payments.settlement;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ExceptionPage;
 import dev.lantern.payments.settlement.proto.ListExceptions;
 import dev.lantern.payments.settlement.proto.ListPendingRefunds;
@@ -19,8 +20,11 @@ final class ExceptionTable {
 
   private final ShardState shard;
   private final Map<String, Long> openCounts;
+  private final Map<String, Long> openLostRefundCounts;
 
-  ExceptionTable(ShardState shard, Map<String, Long> openCounts) {
+  ExceptionTable(
+      ShardState shard, Map<String, Long> openCounts, Map<String, Long> openLostRefundCounts) {
+    this.openLostRefundCounts = new TreeMap<>(openLostRefundCounts);
     this.shard = shard;
     this.openCounts = new TreeMap<>(openCounts);
   }
@@ -28,6 +32,11 @@ final class ExceptionTable {
   /** Returns the number of open exceptions for each acquirer. */
   Map<String, Long> getOpenCounts() {
     return openCounts;
+  }
+
+  /** Returns, by acquirer, how many refunds of a lost history await an operator. */
+  Map<String, Long> getOpenLostRefundCounts() {
+    return openLostRefundCounts;
   }
 
   /** Creates {@code exception} or, if it exists and has no remedy yet, adopts its remedy. */
@@ -121,8 +130,12 @@ final class ExceptionTable {
     ExceptionKey key = exception.getKey();
     SettlementException previous = findException(key);
     boolean wasOpen = previous != null && !previous.getIsClosed();
-    openCounts.merge(
-        key.getAcquirer(), (exception.getIsClosed() ? 0L : 1L) - (wasOpen ? 1 : 0), Long::sum);
+    long change = (exception.getIsClosed() ? 0L : 1L) - (wasOpen ? 1 : 0);
+    openCounts.merge(key.getAcquirer(), change, Long::sum);
+    if (key.getKind() == ExceptionKind.UNRECORDED_TRANSACTION
+        && Transactions.isRefund(exception.getTransaction())) {
+      openLostRefundCounts.merge(key.getAcquirer(), change, Long::sum);
+    }
     byte[] value = exception.toByteArray();
     shard.getStorage().putEntry(SettlementKeys.createExceptionKey(key), value);
     if (isRefundPending(exception)) {

@@ -54,7 +54,9 @@ public final class OperatorRemedies {
     if (kind == ExceptionKind.VOID_REFUSED || kind == ExceptionKind.CAPTURE_UNRESOLVED) {
       return List.of(Action.MARK_APPROVED, Action.MARK_FAILED);
     }
-    if (remedy == Remedy.REFUND_FAILED || remedy == Remedy.REFUND_WITHHELD) {
+    if (kind == ExceptionKind.VOID_WITHHELD
+        || remedy == Remedy.REFUND_FAILED
+        || remedy == Remedy.REFUND_WITHHELD) {
       return List.of(Action.VOID);
     }
     if (kind != ExceptionKind.UNRECORDED_TRANSACTION
@@ -144,6 +146,12 @@ public final class OperatorRemedies {
   }
 
   private String voidTransaction(SettlementException exception) {
+    if (exception.getKey().getKind() == ExceptionKind.VOID_WITHHELD) {
+      settlement.voidByReference(
+          Objects.requireNonNull(shard.findOperation(exception.getKey().getSubject())));
+      exceptions.closeException(exception.getKey(), Remedy.VOIDED);
+      return NO_REFUSAL;
+    }
     String acquirer = exception.getKey().getAcquirer();
     AcquirerTransaction line = exception.getTransaction();
     Verdict verdict = settlement.checkTransaction(acquirer, line, true);
@@ -210,6 +218,10 @@ public final class OperatorRemedies {
       if (!settlement.isOwnReference(reference)
           || References.getSequence(reference) > shard.getNextSequence() + MAX_SEQUENCE_LEAD) {
         return "this cluster cannot have issued its reference";
+      }
+      Operation existing = shard.findOperation(reference);
+      if (existing != null && existing.getKind() != OperationKind.TOMBSTONE) {
+        return "the ledger has failed the payment with its reference";
       }
       Operation.Builder request =
           Operation.newBuilder()

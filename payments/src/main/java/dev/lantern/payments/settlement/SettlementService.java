@@ -198,7 +198,7 @@ final class SettlementService implements SettlementLeader {
 
   /**
    * A lost history may have sent a refund that was queued before a gap, under a reference of its
-   * own. The refund waits until an operator has dealt with what the gap holds.
+   * own. The refund waits until an operator has dealt with the refunds in the gap.
    */
   private boolean mayRepeatLostRefund(Operation request) {
     String acquirer = request.getAcquirer();
@@ -206,7 +206,7 @@ final class SettlementService implements SettlementLeader {
         && Attempts.hasParent(request)
         && state.precedesGap(request.getParentReference())
         && (state.hasUnsearchedGap(acquirer)
-            || state.getExceptions().getOpenCounts().getOrDefault(acquirer, 0L) > 0);
+            || state.getExceptions().getOpenLostRefundCounts().getOrDefault(acquirer, 0L) > 0);
   }
 
   private void proposeResolution(ResolutionCommand command) {

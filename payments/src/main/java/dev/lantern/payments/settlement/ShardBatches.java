@@ -7,7 +7,6 @@ import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
-import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.resolution.VoidQueue;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchPage;
@@ -157,7 +156,7 @@ final class ShardBatches {
         .toList();
   }
 
-  void applyCommand(BatchCommand command, Consumer<Operation> onCaptureMoved) {
+  void applyCommand(BatchCommand command, Consumer<Operation> voider) {
     if (command.hasRequestClose()) {
       state.setRequestedBatchId(Math.max(state.getRequestedBatchId(), command.getBatchId()));
       return;
@@ -176,12 +175,7 @@ final class ShardBatches {
     } else if (command.hasDrain() && stage == BatchStage.OPEN) {
       startDrain(command.getDrain());
     } else if (command.hasVoidOpenOperations() && stage == BatchStage.DRAINING) {
-      for (Operation intent : findOpenIntents()) {
-        if (shard.voidOperation(intent.getReference())
-            && intent.getKind() == OperationKind.CAPTURE) {
-          onCaptureMoved.accept(intent);
-        }
-      }
+      findOpenIntents().forEach(voider);
     } else if (command.hasMarkSubmitted() && stage == BatchStage.DRAINING) {
       state.setStage(BatchStage.SUBMITTED);
     } else if (command.hasSettle() && stage == BatchStage.SUBMITTED) {

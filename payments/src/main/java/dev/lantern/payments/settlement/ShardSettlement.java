@@ -7,6 +7,7 @@ import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
@@ -50,6 +51,7 @@ public final class ShardSettlement implements SettlementState {
   private final IntentTimes intentTimes;
   private final List<Long> gapSequences;
   private final StuckItems stuckItems;
+  private final WithheldVoids withheldVoids;
   private final AutomaticRemedies automaticRemedies;
   private final OperatorRemedies operatorRemedies;
 
@@ -59,10 +61,13 @@ public final class ShardSettlement implements SettlementState {
     this.profiles = profiles;
     this.shard = shard;
     this.voids = new VoidQueue(shard, image.getVoidsList());
-    this.exceptions = new ExceptionTable(shard, image.getOpenExceptionCountsMap());
+    this.exceptions =
+        new ExceptionTable(
+            shard, image.getOpenExceptionCountsMap(), image.getOpenLostRefundCountsMap());
     this.intentTimes = new IntentTimes(scheduler);
     this.gapSequences = new ArrayList<>(image.getGapSequencesList());
     this.stuckItems = new StuckItems(shard, voids, exceptions);
+    this.withheldVoids = new WithheldVoids(this, exceptions);
     this.automaticRemedies = new AutomaticRemedies(this, exceptions);
     this.operatorRemedies = new OperatorRemedies(this, shard, exceptions);
     for (BatchState state : image.getBatchesList()) {
@@ -88,6 +93,7 @@ public final class ShardSettlement implements SettlementState {
         SettlementImage.newBuilder()
             .addAllVoids(voids.getEntries())
             .addAllGapSequences(gapSequences)
+            .putAllOpenLostRefundCounts(exceptions.getOpenLostRefundCounts())
             .putAllOpenExceptionCounts(exceptions.getOpenCounts());
     batchesByAcquirer.values().forEach(batches -> image.addBatches(batches.captureState()));
     return image.build();
@@ -101,7 +107,7 @@ public final class ShardSettlement implements SettlementState {
       case RESOLUTION -> applyResolution(command.getResolution());
       case BATCH ->
           openBatches(command.getBatch().getAcquirer())
-              .applyCommand(command.getBatch(), stuckItems::recordMovedCapture);
+              .applyCommand(command.getBatch(), this::voidWithoutProof);
       case VOID_STRAYS -> voidStrays(command.getVoidStrays());
       case RECORD_EXCEPTION -> exceptions.recordException(command.getRecordException());
       case CLOSE_EXCEPTION ->
@@ -128,7 +134,11 @@ public final class ShardSettlement implements SettlementState {
       recordIntent(operation);
     }
     if (kind == OperationKind.CAPTURE && operation.getOutcome() != Outcome.NOT_SENT) {
-      stuckItems.recordCaptureDecision(operation);
+      stuckItems.recordCaptureDecision(
+          operation, precedesGap(Attempts.getAcquirerReference(operation)));
+    }
+    if (kind == OperationKind.REFUND) {
+      stuckItems.recordRefundDecision(operation);
     }
     if (kind == OperationKind.CANCEL) {
       voids.addEntry(
@@ -137,11 +147,8 @@ public final class ShardSettlement implements SettlementState {
               .setTransactionId(operation.getOriginalTransactionId())
               .setKind(TransactionKind.TRANSACTION_KIND_AUTHORIZATION)
               .build());
-    } else if (operation.getOutcome() == Outcome.VOIDED) {
-      voids.addEntry(
-          createVoidEntry(operation.getAcquirer(), operation.getReference())
-              .setKind(Transactions.getKind(kind))
-              .build());
+    } else if (operation.getOutcome() == Outcome.VOIDED && !withheldVoids.isWithheld(operation)) {
+      voidByReference(operation);
     } else if (operation.getOutcome() == Outcome.APPROVED && Operations.isSettleable(kind)) {
       openBatches(operation.getAcquirer()).recordApproval(operation);
     }
@@ -150,7 +157,9 @@ public final class ShardSettlement implements SettlementState {
   @Override
   public void recordStrayApproval(Operation operation, long transactionId) {
     // A capture's transaction is its authorization, which the ledger holds.
-    if (operation.getKind() != OperationKind.CAPTURE && transactionId != 0) {
+    if (operation.getKind() != OperationKind.CAPTURE
+        && transactionId != 0
+        && !withheldVoids.isWithheld(operation)) {
       AcquirerTransaction stray =
           Transactions.toTransaction(operation).toBuilder().setTransactionId(transactionId).build();
       voidStray(createVoidEntry(operation.getAcquirer(), operation.getReference()), stray);
@@ -259,7 +268,9 @@ public final class ShardSettlement implements SettlementState {
       String acquirer, AcquirerTransaction transaction, boolean isFormatCurrent) {
     long reference = transaction.getReference();
     Operation operation = isOwnReference(reference) ? shard.findOperation(reference) : null;
-    if (operation == null || operation.getKind() == OperationKind.TOMBSTONE) {
+    if (operation == null
+        || operation.getKind() == OperationKind.TOMBSTONE
+        || withheldVoids.isWithheld(operation)) {
       return Verdict.UNKNOWN_REFERENCE;
     }
     if (isFormatCurrent && !operation.getAcquirer().equals(acquirer)) {
@@ -333,10 +344,29 @@ public final class ShardSettlement implements SettlementState {
 
   private void applyResolution(ResolutionCommand command) {
     if (command.hasVoidReference()) {
+      Operation intent = shard.findOperation(command.getVoidReference());
+      if (intent != null && command.getIsUnproven()) {
+        withheldVoids.recordUnprovenVoid(intent);
+      }
       shard.voidOperation(command.getVoidReference());
       return;
     }
     applyVoidResult(command.getVoidResult());
+  }
+
+  private void voidWithoutProof(Operation intent) {
+    withheldVoids.recordUnprovenVoid(intent);
+    if (shard.voidOperation(intent.getReference()) && intent.getKind() == OperationKind.CAPTURE) {
+      stuckItems.recordMovedCapture(intent);
+    }
+  }
+
+  /** Queues a void of every transaction under the reference of the voided {@code operation}. */
+  void voidByReference(Operation operation) {
+    voids.addEntry(
+        createVoidEntry(operation.getAcquirer(), operation.getReference())
+            .setKind(Transactions.getKind(operation.getKind()))
+            .build());
   }
 
   void applyVoidResult(VoidResult result) {

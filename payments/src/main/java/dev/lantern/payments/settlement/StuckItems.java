@@ -4,6 +4,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.resolution.VoidQueue;
 import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.resolution.proto.VoidResult;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * an operator state their result (S6). These exist only in the current cluster format.
  */
 record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) {
+  private static final int VOIDED_REFUND_COUNT_TO_REPORT = 5;
+
   /** Observes {@code result} after the void queue has applied it. */
   void recordVoidResult(VoidResult result) {
     VoidEntry entry = result.getEntry();
@@ -59,10 +62,34 @@ record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) 
     }
   }
 
-  /** Observes the acquirer's decision of a capture. */
-  void recordCaptureDecision(Operation attempt) {
-    if (Attempts.hasParent(attempt)) {
+  /**
+   * Observes the acquirer's decision or rejection of a capture.
+   *
+   * @param precedesGap a lost history may have captured the payment, which a rejection conceals
+   */
+  void recordCaptureDecision(Operation attempt, boolean precedesGap) {
+    if (precedesGap && Attempts.hasParent(attempt) && attempt.getOutcome() == Outcome.DECLINED) {
+      raiseException(createKey(attempt), attempt.getBatchId(), Transactions.toTransaction(attempt));
+    } else if (Attempts.hasParent(attempt)) {
       exceptions.closeException(createKey(attempt), Remedy.RESOLVED);
+    }
+  }
+
+  /** Observes the outcome of a repeated attempt of a refund, before its parent is updated. */
+  void recordRefundDecision(Operation attempt) {
+    Operation refund =
+        Attempts.hasParent(attempt) ? shard.findOperation(attempt.getParentReference()) : null;
+    if (refund == null) {
+      return;
+    }
+    ExceptionKey key =
+        Transactions.createKey(
+            refund.getAcquirer(), ExceptionKind.REFUND_UNRESOLVED, refund.getReference());
+    if (attempt.getOutcome() == Outcome.APPROVED || attempt.getOutcome() == Outcome.DECLINED) {
+      exceptions.closeException(key, Remedy.RESOLVED);
+    } else if (attempt.getOutcome() == Outcome.VOIDED
+        && refund.getDeferral().getVoidedCount() + 1 >= VOIDED_REFUND_COUNT_TO_REPORT) {
+      raiseException(key, attempt.getBatchId(), Transactions.toTransaction(refund));
     }
   }
 

@@ -20,14 +20,15 @@ public record CallFault(
     /** A decline of an authorization, capture or refund. Any other call is rejected. */
     DECLINE,
     /** An authorization is approved for half of its amount. Any other call is unaffected. */
-PARTIAL_APPROVAL,
-/** HTTP 5xx: the call takes effect half of the time. */
+    PARTIAL_APPROVAL,
+    /** HTTP 5xx: the call takes effect half of the time. */
     SERVER_ERROR
   }
 
   /** {@code item} identifies the transaction that {@code call} is about. */
   boolean isAffecting(AcquirerCall call, long item, RandomGenerator random) {
-    return kinds.contains(call.getKindCase()) && (effect != Effect.PARTIAL_APPROVAL || call.hasAuthorize())
+    return kinds.contains(call.getKindCase())
+        && (effect != Effect.PARTIAL_APPROVAL || call.hasAuthorize())
         && (isPermanent ? new SplittableRandom(item) : random).nextDouble() < share;
   }
 }

@@ -1,6 +1,5 @@
 package dev.lantern.simulation.acquirer;
 
-import java.util.function.Function;
 import static dev.lantern.simulation.acquirer.ModelAcquirer.createResult;
 
 import dev.lantern.common.config.AcquirerProfile;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** The reports and batches of a {@link ModelAcquirer}. */
@@ -28,18 +28,21 @@ final class ModelBatches {
   final Set<Long> omittedIds = new HashSet<>();
 
   /** Set when the processor has lost its history, and so cannot know what it uploaded. */
-boolean allowsReplacedParts;
+  boolean allowsReplacedParts;
 
-private final Function<ModelTransaction, String> callDescriber;
-private final boolean isHostCapture;
+  private final Function<ModelTransaction, String> callDescriber;
+  private final boolean isHostCapture;
   private final boolean comparesTotals;
   private final List<ModelTransaction> transactions;
   private final Map<Long, Map<Long, List<AcquirerTransaction>>> partsByBatch = new HashMap<>();
   private final Map<Long, List<BatchTotal>> totalsByClosedBatch = new HashMap<>();
 
   ModelBatches(
-      AcquirerProfile profile, List<ModelTransaction> transactions, boolean comparesTotals, Function<ModelTransaction, String> callDescriber) {
-this.callDescriber = callDescriber;
+      AcquirerProfile profile,
+      List<ModelTransaction> transactions,
+      boolean comparesTotals,
+      Function<ModelTransaction, String> callDescriber) {
+    this.callDescriber = callDescriber;
     this.isHostCapture = profile.settlement().captureKind() == AcquirerProfile.CaptureKind.HOST;
     this.comparesTotals = comparesTotals || !isHostCapture;
     this.transactions = transactions;
@@ -87,7 +90,9 @@ this.callDescriber = callDescriber;
     }
     List<AcquirerTransaction> previousItems =
         getParts(call.getBatchId()).put(call.getPartId(), call.getItemsList());
-    if (previousItems != null && !allowsReplacedParts && !previousItems.equals(call.getItemsList())) {
+    if (previousItems != null
+        && !allowsReplacedParts
+        && !previousItems.equals(call.getItemsList())) {
       throw new InvariantViolation("a batch has one content", "batch=" + call.getBatchId());
     }
     return createResult(Status.OK);
@@ -108,7 +113,8 @@ this.callDescriber = callDescriber;
     items = items.stream().filter(item -> !omittedIds.contains(item.id)).toList();
     for (ModelTransaction item : items) {
       if (item.batchId != 0 || !item.isLive()) {
-        throw new InvariantViolation("only live approvals settle, once", item + callDescriber.apply(item));
+        throw new InvariantViolation(
+            "only live approvals settle, once", item + callDescriber.apply(item));
       }
       item.batchId = batchId;
       item.markSettled(nowMs);

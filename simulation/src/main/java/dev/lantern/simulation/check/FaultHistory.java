@@ -16,8 +16,8 @@ public final class FaultHistory {
   private final Set<String> abandonedKeys = new HashSet<>();
   private final Set<Long> abandonedPayments = new HashSet<>();
   private final Set<ModelTransaction> voidsByOperator = new HashSet<>();
-private final List<Long> cutoffTimesMs = new ArrayList<>();
-private Interval gap = new Interval(0, 0);
+  private final List<Long> cutoffTimesMs = new ArrayList<>();
+  private Interval gap = new Interval(0, 0);
   private long upgradedAtMs;
 
   /** Records a period in which no node may have been able to work with an acquirer. */
@@ -45,23 +45,26 @@ private Interval gap = new Interval(0, 0);
   }
 
   public void addVoidByOperator(ModelTransaction transaction) {
- voidsByOperator.add(transaction);
- }
+    voidsByOperator.add(transaction);
+  }
 
- boolean isVoidedByOperator(ModelTransaction transaction) {
- return voidsByOperator.contains(transaction);
- }
+  boolean isVoidedByOperator(ModelTransaction transaction) {
+    return voidsByOperator.contains(transaction);
+  }
 
- public void addCutoff(long timeMs) {
- cutoffTimesMs.add(timeMs);
- }
+  public void addCutoff(long timeMs) {
+    cutoffTimesMs.add(timeMs);
+  }
 
- /** Returns the cutoff within a minute after {@code timeMs}, or else {@code timeMs}. */
- long getDeadlineMs(long timeMs) {
- return cutoffTimesMs.stream().filter(cutoffMs -> timeMs <= cutoffMs && cutoffMs - timeMs < 60_000).findFirst().orElse(timeMs);
- }
+  /** Returns the cutoff within a minute after {@code timeMs}, or else {@code timeMs}. */
+  long getDeadlineMs(long timeMs) {
+    return cutoffTimesMs.stream()
+        .filter(cutoffMs -> timeMs <= cutoffMs && cutoffMs - timeMs < 60_000)
+        .findFirst()
+        .orElse(timeMs);
+  }
 
- boolean isAbandoned(String key, long paymentReference) {
+  boolean isAbandoned(String key, long paymentReference) {
     return abandonedKeys.contains(key) || abandonedPayments.contains(paymentReference);
   }
 

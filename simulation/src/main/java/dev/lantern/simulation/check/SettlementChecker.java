@@ -51,11 +51,16 @@ public final class SettlementChecker {
     Set<Long> releasedIds = new HashSet<>();
     for (Operation operation : this.operations) {
       // No acquirer can reveal a cancellation that a restore lost before its void was sent.
- boolean isLostCancellation = operation.getKind() == OperationKind.CANCEL && history.overlapsGap(operation.getCreatedAtMs(), operation.getCreatedAtMs());
- if (operation.getOutcome() == Outcome.PENDING || isLostCancellation) { pendingIds.add(operation.getOriginalTransactionId());
-pendingIds.add(operation.getDecision().getTransactionId());
+      boolean isLostCancellation =
+          operation.getKind() == OperationKind.CANCEL
+              && history.overlapsGap(operation.getCreatedAtMs(), operation.getCreatedAtMs());
+      if (operation.getOutcome() == Outcome.PENDING
+          || isLostCancellation
+          || isRepeatedRefund(operation)) {
+        pendingIds.add(operation.getOriginalTransactionId());
+        pendingIds.add(operation.getDecision().getTransactionId());
       }
-      if (operation.getOutcome() != Outcome.APPROVED) {
+      if (operation.getOutcome() != Outcome.APPROVED || isRepeatedRefund(operation)) {
         continue;
       }
       long id = operation.getDecision().getTransactionId();
@@ -92,7 +97,10 @@ pendingIds.add(operation.getDecision().getTransactionId());
           transaction);
     } else if (transaction.isLive()) {
       requireInvariant(
-          isUndetectable(transaction) || isRecentCompensation(transaction) || hasOpenException(transaction) || isUnknowable(transaction),
+          isUndetectable(transaction)
+              || isRecentCompensation(transaction)
+              || hasOpenException(transaction)
+              || isUnknowable(transaction),
           "every stray is voided",
           transaction);
     }
@@ -124,16 +132,22 @@ pendingIds.add(operation.getDecision().getTransactionId());
             .mapToLong(ModelTransaction::getAmount)
             .sum();
     requireInvariant(refundedAmount <= stray.getAmount(), "a stray is refunded once", stray);
-    if (isUnknowable(stray)) { return; }
+    if (isUnknowable(stray)) {
+      return;
+    }
     requireInvariant(
         refundedAmount == stray.getAmount() || hasOpenException(stray),
         isRefund ? "no refund is paid unasked" : "only approvals settle",
         stray);
     // A close before the cutoff could have waited, so it gains no excuse by being early.
-long startMs = Math.min(stray.getSettledAtMs(), history.getDeadlineMs(stray.getSettledAtMs()) - RECOVERY_TIME_MS);
+    long startMs =
+        Math.min(
+            stray.getSettledAtMs(),
+            history.getDeadlineMs(stray.getSettledAtMs()) - RECOVERY_TIME_MS);
     // A wrong wall clock defeats a host's age limit, which leaves the refund as the defence (S4).
     requireInvariant(
-        stray.isPostdated() || isInGap(stray)
+        stray.isPostdated()
+            || isInGap(stray)
             || acquirer.hasFailedCallAbout(stray)
             || acquirer.hasFailedBatchCall(startMs, stray.getSettledAtMs())
             || history.isDisrupted(startMs, stray.getSettledAtMs()),
@@ -149,10 +163,9 @@ long startMs = Math.min(stray.getSettledAtMs(), history.getDeadlineMs(stray.getS
 
   private void checkOperation(Operation operation) {
     long originalId = operation.getOriginalTransactionId();
-    // Such a refund is repeated for over a day, and the fault that stops it has not ended.
-boolean isStillFailing = operation.getKind() == OperationKind.REFUND && acquirer.isFailingRefundsOf(originalId);
-if (operation.getOutcome() == Outcome.PENDING && !isStillFailing && (originalId == 0
-            || !hasOpenExceptionAboutPayment(operation))) {
+
+    if (operation.getOutcome() == Outcome.PENDING
+        && (originalId == 0 || !hasOpenExceptionAboutPayment(operation))) {
       throw createViolation("every key gets an outcome", operation);
     }
     if (operation.getKind() == OperationKind.REFUND
@@ -164,11 +177,30 @@ if (operation.getOutcome() == Outcome.PENDING && !isStillFailing && (originalId 
   }
 
   private InvariantViolation createViolation(String invariant, Operation operation) {
- long originalId = operation.getOriginalTransactionId();
- return new InvariantViolation(invariant, "%s reference=%d at %s%s".formatted(operation.getKind(), operation.getReference(), acquirer.getProfile(), originalId == 0 ? "" : acquirer.describeCalls(acquirer.getTransaction(originalId))));
- }
+    long originalId = operation.getOriginalTransactionId();
+    return new InvariantViolation(
+        invariant,
+        "%s reference=%d at %s%s"
+            .formatted(
+                operation.getKind(),
+                operation.getReference(),
+                acquirer.getProfile(),
+                originalId == 0
+                    ? ""
+                    : acquirer.describeCalls(acquirer.getTransaction(originalId))));
+  }
 
- private void expectSettlement(long transactionId, Operation operation) {
+  /** A refund that was open in the archive and cannot be asked about is voided and sent again. */
+  private boolean isRepeatedRefund(Operation refund) {
+    long id = refund.getDecision().getTransactionId();
+    return refund.getKind() == OperationKind.REFUND
+        && refund.getOutcome() == Outcome.APPROVED
+        && history.overlapsGap(
+            refund.getCreatedAtMs(), refund.getCreatedAtMs() + refund.getDecision().getDelayMs())
+        && !acquirer.getTransaction(id).isLive();
+  }
+
+  private void expectSettlement(long transactionId, Operation operation) {
     if (settledAmountsById.put(transactionId, operation.getAmount()) != null) {
       throw new InvariantViolation("a transaction serves one key", operation.toString());
     }
@@ -205,17 +237,21 @@ if (operation.getOutcome() == Outcome.PENDING && !isStillFailing && (originalId 
         && (stray.isDelayed() || acquirer.getTransactions().stream().anyMatch(stray::isCopyOf));
   }
 
-  /** A restored ledger cannot know that a merchant was told of a failure, until an operator says so. */
- private boolean isUnknowable(ModelTransaction stray) {
- return isInGap(stray) && !history.isVoidedByOperator(stray);
- }
+  /**
+   * A restored ledger cannot know that a merchant was told of a failure, until an operator says so.
+   */
+  private boolean isUnknowable(ModelTransaction stray) {
+    return isInGap(stray) && !history.isVoidedByOperator(stray);
+  }
 
- /** The refund of a stray follows a close, and settles with the next. */
- private boolean isRecentCompensation(ModelTransaction refund) {
- return refund.getOriginalId() != 0 && !settledAmountsById.containsKey(refund.getOriginalId()) && !acquirer.hasClosedBatchAfter(refund.getReceivedAtMs());
- }
+  /** The refund of a stray follows a close, and settles with the next. */
+  private boolean isRecentCompensation(ModelTransaction refund) {
+    return refund.getOriginalId() != 0
+        && !settledAmountsById.containsKey(refund.getOriginalId())
+        && !acquirer.hasClosedBatchAfter(refund.getReceivedAtMs());
+  }
 
- private boolean isInGap(ModelTransaction transaction) {
+  private boolean isInGap(ModelTransaction transaction) {
     return history.overlapsGap(transaction.getReceivedAtMs(), transaction.getLastCallAtMs());
   }
 
@@ -228,8 +264,12 @@ if (operation.getOutcome() == Outcome.PENDING && !isStillFailing && (originalId 
   }
 
   private boolean hasOpenExceptionAboutPayment(Operation operation) {
-ModelTransaction payment = acquirer.getTransaction(operation.getOriginalTransactionId());
-    return exceptions.stream().filter(exception -> !exception.getIsClosed()).map(exception -> exception.getTransaction().getReference()).anyMatch(reference -> reference == operation.getReference() || acquirer.isAboutPayment(reference, payment));
+    ModelTransaction payment = acquirer.getTransaction(operation.getOriginalTransactionId());
+    return exceptions.stream()
+        .filter(exception -> !exception.getIsClosed())
+        .map(exception -> exception.getTransaction().getReference())
+        .anyMatch(reference ->
+            reference == operation.getReference() || acquirer.isAboutPayment(reference, payment));
   }
 
   private boolean hasOpenException(ModelTransaction transaction) {
@@ -246,7 +286,9 @@ ModelTransaction payment = acquirer.getTransaction(operation.getOriginalTransact
 
   private void requireInvariant(boolean condition, String invariant, ModelTransaction transaction) {
     if (!condition) {
-      throw new InvariantViolation(invariant, transaction + " at " + acquirer.getProfile() + acquirer.describeCalls(transaction));
+      throw new InvariantViolation(
+          invariant,
+          transaction + " at " + acquirer.getProfile() + acquirer.describeCalls(transaction));
     }
   }
 }

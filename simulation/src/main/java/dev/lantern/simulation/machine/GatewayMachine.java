@@ -1,7 +1,5 @@
 package dev.lantern.simulation.machine;
 
-import dev.lantern.replication.proto.NodeSettings;
-import java.util.function.Supplier;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.AcquirerPort;
 import dev.lantern.payments.acquirer.AcquirerRouter;
@@ -17,6 +15,7 @@ import dev.lantern.replication.cluster.GatewayMode;
 import dev.lantern.replication.cluster.GatewayWitnessClient;
 import dev.lantern.replication.cluster.Lease;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.shard.ReplicaNode;
 import dev.lantern.replication.shard.ShardClient;
 import dev.lantern.simulation.acquirer.AcquirerLinks;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway without HTTP: the real lease, attempt, recovery and settlement code. */
@@ -89,7 +89,7 @@ public final class GatewayMachine extends Machine {
     private final PaymentClient payments;
     private final GatewaySettlement settlement;
     private final Supplier<NodeSettings> settings = createSettingsSource();
-private long requestCount;
+    private long requestCount;
 
     private Gateway(ReplicaNode.Loop control, ReplicaNode.Loop worker) {
       this.worker = worker;
@@ -121,12 +121,12 @@ private long requestCount;
     }
 
     @Override
-public NodeSettings getSettings() {
-return settings.get();
-}
+    public NodeSettings getSettings() {
+      return settings.get();
+    }
 
-@Override
-public void updateMode(GatewayMode mode) {}
+    @Override
+    public void updateMode(GatewayMode mode) {}
 
     @Override
     public List<String> getReachableAcquirers() {

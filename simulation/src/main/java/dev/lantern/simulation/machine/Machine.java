@@ -1,16 +1,16 @@
 package dev.lantern.simulation.machine;
 
-import dev.lantern.replication.proto.NodeSettings;
-import java.util.function.Supplier;
-import java.util.function.Function;
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.shard.ReplicaNode;
 import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +28,8 @@ public abstract class Machine {
   private final Topology.Node node;
   private @Nullable SimulatedProcess process;
   private boolean isDiskHung;
-private Function<Topology.Node, Supplier<NodeSettings>> settingsLoader = _ -> NodeSettings::getDefaultInstance;
+  private Function<Topology.Node, Supplier<NodeSettings>> settingsLoader =
+      _ -> NodeSettings::getDefaultInstance;
   private MachineSpeed speed = MachineSpeed.UNLIMITED;
 
   protected Machine(SimulatedWorld world, Topology.Node node) {
@@ -101,15 +102,15 @@ private Function<Topology.Node, Supplier<NodeSettings>> settingsLoader = _ -> No
   public void damageDisk(DiskDamage damage) {}
 
   /** {@code loader} reads the configuration for each new process. By default it is not checked. */
- public final void setSettingsLoader(Function<Topology.Node, Supplier<NodeSettings>> loader) {
- settingsLoader = loader;
- }
+  public final void setSettingsLoader(Function<Topology.Node, Supplier<NodeSettings>> loader) {
+    settingsLoader = loader;
+  }
 
- protected final Supplier<NodeSettings> createSettingsSource() {
- return settingsLoader.apply(node);
- }
+  protected final Supplier<NodeSettings> createSettingsSource() {
+    return settingsLoader.apply(node);
+  }
 
- protected final boolean isDiskHung() {
+  protected final boolean isDiskHung() {
     return isDiskHung;
   }
 
