@@ -67,4 +67,6 @@ a matter of speed, and no failing seed was traced to a lost `settle` command.
 | A deferred capture is never sent | A held refund stayed first in the queue |
 | No node serves after a rename is undone | The new name had been admitted as an acquirer in use |
 | A held approval is voided or refunded after a restore | It was open in the archive, and its inquiries were refused until a deadline |
+| A refund is uploaded again after a restore, with no transaction id | Its void found it settled, and only hosts were then asked for the id |
+| References are reused after a restore | The lost history had a hold of its own, and an adoption moved the sequence into its range |
 | With real processes: an adopted refund is exported under a reference that the acquirer never saw | The ledger posts it through an attempt that is never sent |

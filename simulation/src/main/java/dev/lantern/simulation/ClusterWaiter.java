@@ -15,9 +15,9 @@ final class ClusterWaiter {
   private static final long RESOLUTION_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   /** 128 inquiries at 20 a second. A refund from before the gap waits for the search. */
-private static final long GAP_SEARCH_NANOS_PER_SHARD = TimeUnit.MILLISECONDS.toNanos(6_400);
+  private static final long GAP_SEARCH_NANOS_PER_SHARD = TimeUnit.MILLISECONDS.toNanos(6_400);
 
-private final SimulatedCluster cluster;
+  private final SimulatedCluster cluster;
   private boolean hasAdoptedSurvivors;
 
   ClusterWaiter(SimulatedCluster cluster) {
@@ -43,8 +43,11 @@ private final SimulatedCluster cluster;
 
   /** Throws unless {@code condition} holds within five minutes, plus the search for a gap. */
   void requireCondition(String invariant, BooleanSupplier condition) {
-    long searchNanos = hasAdoptedSurvivors ? GAP_SEARCH_NANOS_PER_SHARD * cluster.getTopology().getPaymentShardCount() : 0;
-requireWithin(invariant, condition, RESOLUTION_TIMEOUT_NANOS + searchNanos);
+    long searchNanos =
+        hasAdoptedSurvivors
+            ? GAP_SEARCH_NANOS_PER_SHARD * cluster.getTopology().getPaymentShardCount()
+            : 0;
+    requireWithin(invariant, condition, RESOLUTION_TIMEOUT_NANOS + searchNanos);
   }
 
   boolean waitUntil(BooleanSupplier condition, long timeoutNanos) {

@@ -43,6 +43,7 @@ public final class SettlementSchedule {
   private static final long DRAIN_MARGIN_MS = 40_000;
   private static final long AFTER_CUTOFF_MS = 12_000;
   private static final long MAX_CLUSTER_FAULT_MS = 10_000;
+  private static final long MAX_COMMIT_MS = 1_000;
   private static final long MAX_REVIEW_MS = 10_000;
   private static final long MAX_PENDING_NANOS = TimeUnit.MINUTES.toNanos(15);
 
@@ -99,7 +100,7 @@ public final class SettlementSchedule {
     if (!isSettled()) {
       runCalmDay(/* hasTraffic= */ false);
       createCheckers(merchants.getAnswersAt(firstCalmCutoffMs))
-          .forEach(SettlementChecker::checkRecords);
+          .forEach(SettlementChecker::checkApprovals);
       if (!isSettled()) {
         finishPendingOperations();
       }
@@ -107,11 +108,13 @@ public final class SettlementSchedule {
     return Schedule.Result.create(cluster, waiter);
   }
 
-  /** A capture or refund that keeps failing needs more attempts than fit into two short days. */
+  /** A void, capture or refund that keeps failing needs more attempts than fit into short days. */
   private void finishPendingOperations() {
-    waiter.waitUntil(merchants::isFinished, MAX_PENDING_NANOS);
+    world.runFor(MAX_PENDING_NANOS);
+    long waitEndMs = getNowMs();
     runCalmDay(/* hasTraffic= */ false);
-    checkEverything();
+    createCheckers(merchants.getAnswersAt(waitEndMs)).forEach(SettlementChecker::checkRecords);
+    createCheckers(merchants.getLastAnswers()).forEach(SettlementChecker::checkOperations);
   }
 
   private boolean isSettled() {
@@ -199,7 +202,8 @@ public final class SettlementSchedule {
   }
 
   private void restoreCluster(SimulatedArchive source) {
-    history.setGap(source.getOldestSyncMs(), getNowMs());
+    // An operation is stamped shortly before it commits.
+    history.setGap(source.getOldestSyncMs() - MAX_COMMIT_MS, getNowMs());
     merchants.abandonRequests(history);
     cluster.getAcquirerLinks().getAcquirers().forEach(ModelAcquirer::allowReplacedParts);
     runDisruption(() -> {

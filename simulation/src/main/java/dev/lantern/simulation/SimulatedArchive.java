@@ -1,6 +1,7 @@
 package dev.lantern.simulation;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
@@ -27,6 +28,7 @@ final class SimulatedArchive {
   private final SimulatedWorld world;
   private final Topology topology;
   private final Map<Integer, List<Entry>> entriesByShard = new TreeMap<>();
+  private final List<AcquirerProfile> profiles;
   private final long oldestSyncMs;
   private boolean isRestored;
 
@@ -35,6 +37,7 @@ final class SimulatedArchive {
     this.cluster = cluster;
     this.world = cluster.getWorld();
     this.topology = cluster.getTopology();
+    this.profiles = cluster.getAcquirerLinks().getProfiles();
     this.oldestSyncMs = world.getWallClockMillis();
     for (int index = 0; index <= topology.getPaymentShardCount(); index++) {
       int shard = index;
@@ -54,6 +57,9 @@ final class SimulatedArchive {
     isRestored = true;
     Location site = world.getRandom().nextBoolean() ? Location.A : Location.B;
     cluster.addTrace("Every disk is lost; restoring site " + site.getLabel());
+    // The configuration file is restored with the archive.
+    cluster.getAcquirerLinks().setProfiles(profiles);
+    cluster.restartStores(profiles);
     for (Machine machine : cluster.getMachines()) {
       machine.losePower();
       machine.damageDisk(Machine.DiskDamage.WIPE);

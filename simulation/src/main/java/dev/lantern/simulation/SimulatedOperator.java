@@ -114,17 +114,19 @@ final class SimulatedOperator {
     ResolveException.Builder request = ResolveException.newBuilder();
     return switch (exception.getKey().getKind()) {
       case UNRECORDED_TRANSACTION ->
-          Optional.of(
-              findApproval(acquirer, transaction)
-                  .map(approval ->
-                      request
-                          .setAction(Action.ADOPT)
-                          .setMerchant(approval.getMerchant())
-                          .setPaymentReference(
-                              approval.getKind() == OperationKind.REFUND
-                                  ? approval.getPaymentReference()
-                                  : 0))
-                  .orElseGet(() -> request.setAction(Action.VOID)));
+          findApproval(acquirer, transaction)
+              .map(approval ->
+                  request
+                      .setAction(Action.ADOPT)
+                      .setMerchant(approval.getMerchant())
+                      .setPaymentReference(
+                          approval.getKind() == OperationKind.REFUND
+                              ? approval.getPaymentReference()
+                              : 0))
+              .or(() ->
+                  hasCompensation(acquirer, transaction)
+                      ? Optional.empty()
+                      : Optional.of(request.setAction(Action.VOID)));
       case MISSING_FROM_REPORT ->
           acquirer.getOmittedIds().remove(transaction.getId())
               ? Optional.of(request.setAction(Action.RESUBMIT))
@@ -135,6 +137,14 @@ final class SimulatedOperator {
               : Optional.empty();
       default -> Optional.empty();
     };
+  }
+
+  /** A lost history may have refunded a stray, and voiding either part would then be wrong. */
+  private boolean hasCompensation(ModelAcquirer acquirer, ModelTransaction transaction) {
+    ModelTransaction charge = acquirer.getPayment(transaction);
+    return findApproval(acquirer, charge).isEmpty()
+        && acquirer.getTransactions().stream()
+            .anyMatch(other -> other.isLive() && other.getOriginalId() == charge.getId());
   }
 
   private Optional<Operation> findApproval(ModelAcquirer acquirer, ModelTransaction transaction) {

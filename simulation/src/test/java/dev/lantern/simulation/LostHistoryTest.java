@@ -396,6 +396,25 @@ class LostHistoryTest {
         .containsExactly(ExceptionKind.CAPTURE_UNRESOLVED);
   }
 
+  @Test
+  void reusesNoReferenceThatFollowsAnAdoptionFromALostHold() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    // The hold skips fewer than 2^32 sequence numbers, so this one lies ahead.
+    long lostSequence = 1L << 32;
+    sendUnrecordedSale(fixture, References.createReference(1, lostSequence));
+    var adoption = ResolveException.newBuilder().setAction(Action.ADOPT).setMerchant(1);
+    assertThat(resolveException(fixture, searchGap(fixture).getFirst(), adoption)).isEmpty();
+    releaseHold(fixture);
+
+    fixture.startPayments(20);
+
+    assertThat(fixture.getSentCalls(AcquirerCall.KindCase.AUTHORIZE))
+        .extracting(sent ->
+            References.getSequence(sent.call().getAuthorize().getOperation().getReference())
+                - lostSequence)
+        .noneMatch(lead -> lead > 0 && lead < 1_000_000);
+  }
+
   private static Runnable rejectCalls(SettlementFixture fixture, AcquirerCall.KindCase kind) {
     return fixture.acquirer.addCallFault(
         new CallFault(CallFault.Effect.REJECTION, Set.of(kind), 1, /* isPermanent= */ true));

@@ -248,10 +248,11 @@ public final class VoidSender {
 
     /** Only an inquiry tells whether the refund was paid, and under which transaction id. */
     private boolean needsVerification(Status status) {
+      // At a terminal-capture acquirer, only a lost history can have settled the refund.
       return isByReference()
-          && isRefundAtHost()
+          && entry.getKind() == TransactionKind.TRANSACTION_KIND_REFUND
           && !isVerifying
-          && (status == Status.ACCEPTED || status == Status.ALREADY_SETTLED);
+          && (status == Status.ALREADY_SETTLED || (status == Status.ACCEPTED && isRefundAtHost()));
     }
 
     private ReverseCall.Builder createReversal() {

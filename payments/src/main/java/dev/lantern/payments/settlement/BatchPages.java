@@ -127,14 +127,20 @@ final class BatchPages {
     }
   }
 
-  /** Only a capture can move to a later batch after the acquirer has settled it. */
+  /**
+   * Only a capture or a refund can move to a later batch after the acquirer has settled it. A
+   * refund has no transaction id if it was adopted because a void by reference found it settled.
+   */
   private boolean hasSettledEarlier(AcquirerTransaction line, long batchId) {
-    if (line.getKind() != TransactionKind.TRANSACTION_KIND_CAPTURE) {
+    boolean isRefund = Transactions.isRefund(line);
+    if (isRefund && line.getTransactionId() == 0) {
+      return true;
+    }
+    if (!isRefund && line.getKind() != TransactionKind.TRANSACTION_KIND_CAPTURE) {
       return false;
     }
-    ExceptionKey key =
-        Transactions.createKey(
-            acquirer, ExceptionKind.UNEXPECTED_IN_REPORT, line.getTransactionId());
+    ExceptionKind kind = isRefund ? ExceptionKind.STRAY_REFUND : ExceptionKind.UNEXPECTED_IN_REPORT;
+    ExceptionKey key = Transactions.createKey(acquirer, kind, line.getTransactionId());
     byte[] value = storage.findEntry(SettlementKeys.createExceptionKey(key));
     return value != null
         && Records.parseValue(SettlementException.getDefaultInstance(), value).getBatchId()

@@ -34,7 +34,7 @@ final class ExceptionTable {
     return openCounts;
   }
 
-  /** Returns, by acquirer, how many refunds of a lost history await an operator. */
+  /** Returns, by acquirer, how many refunds that the ledger lacks await an operator. */
   Map<String, Long> getOpenLostRefundCounts() {
     return openLostRefundCounts;
   }
@@ -132,8 +132,9 @@ final class ExceptionTable {
     boolean wasOpen = previous != null && !previous.getIsClosed();
     long change = (exception.getIsClosed() ? 0L : 1L) - (wasOpen ? 1 : 0);
     openCounts.merge(key.getAcquirer(), change, Long::sum);
-    if (key.getKind() == ExceptionKind.UNRECORDED_TRANSACTION
-        && Transactions.isRefund(exception.getTransaction())) {
+    if (key.getKind() == ExceptionKind.STRAY_REFUND
+        || (key.getKind() == ExceptionKind.UNRECORDED_TRANSACTION
+            && Transactions.isRefund(exception.getTransaction()))) {
       openLostRefundCounts.merge(key.getAcquirer(), change, Long::sum);
     }
     byte[] value = exception.toByteArray();

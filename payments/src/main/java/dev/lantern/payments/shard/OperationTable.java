@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard's operations, by reference and by key: pending ones in memory, final ones stored. */
 final class OperationTable {
+  private static final long SKIP_AFTER_ADOPTION = 1L << 30;
+
   /** A slot of the key index: the one that holds the key's operation, or else the free one. */
   record KeySlot(long slot, @Nullable Operation operation) {}
 
@@ -128,7 +130,12 @@ final class OperationTable {
     if (reference == 0) {
       return assignReference();
     }
-    skipSequences(Math.max(0, References.getSequence(reference) - lastSequence));
+    long lead = References.getSequence(reference) - lastSequence;
+    if (lead > 0) {
+      // The lost history skipped further than this one, and has also used the references that
+      // follow.
+      skipSequences(lead + SKIP_AFTER_ADOPTION);
+    }
     operationCount++;
     return reference;
   }

@@ -30,6 +30,7 @@ public final class SettlementChecker {
   private final FaultHistory history;
   private final Map<Long, Long> settledAmountsById = new HashMap<>();
   private final Set<Long> heldIds = new HashSet<>();
+  private final Set<Long> referencesInGap = new HashSet<>();
   private final Set<Long> pendingIds = new HashSet<>();
 
   /**
@@ -50,10 +51,12 @@ public final class SettlementChecker {
     this.history = history;
     Set<Long> releasedIds = new HashSet<>();
     for (Operation operation : this.operations) {
+      if (overlapsGap(operation)) {
+        referencesInGap.add(operation.getReference());
+      }
       // No acquirer can reveal a cancellation that a restore lost before its void was sent.
       boolean isLostCancellation =
-          operation.getKind() == OperationKind.CANCEL
-              && history.overlapsGap(operation.getCreatedAtMs(), operation.getCreatedAtMs());
+          operation.getKind() == OperationKind.CANCEL && overlapsGap(operation);
       if (operation.getOutcome() == Outcome.PENDING
           || isLostCancellation
           || isRepeatedRefund(operation)) {
@@ -75,13 +78,16 @@ public final class SettlementChecker {
     heldIds.removeAll(releasedIds);
   }
 
+  /** Every approval settled once, or has an open exception. */
+  public void checkApprovals() {
+    settledAmountsById.forEach((id, amount) -> checkApproval(acquirer.getTransaction(id), amount));
+  }
+
   /** Every approval settled once, nothing else did, and no stray authorization remains. */
   public void checkRecords() {
+    checkApprovals();
     for (ModelTransaction transaction : acquirer.getTransactions()) {
-      Long expectedAmount = settledAmountsById.get(transaction.getId());
-      if (expectedAmount != null) {
-        checkApproval(transaction, expectedAmount);
-      } else if (!isUndecided(transaction)) {
+      if (!settledAmountsById.containsKey(transaction.getId()) && !isUndecided(transaction)) {
         checkOtherTransaction(transaction);
       }
     }
@@ -195,8 +201,7 @@ public final class SettlementChecker {
     long id = refund.getDecision().getTransactionId();
     return refund.getKind() == OperationKind.REFUND
         && refund.getOutcome() == Outcome.APPROVED
-        && history.overlapsGap(
-            refund.getCreatedAtMs(), refund.getCreatedAtMs() + refund.getDecision().getDelayMs())
+        && overlapsGap(refund)
         && !acquirer.getTransaction(id).isLive();
   }
 
@@ -252,7 +257,13 @@ public final class SettlementChecker {
   }
 
   private boolean isInGap(ModelTransaction transaction) {
-    return history.overlapsGap(transaction.getReceivedAtMs(), transaction.getLastCallAtMs());
+    return referencesInGap.contains(transaction.getReference())
+        || history.overlapsGap(transaction.getReceivedAtMs(), transaction.getLastCallAtMs());
+  }
+
+  private boolean overlapsGap(Operation operation) {
+    long createdAtMs = operation.getCreatedAtMs();
+    return history.overlapsGap(createdAtMs, createdAtMs + operation.getDecision().getDelayMs());
   }
 
   private boolean hasReport() {
