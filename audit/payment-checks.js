@@ -218,6 +218,7 @@ export const PAYMENT_CHECKS = {
     /** @param {Exchange} read */
     const showsOpenCapture = (read) =>
       read.outcome === "pending" &&
+      final?.outcome === "approved" &&
       captures.some(
         ({ key, sentAt }) =>
           sentAt <= read.receivedAt &&

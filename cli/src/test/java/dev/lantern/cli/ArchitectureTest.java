@@ -30,6 +30,7 @@ class ArchitectureTest {
       resideInAnyPackage(
               "dev.lantern.payments..",
               "dev.lantern.replication..",
+              "dev.lantern.gateway.edge",
               "dev.lantern.common.rpc",
               "dev.lantern.common.runtime")
           .and(not(resideInAPackage("..proto")))

@@ -63,7 +63,9 @@ final class WebhookIT {
   @Test
   void signedEventsSurviveRejectionAndSiteLossBesideADeadEndpoint() throws Exception {
     MerchantClient merchant = new MerchantClient(cluster, openApi, 0);
-    merchant.post(ENDPOINTS, createForm(silentServer.getLocalPort())).requireSuccess();
+    String silentForm = createForm(silentServer.getLocalPort()) + "&api_version=2020-08-27";
+    assertThat(merchant.post(ENDPOINTS, silentForm).getText("/api_version"))
+        .isEqualTo("2020-08-27");
     secret =
         merchant
             .sendUntilFinal(

@@ -43,6 +43,9 @@ final class ConsoleIT extends ConsoleTestBase {
       };\
       """;
 
+  private static final String ERROR_TEXT_SCRIPT =
+      "return [...document.querySelectorAll('.error')].map((e) => e.innerText).join('')";
+
   private static final String COUNT_CLIPPED_SCRIPT =
       """
       return [document.documentElement, ...document.querySelectorAll('section > div')]
@@ -66,7 +69,7 @@ final class ConsoleIT extends ConsoleTestBase {
 
     browser.waitForPanel("payment", paymentId, "capture approved 15.00 USD – 1, settled");
     assertThat(showPayment(paymentId).settled()).isTrue();
-    browser.waitForPanel("open-batches", "a \\d open");
+    browser.waitForPanel("open-batches", "a [2-9] open");
     browser.waitForPanel(
         "settled-batches", "a \\d \\S+ \\S+ UTC [1-9].* Net .*\\d\\.\\d\\d USD.* Fees \\d");
     checkStrayCharge();
@@ -97,11 +100,13 @@ final class ConsoleIT extends ConsoleTestBase {
     browser.submitText("id", "none");
     browser.waitForPanel("payment", "'none' is not a payment id");
     browser.submitText("id", declinedId);
-    browser.waitForPanel("payment", "sale declined 1999 JPY insufficient funds");
+    String merchantId = Objects.requireNonNull(showPayment(id).merchantId());
+    browser.waitForPanel(
+        "payment", merchantId, "sale intent", "sale declined 1999 JPY insufficient funds");
 
     browser.runScript(DELAY_SEARCH_SCRIPT);
     browser.submitText("id", declinedId);
-    browser.typeText("merchant", Objects.requireNonNull(showPayment(id).merchantId()));
+    browser.typeText("merchant", merchantId);
     browser.submitText("key", LATIN_1_KEY);
     browser.waitForPanel("payment", id, "key " + Pattern.quote(LATIN_1_KEY), "19.99 USD");
     browser.runScript("window.releaseSearch()");
@@ -131,6 +136,10 @@ final class ConsoleIT extends ConsoleTestBase {
     browser.waitForPanel("history", "Epoch 2: a → b site a reaches 0 acquirers");
     browser.waitForPanel("shards", "1 serving \\d+ b-store-\\d [1-9]");
     browser.waitForPanel("exceptions", "None");
+    browser.waitForPanel("backlog", "Voids repeating a \\d");
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> browser.runScript(ERROR_TEXT_SCRIPT), ""::equals);
   }
 
   /** Site a's held requests reach acquirer e after their batch, and it settles them. */

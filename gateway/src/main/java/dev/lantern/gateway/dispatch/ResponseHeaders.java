@@ -8,14 +8,14 @@ import java.util.HexFormat;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Adds the headers that every response of this gateway carries. */
-final class ResponseHeaders {
-  private final AsciiString site;
+/** Adds the headers that every response of a gateway or an edge carries. */
+public final class ResponseHeaders {
   private final RandomGenerator random;
+  private AsciiString site;
   private long epoch;
   private AsciiString epochText = AsciiString.of("0");
 
-  ResponseHeaders(Location site, RandomGenerator random) {
+  public ResponseHeaders(Location site, RandomGenerator random) {
     this.site = AsciiString.of(site.getLabel());
     this.random = random;
   }
@@ -28,8 +28,16 @@ final class ResponseHeaders {
     }
   }
 
-  /** Returns {@code response}. One that the other site served keeps that site's headers. */
-  MerchantResponse addHeaders(MerchantResponse response, @Nullable String idempotencyKey) {
+  /** Makes an edge's own responses name the active site, unless a later epoch is already known. */
+  public void updateActiveSite(String activeSite, long knownEpoch) {
+    if (knownEpoch > epoch) {
+      site = AsciiString.of(activeSite);
+      updateEpoch(knownEpoch);
+    }
+  }
+
+  /** Returns {@code response}. One that another node served keeps that node's headers. */
+  public MerchantResponse addHeaders(MerchantResponse response, @Nullable String idempotencyKey) {
     if (response.hasHeader(MerchantResponse.LANTERN_SITE)) {
       return response;
     }

@@ -1,11 +1,13 @@
 package dev.lantern.gateway.edge;
 
 import dev.lantern.common.collections.SequenceMap;
+import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.gateway.dispatch.ForwardingCodec;
 import dev.lantern.gateway.dispatch.Readiness;
+import dev.lantern.gateway.dispatch.ResponseHeaders;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.http.MerchantHandler;
 import dev.lantern.gateway.http.MerchantRequest;
@@ -19,6 +21,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the requests of one edge loop to the gateways, and holds, repeats or waits on each until
@@ -69,6 +72,7 @@ public final class EdgeDispatcher implements MerchantHandler {
   private final Host host;
   private final GatewayPool gateways;
   private final CallBudget budget;
+  private final ResponseHeaders headers;
   private final long instanceId;
   private final SequenceMap<MerchantCall> openCalls = new SequenceMap<>();
   private final Queue<MerchantCall> heldCalls =
@@ -82,9 +86,10 @@ public final class EdgeDispatcher implements MerchantHandler {
     this.scheduler = scheduler;
     this.host = host;
     this.budget = new CallBudget(maxRequestCount);
+    this.headers = new ResponseHeaders(Location.A, scheduler.getRandom());
     this.instanceId = scheduler.getRandom().nextLong();
     this.gateways =
-        new GatewayPool(scheduler, network, topology, new SessionListener(), this::releaseCalls);
+        new GatewayPool(scheduler, network, topology, new SessionListener(), this::handleStatus);
     scheduler.schedulePeriodically(SWEEP_PERIOD_NANOS, this::sweepCalls);
   }
 
@@ -92,9 +97,10 @@ public final class EdgeDispatcher implements MerchantHandler {
   public void handleRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
     if (Readiness.isCheck(request)) {
       responder.accept(
-          Readiness.createResponse(gateways.reachesActiveSite() && !host.isStopping()));
+          headers.addHeaders(
+              Readiness.createResponse(gateways.reachesActiveSite() && !host.isStopping()), null));
     } else if (gateways.isCutOff()) {
-      responder.accept(recordResponse(ApiError.NOT_ACTIVE.createResponse()));
+      responder.accept(completeResponse(ApiError.NOT_ACTIVE.createResponse(), request));
     } else {
       startCall(request, responder);
     }
@@ -102,7 +108,7 @@ public final class EdgeDispatcher implements MerchantHandler {
 
   @Override
   public MerchantResponse createRefusal(int status, String message) {
-    return recordResponse(ApiError.ofStatus(status, message).createResponse());
+    return completeResponse(ApiError.ofStatus(status, message).createResponse(), null);
   }
 
   public Statistics getStatistics() {
@@ -121,7 +127,7 @@ public final class EdgeDispatcher implements MerchantHandler {
     while (!budget.tryAddCall(call)) {
       MerchantCall displacedCall = budget.findDisplacedCall(request);
       if (displacedCall == null) {
-        responder.accept(recordResponse(ApiError.OVERLOADED.createResponse()));
+        responder.accept(completeResponse(ApiError.OVERLOADED.createResponse(), request));
         return;
       }
       expireCall(displacedCall, ApiError.OVERLOADED);
@@ -132,6 +138,11 @@ public final class EdgeDispatcher implements MerchantHandler {
     } else {
       heldCalls.add(call);
     }
+  }
+
+  private void handleStatus(GatewaySession session) {
+    headers.updateActiveSite(session.getStatus().getActiveSite(), session.getStatus().getEpoch());
+    releaseCalls(session);
   }
 
   private void releaseCalls(GatewaySession session) {
@@ -237,7 +248,7 @@ public final class EdgeDispatcher implements MerchantHandler {
 
   private void finishCall(MerchantCall call, MerchantResponse response) {
     dropCall(call);
-    call.responder.accept(recordResponse(response));
+    call.responder.accept(completeResponse(response, call.request));
   }
 
   private void dropCall(MerchantCall call) {
@@ -251,9 +262,11 @@ public final class EdgeDispatcher implements MerchantHandler {
     }
   }
 
-  private MerchantResponse recordResponse(MerchantResponse response) {
+  private MerchantResponse completeResponse(
+      MerchantResponse response, @Nullable MerchantRequest request) {
     host.recordResponse(response.getStatus());
-    return response;
+    return headers.addHeaders(
+        response, request == null ? null : request.getHead().idempotencyKey());
   }
 
   private final class SessionListener implements GatewaySession.Listener {

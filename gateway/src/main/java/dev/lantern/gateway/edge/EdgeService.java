@@ -72,6 +72,7 @@ public final class EdgeService {
     this.scheduler = scheduler;
     this.network = network;
     this.host = host;
+    this.servingStartNanos = scheduler.getMonotonicNanos();
     network.register(EdgeMessage.getDefaultInstance(), this::handleMessage);
   }
 
@@ -189,6 +190,7 @@ public final class EdgeService {
                       .setIsServing(isServing)
                       .setReleaseCount(grantReleases())
                       .setViewRevision(view.getRevision())
+                      .setEpoch(view.getEpoch())
                       .setActiveSite(view.getActiveSite())));
     }
 

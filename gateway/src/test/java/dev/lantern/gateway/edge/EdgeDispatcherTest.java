@@ -11,6 +11,7 @@ import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;
+import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -290,6 +291,30 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
     runFor(4_000);
 
     assertThat(getStatuses()).hasSize(sentCount).containsOnly(203);
+  }
+
+  @Test
+  void itsOwnRefusalsHaveTheHeadersOfEveryResponse() {
+    standby.adoptView(2, "b");
+    runFor(200);
+
+    assertThat(edge.createRefusal(413, "").getHeaderNamesAndValues())
+        .map(AsciiString::toString)
+        .containsSequence("lantern-site", "b", "lantern-epoch", "2", "request-id");
+  }
+
+  @Test
+  void releasesHeldRequestsWhateverTheOriginOfTheGatewaysClock() {
+    active.setServing(false);
+    for (int count = 0; count < 8; count++) {
+      world.findProcess("b").orElseThrow().kill();
+      ModelGateway restarted = new ModelGateway(world.startProcess("b"));
+      runFor(1_000);
+      sendRequests(1);
+      restarted.setServing(true);
+      runFor(1_000);
+      assertEveryRequestApprovedOnce();
+    }
   }
 
   @Test

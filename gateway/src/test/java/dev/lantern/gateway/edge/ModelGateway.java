@@ -34,7 +34,11 @@ final class ModelGateway implements EdgeService.Host {
 
   void adoptView(long revision, String activeSite) {
     service.updateView(
-        ClusterView.newBuilder().setRevision(revision).setActiveSite(activeSite).build());
+        ClusterView.newBuilder()
+            .setRevision(revision)
+            .setEpoch(revision)
+            .setActiveSite(activeSite)
+            .build());
   }
 
   void setServing(boolean serves) {

@@ -2,6 +2,7 @@ package dev.lantern.gateway.http;
 
 import static dev.lantern.gateway.http.RawHttp2Client.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http2.Http2Flags;
@@ -136,6 +137,25 @@ final class Http2LimitsTest {
 
     assertThat(List.of(client.readFrame(), client.readFrame(), client.readFrame()))
         .containsExactly("3 HEADERS", "3 GOAWAY NO_ERROR", "closed");
+  }
+
+  @Test
+  void finishesAnOpenStreamAndServesNoNewOneAfterTheLastGoAway() throws Exception {
+    client.addHeaders(1, createHeaders("/defer"), true);
+    client.sendFrames();
+    await().until(() -> !server.deferredResponses.isEmpty());
+    server.eventLoops.getFirst().execute(server.groups.getFirst()::closeConnections);
+    assertThat(List.of(client.readFrame(), client.readFrame()))
+        .containsExactly(Integer.MAX_VALUE + " GOAWAY NO_ERROR", "1 GOAWAY NO_ERROR");
+
+    client.addHeaders(3, createHeaders("/defer"), true);
+    client.sendFrames();
+    await().during(Duration.ofMillis(300)).until(() -> server.deferredResponses.size() == 1);
+    server.deferredResponses.remove().run();
+
+    // RFC 9113 permits a refusal of the new stream, and also silence.
+    assertThat(List.of(client.readFrame(), client.readFrame())).contains("1 HEADERS");
+    assertThat(server.deferredResponses).isEmpty();
   }
 
   private long countAllocatedBytes() throws Exception {

@@ -24,6 +24,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -293,8 +294,12 @@ final class MerchantListenerTest {
         .POST(HttpRequest.BodyPublishers.ofString(body));
   }
 
+  /** Offers no application protocol, as many HTTP/1.1 clients do not. */
   private Socket openSocket() throws IOException {
-    return server.openSocket("http/1.1");
+    SSLSocket socket =
+        (SSLSocket) server.clientContext.getSocketFactory().createSocket("localhost", getPort());
+    socket.startHandshake();
+    return socket;
   }
 
   private static CompletableFuture<HttpResponse<String>> sendRequest(
