@@ -64,7 +64,7 @@ AMD EPYC virtual machines joined by tunnels: in each site six 4-core stores, an 
 and one log replica; 12,000 payments/s from 40,000 merchants. The ledger was generated in four minutes by running the leader of
 `PaymentShardBenchmark` for 25 million payments in each of 12 shards, and keeping its directory in the preferred leader's
 store. The cluster then copied the other 36 replicas itself. Restarts were SIGKILL, so a power loss during a transfer is
-tested only in the simulator and with a damaged file. The ledger was not exported, checked or settled.
+tested only in the simulator and with a damaged file. No response to the 29 million payments was invalid. The ledger was not exported, checked or settled.
 
 | Run | Copy | Live p99 of the median second |
 | --- | --- | --- |
