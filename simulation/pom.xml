@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.lantern</groupId>
-      <artifactId>lantern-payments</artifactId>
+      <artifactId>lantern-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

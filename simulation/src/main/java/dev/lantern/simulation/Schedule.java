@@ -11,6 +11,7 @@ import dev.lantern.testkit.SimulatedWorld;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** One seeded run: random faults under load, then recovery, then the final checks. */
@@ -68,7 +69,6 @@ public final class Schedule {
 
   private Result run() {
     ClusterWaiter waiter = new ClusterWaiter(cluster);
-    FaultHistory history = new FaultHistory();
     FaultInjector faults = new FaultInjector(cluster);
     world.runFor(world.getRandom().nextLong(TimeUnit.SECONDS.toNanos(4)));
     Merchants merchants = new Merchants(cluster);
@@ -86,16 +86,25 @@ public final class Schedule {
     waiter.requireCondition("every key gets an outcome", merchants::isFinished);
     merchants.replayAllKeys();
     waiter.requireCondition("every key is replayed", merchants::isFinished);
+    checkSettlement(cluster, waiter, closer, merchants::getLastAnswers);
+    return Result.create(cluster, waiter);
+  }
+
+  /** Closes every batch, and compares the acquirers' records with the merchants' answers. */
+  static void checkSettlement(
+      SimulatedCluster cluster,
+      ClusterWaiter waiter,
+      BatchCloser closer,
+      Supplier<List<Operation>> answers) {
     waiter.requireCondition("batches close", closer::isFinished);
     closer.startClose();
     waiter.requireCondition("batches close", closer::isFinished);
     // No acquirer refuses anything for good and no cutoff passes, so no exception is an excuse.
     for (ModelAcquirer acquirer : cluster.getAcquirerLinks().getAcquirers()) {
       SettlementChecker checker =
-          new SettlementChecker(acquirer, merchants.getLastAnswers(), List.of(), history);
+          new SettlementChecker(acquirer, answers.get(), List.of(), new FaultHistory());
       checker.checkRecords();
       checker.checkOperations();
     }
-    return Result.create(cluster, waiter);
   }
 }

@@ -30,6 +30,7 @@ import dev.lantern.simulation.check.CheckedStateMachine;
 import dev.lantern.simulation.check.JournalChecker;
 import dev.lantern.simulation.check.PaymentChecker;
 import dev.lantern.simulation.check.ProtocolChecker;
+import dev.lantern.simulation.machine.EdgeMachine;
 import dev.lantern.simulation.machine.GatewayMachine;
 import dev.lantern.simulation.machine.Machine;
 import dev.lantern.simulation.machine.ReplicaMachine;
@@ -57,7 +58,9 @@ final class SimulatedCluster {
   enum Purpose {
     REPLICATION,
     /** Each site has several gateways, and the system shard is almost idle. */
-    SETTLEMENT
+    SETTLEMENT,
+    /** Edges are in front of the gateways, and the system shard is almost idle. */
+    EDGE
   }
 
   private final SimulatedWorld world;
@@ -131,7 +134,7 @@ final class SimulatedCluster {
                 new ReplicaMachine(world, topology, node, this::buildStateMachine, protocolChecker);
             case WITNESS ->
                 new WitnessMachine(world, topology, node, replicasPerSite, this::addTrace);
-            case EDGE -> throw new IllegalArgumentException("The simulated cluster has no edges");
+            case EDGE -> new EdgeMachine(world, topology, node);
             case GATEWAY ->
                 new GatewayMachine(world, topology, node, acquirerLinks, this::observeCall);
           });
@@ -323,6 +326,7 @@ final class SimulatedCluster {
     }
     addNodes(nodes, Role.WITNESS, Location.THIRD, 3);
     addNodes(nodes, Role.LOG_REPLICA, Location.THIRD, random.nextInt(1, 3));
+    addNodes(nodes, Role.EDGE, Location.THIRD, purpose == Purpose.EDGE ? random.nextInt(2, 4) : 0);
     return new Topology(nodes, paymentShardCount.getAsInt());
   }
 

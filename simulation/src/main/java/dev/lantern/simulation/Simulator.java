@@ -101,6 +101,7 @@ public final class Simulator {
     return switch (kind) {
       case "replication" -> Schedule::runSchedule;
       case "settlement" -> createSettlementRunner(Set.of());
+      case "edge" -> EdgeSchedule::runSchedule;
       case "both" ->
           (seed, trace) ->
               findRunner(seed % 2 == 0 ? "replication" : "settlement").runSchedule(seed, trace);
@@ -126,7 +127,7 @@ public final class Simulator {
 
   private static void exitWithUsage() {
     System.err.println(
-        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|FAULT,...]");
+        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|FAULT,...]");
     System.err.println("FAULT is one of " + List.of(SettlementFault.values()));
     System.exit(2);
   }

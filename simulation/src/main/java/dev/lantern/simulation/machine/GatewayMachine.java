@@ -1,5 +1,6 @@
 package dev.lantern.simulation.machine;
 
+import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.AcquirerPort;
 import dev.lantern.payments.acquirer.AcquirerRouter;
@@ -23,6 +24,7 @@ import dev.lantern.testkit.SimulatedWorld;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +34,7 @@ public final class GatewayMachine extends Machine {
   private final Topology topology;
   private final AcquirerLinks acquirerLinks;
   private final BiConsumer<GatewayMachine, AcquirerCall> onSend;
+  private Function<Operation, Consumer<SubmissionResult>> apiObserver = _ -> _ -> {};
   private @Nullable Gateway gateway;
 
   /** {@code onSend} sees every call that this gateway writes to an acquirer. */
@@ -65,6 +68,11 @@ public final class GatewayMachine extends Machine {
     });
   }
 
+  /** Shows {@code observer} each operation that arrives through an edge, and then its result. */
+  public void setApiObserver(Function<Operation, Consumer<SubmissionResult>> observer) {
+    apiObserver = observer;
+  }
+
   /** Runs {@code task} in the gateway's process, as an admin route would. */
   public void useShardClient(Consumer<ShardClient> task) {
     runOnWorker(running -> task.accept(running.shardClient));
@@ -89,6 +97,7 @@ public final class GatewayMachine extends Machine {
     private final PaymentClient payments;
     private final GatewaySettlement settlement;
     private final Supplier<NodeSettings> settings = createSettingsSource();
+    private final @Nullable SimulatedApi api;
     private long requestCount;
 
     private Gateway(ReplicaNode.Loop control, ReplicaNode.Loop worker) {
@@ -108,6 +117,16 @@ public final class GatewayMachine extends Machine {
               worker.network().getLocalAddress(),
               new GatewayPorts(worker.scheduler(), topology, shardClient, lease, port, payments),
               acquirerLinks.getProfiles());
+      this.api =
+          topology.getNodes(Role.EDGE).isEmpty()
+              ? null
+              : new SimulatedApi(
+                  worker,
+                  topology,
+                  witness,
+                  shardClient,
+                  payments,
+                  request -> apiObserver.apply(request));
     }
 
     @Override
@@ -117,6 +136,9 @@ public final class GatewayMachine extends Machine {
           .execute(() -> {
             shardClient.updateView(view);
             settlement.updateView(view);
+            if (api != null) {
+              api.updateView(view);
+            }
           });
     }
 
@@ -126,7 +148,11 @@ public final class GatewayMachine extends Machine {
     }
 
     @Override
-    public void updateMode(GatewayMode mode) {}
+    public void updateMode(GatewayMode mode) {
+      if (api != null) {
+        worker.scheduler().execute(() -> api.updateMode(mode));
+      }
+    }
 
     @Override
     public List<String> getReachableAcquirers() {
@@ -135,12 +161,12 @@ public final class GatewayMachine extends Machine {
 
     @Override
     public long getMerchantRequestCount() {
-      return requestCount;
+      return requestCount + (api == null ? 0 : api.getRequestCount());
     }
 
     @Override
     public int getInFlightCount() {
-      return payments.getUnfinishedCount();
+      return Math.max(payments.getUnfinishedCount(), api == null ? 0 : api.getOpenRequestCount());
     }
 
     /** Ignores reachability, as a real router does until it notices a cut. */
