@@ -48,7 +48,7 @@ and of cursors was not read.
 `MerchantApi`. A thin adapter to the payment client would have been cheaper, but the call tag and the
 generated key live in the API, and they are what makes a replay invisible.
 
-Seeds 0 to 1,499 pass after finding 7: 1,490 takeovers and 154,720 operations. Two bugs planted by hand
+Seeds 0 to 2,699 pass after finding 7: 2,636 takeovers and 280,682 operations. Two bugs planted by hand
 show that the checks can fail. A new call id for each attempt failed 46 of 60 schedules, and an error
 in place of a replay failed 21.
 
