@@ -70,3 +70,18 @@ a matter of speed, and no failing seed was traced to a lost `settle` command.
 | A refund is uploaded again after a restore, with no transaction id | Its void found it settled, and only hosts were then asked for the id |
 | References are reused after a restore | The lost history had a hold of its own, and an adoption moved the sequence into its range |
 | With real processes: an adopted refund is exported under a reference that the acquirer never saw | The ledger posts it through an attempt that is never sent |
+
+A payment that is open in the archive and gets no answer has three possible ends. Keeping it pending
+would stop its batch, because only captures and refunds can move to the next one. Voiding it can take
+back an approval that a merchant holds. The ledger therefore fails it, sends no void, and raises
+`void_withheld`. Such a payment cannot be adopted, because a final operation never changes (P2).
+
+## Changed expectations
+
+- After `adopt-survivors`, a replication schedule allows 6.4 s more for each shard until every key has
+  an outcome. A refund from before the gap waits for the search, which takes 128 inquiries a shard at
+  an acquirer without a list. One seed with many shards exceeded the five minutes while it made progress.
+- At an acquirer without a list, a stray was excused if it arrived after the first close. It is now
+  excused only if a cut held it in the network, or if it is a copy.
+- A settled stray was excused only if its sender's clock was ahead. It is now also excused by a refused
+  call or a recent disruption. Replication schedules record neither, so their check is unchanged.

@@ -196,13 +196,17 @@ public final class SettlementChecker {
                     : acquirer.describeCalls(acquirer.getTransaction(originalId))));
   }
 
-  /** A refund that was open in the archive and cannot be asked about is voided and sent again. */
+  /**
+   * A refund that was pending in the archive is sent again if its first attempt is voided, or if no
+   * list reveals that attempt, which then never settles.
+   */
   private boolean isRepeatedRefund(Operation refund) {
     long id = refund.getDecision().getTransactionId();
     return refund.getKind() == OperationKind.REFUND
         && refund.getOutcome() == Outcome.APPROVED
         && overlapsGap(refund)
-        && !acquirer.getTransaction(id).isLive();
+        && (!acquirer.getTransaction(id).isLive()
+            || (!hasReport() && !acquirer.getTransaction(id).isSettled()));
   }
 
   private void expectSettlement(long transactionId, Operation operation) {
