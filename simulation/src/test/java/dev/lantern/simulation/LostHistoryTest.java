@@ -141,6 +141,42 @@ class LostHistoryTest {
     assertBalanceIsSettled(fixture);
   }
 
+  /** The lost history voided the refund's first attempt, and paid the second. */
+  @Test
+  void paysARefundOnceThatStaysInDoubtWhileTheGapIsSearched() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.startPayments(5);
+    fixture.runFor(Duration.ofSeconds(3));
+    Operation sale = findApprovals(fixture, OperationKind.SALE).getFirst();
+    Runnable healLinks = fixture.cluster.getAcquirerLinks().addCut(_ -> true, false);
+    fixture.submitOperation(
+        Operation.newBuilder()
+            .setKind(OperationKind.REFUND)
+            .setPaymentReference(sale.getReference())
+            .setAmount(40));
+    fixture.runFor(Duration.ofSeconds(1));
+
+    Runnable endFault =
+        fixture.acquirer.addCallFault(
+            new CallFault(CallFault.Effect.REJECTION, Set.of(INQUIRE), 1, false));
+    healLinks.run();
+    new LostHistory(fixture).sendRefund(sale, 40);
+    fixture.runFor(Duration.ofSeconds(5));
+    SettlementException refund = searchGap(fixture).getFirst();
+    var command = ResolveException.newBuilder().setPaymentReference(sale.getReference());
+
+    assertThat(resolveException(fixture, refund, command)).contains("in doubt");
+    endFault.run();
+    fixture.waitUntilResolved(Duration.ofSeconds(20));
+    assertThat(resolveException(fixture, refund, command)).isEmpty();
+    releaseHold(fixture);
+    fixture.runFor(Duration.ofSeconds(20));
+    fixture.closeBatch();
+
+    assertThat(findRefundedIds(fixture)).hasSize(1);
+    fixture.checkSettlement();
+  }
+
   @Test
   void refusesToCancelAPaymentThatTheLostHistoryCaptured() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
@@ -252,7 +288,7 @@ class LostHistoryTest {
 
   /** Shards are archived independently, so either can lack the last steps of a close. */
   @ParameterizedTest
-  @CsvSource({"3, 2", "3, 1", "3, 0", "2, 3", "1, 3", "0, 3", "2, 0"})
+  @CsvSource({"3, 3", "3, 2", "3, 1", "3, 0", "2, 3", "1, 3", "0, 3", "2, 0"})
   void settlesTheNextBatchAfterAShardLostStepsOfAClose(int homeStepCount, int otherStepCount) {
     SettlementFixture fixture =
         createFixture(
@@ -432,7 +468,7 @@ class LostHistoryTest {
     fixture.runFor(Duration.ofSeconds(2));
   }
 
-  private static List<SettlementException> searchGap(SettlementFixture fixture) {
+  static List<SettlementException> searchGap(SettlementFixture fixture) {
     if (!fixture.readProgress().isHeld()) {
       setHold(fixture);
     }
@@ -444,7 +480,7 @@ class LostHistoryTest {
     return findOpenExceptions(fixture);
   }
 
-  private static void releaseHold(SettlementFixture fixture) {
+  static void releaseHold(SettlementFixture fixture) {
     fixture.cluster.submitCommand(OperatorAction.OPERATOR_ACTION_RELEASE_HOLD, "", () -> {});
     fixture.runFor(Duration.ofSeconds(2));
   }

@@ -21,6 +21,8 @@ import dev.lantern.payments.acquirer.proto.CaptureCall;
 import dev.lantern.payments.acquirer.proto.ReverseCall;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.FindOperation;
+import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
@@ -137,18 +139,21 @@ class SettlementExceptionTest {
     fixture.closeBatch();
     fixture.acquirer.getOmittedIds().clear();
     SettlementException missing = fixture.readExceptions().getFirst();
+    assertThat(isSettled(fixture, omitted)).isFalse();
 
     assertThat(resolveException(fixture, missing, Action.ADOPT))
         .contains("allows actions=[resubmit]");
     assertThat(resolveException(fixture, missing, Action.RESUBMIT)).isEmpty();
     assertThat(resolveException(fixture, missing, Action.RESUBMIT)).isEmpty();
 
+    assertThat(isSettled(fixture, omitted)).isFalse();
     assertThat(readBalance(fixture).getPending()).isEqualTo(omitted.getAmount());
     auditLedger(fixture);
     fixture.startPayments(20);
     fixture.closeBatch();
     fixture.checkSettlement();
     assertThat(findOpenExceptions(fixture)).isEmpty();
+    assertThat(isSettled(fixture, omitted)).isTrue();
     assertThat(readBalance(fixture).getAvailable()).isEqualTo(sumSettledAmounts(fixture));
     auditLedger(fixture);
   }
@@ -170,5 +175,15 @@ class SettlementExceptionTest {
     assertThat(fixture.readExceptions())
         .extracting(exception -> exception.getKey().getKind())
         .containsExactly(ExceptionKind.UNRECORDED_TRANSACTION);
+  }
+
+  private static boolean isSettled(SettlementFixture fixture, ModelTransaction sale) {
+    return fixture
+        .callShard(
+            References.getShard(sale.getReference()),
+            FindOperation.newBuilder().setReference(sale.getReference()).build(),
+            FindOperationResponse.getDefaultInstance())
+        .getView()
+        .getIsSettled();
   }
 }

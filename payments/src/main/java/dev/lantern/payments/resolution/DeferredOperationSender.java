@@ -120,8 +120,7 @@ public final class DeferredOperationSender {
       }
       // Each refusal pauses the sender, so an operation that this leader holds back stays here.
       if ((wasHandedOut && !isAccepting.test(Attempts.createRequest(parent)))
-          || parent.getDeferral().getFailedReferencesList().stream()
-              .anyMatch(voids::hasUnconfirmedRefundVoid)) {
+          || voids.hasUnconfirmedVoid(parent)) {
         scheduleCall(RETRY_DELAY_NANOS);
       } else {
         context

@@ -1,6 +1,7 @@
 package dev.lantern.payments.resolution;
 
 import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.resolution.proto.VoidResult;
 import dev.lantern.payments.shard.ShardState;
@@ -103,8 +104,12 @@ public final class VoidQueue {
     return entries.get(new Key(entry)) == entry;
   }
 
-  boolean hasUnconfirmedRefundVoid(long reference) {
-    return unconfirmedRefundKeys.containsKey(reference);
+  /**
+   * Returns whether the acquirer may still pay an earlier attempt of the deferred {@code refund}.
+   */
+  public boolean hasUnconfirmedVoid(Operation refund) {
+    return refund.getDeferral().getFailedReferencesList().stream()
+        .anyMatch(unconfirmedRefundKeys::containsKey);
   }
 
   private void confirmVoid(Key key) {

@@ -34,7 +34,9 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
       SettlementException existing = exceptions.findException(exception.getKey());
       if (exception.getKey().getKind() == ExceptionKind.UNRECORDED_TRANSACTION) {
         recordUnrecordedTransaction(exception, existing);
-      } else if (existing == null || existing.getBatchId() < exception.getBatchId()) {
+      } else if (existing == null
+          || existing.getBatchId() < exception.getBatchId()
+          || lacksRefund(existing)) {
         Remedy remedy = startRemedy(exception, batches, command.getRefundLimit());
         boolean isClosed = FINAL_REMEDIES.contains(remedy);
         exceptions.raiseException(exception.toBuilder().setRemedy(remedy).setIsClosed(isClosed));
@@ -82,6 +84,13 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
         exceptions.putException(exception.toBuilder().setRemedy(Remedy.REFUND_WITHHELD));
       }
     } while (!page.getNextCursor().isEmpty());
+  }
+
+  /** A gateway of the previous cluster format records a stray charge before it refunds it. */
+  private static boolean lacksRefund(SettlementException exception) {
+    return exception.getKey().getKind() == ExceptionKind.STRAY_CHARGE
+        && exception.getRemedy() == Remedy.NO_REMEDY
+        && !exception.getIsClosed();
   }
 
   private Remedy startRemedy(SettlementException exception, ShardBatches batches, int refundLimit) {
@@ -153,8 +162,10 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
       exceptions.raiseException(exception.toBuilder());
     } else if (existing.getBatchId() == 0) {
       var updated = existing.toBuilder().setBatchId(exception.getBatchId()).setTransaction(line);
-      boolean isVoidLate = existing.getRemedy() == Remedy.VOID_PENDING && line.getIsSettled();
-      exceptions.putException(isVoidLate ? replaceLateVoid(updated) : updated);
+      boolean isVoidLate =
+          (existing.getRemedy() == Remedy.VOID_PENDING || existing.getRemedy() == Remedy.VOIDED)
+              && line.getIsSettled();
+      exceptions.putException(isVoidLate ? replaceLateVoid(updated.clearIsClosed()) : updated);
     }
   }
 

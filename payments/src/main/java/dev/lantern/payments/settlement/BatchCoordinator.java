@@ -69,7 +69,7 @@ final class BatchCoordinator {
     }
     BatchState state = progress.getState();
     boolean isClosed = inquiry.isClosed() || progress.findSettledShard().isPresent();
-    if (!isClosed && progress.hasUnsearchedGap()) {
+    if (!isClosed && progress.hasGap()) {
       gapSearch.startSearch();
     }
     if (!isClosed && state.getStage() == BatchStage.OPEN) {

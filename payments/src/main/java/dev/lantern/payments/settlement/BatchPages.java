@@ -48,6 +48,10 @@ final class BatchPages {
         getAdjustment(batchId, line).toBuilder().setIsAdded(true).setOwner(toOwner(owner)));
   }
 
+  boolean hasAddedLine(long batchId, AcquirerTransaction line) {
+    return getAdjustment(batchId, line).getIsAdded();
+  }
+
   void removeLine(long batchId, AcquirerTransaction line) {
     putAdjustment(batchId, getAdjustment(batchId, line).toBuilder().setIsRemoved(true));
   }
@@ -139,7 +143,12 @@ final class BatchPages {
     if (!isRefund && line.getKind() != TransactionKind.TRANSACTION_KIND_CAPTURE) {
       return false;
     }
-    ExceptionKind kind = isRefund ? ExceptionKind.STRAY_REFUND : ExceptionKind.UNEXPECTED_IN_REPORT;
+    // A refund's exception depends on whether it was adopted before that report was matched.
+    return hasEarlierException(ExceptionKind.UNEXPECTED_IN_REPORT, line, batchId)
+        || (isRefund && hasEarlierException(ExceptionKind.STRAY_REFUND, line, batchId));
+  }
+
+  private boolean hasEarlierException(ExceptionKind kind, AcquirerTransaction line, long batchId) {
     ExceptionKey key = Transactions.createKey(acquirer, kind, line.getTransactionId());
     byte[] value = storage.findEntry(SettlementKeys.createExceptionKey(key));
     return value != null

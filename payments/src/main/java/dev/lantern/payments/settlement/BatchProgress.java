@@ -72,7 +72,12 @@ public record BatchProgress(List<BatchStatus> statuses) {
 
   /** Returns whether the acquirer may hold lost transactions that have no exception yet. */
   public boolean hasUnsearchedGap() {
-    return getSum(BatchStatus::getUnsearchedGapSequencesCount) > 0;
+    return getSum(BatchStatus::getUnsearchedGapsCount) > 0;
+  }
+
+  boolean hasGap() {
+    return hasUnsearchedGap()
+        || streamStates().anyMatch(state -> state.getSearchedGapEndsCount() > 0);
   }
 
   public long getOldestVoidAgeMs() {

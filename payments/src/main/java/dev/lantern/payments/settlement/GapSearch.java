@@ -1,5 +1,7 @@
 package dev.lantern.payments.settlement;
 
+import static dev.lantern.payments.settlement.JournalGaps.MAX_MISS_COUNT;
+
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
@@ -12,12 +14,14 @@ import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.FindKnownSequences;
+import dev.lantern.payments.settlement.proto.GapRange;
 import dev.lantern.payments.settlement.proto.KnownSequences;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,21 +35,22 @@ import org.slf4j.LoggerFactory;
 final class GapSearch {
   private static final Logger LOG = LoggerFactory.getLogger(GapSearch.class);
 
-  /**
-   * A shard's search ends after this many references in a row that no acquirer is known to hold.
-   */
-  private static final int MAX_MISS_COUNT = 128;
-
-  /** The inquiries start when no operation is in doubt, and leave the rest for new ones. */
+  /** The inquiries start when the rest of the rate suffices for the operations in doubt. */
   private static final double RATE_SHARE = 0.8;
 
   /** For each shard. It keeps the rate up at an acquirer that answers slowly. */
   private static final int MAX_CONCURRENT_INQUIRIES = 16;
 
   private static final long POLL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long IDLE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MAX_FAILURE_COUNT = 5;
   private static final Set<Status> KNOWN_STATUSES =
       Set.of(Status.APPROVED, Status.DECLINED, Status.REVERSED);
+
+  @FunctionalInterface
+  private interface RangeSearch {
+    void searchGap(int shard, GapRange gap, LongConsumer onEnd);
+  }
 
   private final AcquirerSession session;
   private final ShardRequests shards;
@@ -61,7 +66,7 @@ final class GapSearch {
     this.nextInquiryNanos = startNanos;
   }
 
-  /** Searches every gap that the shards have recorded, unless a search is running. */
+  /** Searches each gap, and resumes whenever it grows, until the session is closed. */
   void startSearch() {
     if (isRunning) {
       return;
@@ -75,8 +80,12 @@ final class GapSearch {
   }
 
   private void searchGaps(BatchProgress progress) {
-    Runnable onEnd = () -> finishSearch(progress);
-    if (new CutoffSchedule(session.getProfile()).hasList()) {
+    // An operation that stays in doubt takes at most one inquiry a second.
+    double maxInDoubtCount =
+        (1 - RATE_SHARE) / 2 * session.getProfile().recovery().inquiriesPerSecond();
+    if (!progress.hasUnsearchedGap()) {
+      session.schedule(IDLE_PERIOD_NANOS, () -> shards.readStatuses(this::searchGaps));
+    } else if (new CutoffSchedule(session.getProfile()).hasList()) {
       Reconciliation.reportDifferences(
           session,
           (differences, onHandled) ->
@@ -86,40 +95,65 @@ final class GapSearch {
                       .map(Reconciliation.Difference::transaction)
                       .toList(),
                   onHandled),
-          onEnd);
-    } else if (progress.getSum(BatchStatus::getInDoubtCount) > 0) {
+          // A list shows every reference, however far the gap grows.
+          () -> visitGaps(progress, (shard, gap, onEnd) -> onEnd.accept(Long.MAX_VALUE)));
+    } else if (progress.getSum(BatchStatus::getInDoubtCount) > maxInDoubtCount) {
       session.schedule(POLL_PERIOD_NANOS, () -> shards.readStatuses(this::searchGaps));
     } else {
-      ConcurrentSteps.runAll(
-          shards.getShards(),
-          (shard, onShardEnd) ->
-              ConcurrentSteps.runAll(
-                  progress.getStatus(shard).getUnsearchedGapSequencesList(),
-                  (sequence, onGapEnd) ->
-                      searchRange(shard, sequence, sequence + MAX_MISS_COUNT, onGapEnd),
-                  onShardEnd),
-          onEnd);
+      visitGaps(
+          progress,
+          (shard, gap, onEnd) ->
+              searchRange(shard, gap.getFirstSequence(), gap.getEndSequence(), onEnd));
     }
   }
 
-  /**
-   * Inquires about the sequence numbers from {@code first} to {@code end}, exclusive, and beyond.
-   */
-  private void searchRange(int shard, long first, long end, Runnable onEnd) {
-    if (first == end) {
-      onEnd.run();
+  /** Commits the end that {@code search} reports for each unsearched gap, and then starts over. */
+  private void visitGaps(BatchProgress progress, RangeSearch search) {
+    ConcurrentSteps.runAll(
+        shards.getShards(),
+        (shard, onShardEnd) ->
+            ConcurrentSteps.runAll(
+                progress.getStatus(shard).getUnsearchedGapsList(),
+                (gap, onGapEnd) ->
+                    search.searchGap(
+                        shard,
+                        gap,
+                        end ->
+                            shards.commitStep(
+                                shard,
+                                BatchCommand.newBuilder()
+                                    .setSearchedGap(gap.toBuilder().setEndSequence(end)),
+                                onGapEnd)),
+                onShardEnd),
+        () -> {
+          LOG.info("Searched for lost transactions: acquirer={}", session.getProfile().name());
+          shards.readStatuses(this::searchGaps);
+        });
+  }
+
+  /** Inquires from {@code first} to {@code gapEnd} or beyond, and reports the exclusive end. */
+  private void searchRange(int shard, long first, long gapEnd, LongConsumer onEnd) {
+    if (first == gapEnd) {
+      onEnd.accept(gapEnd);
       return;
     }
+    long end = Math.min(gapEnd, first + MAX_MISS_COUNT);
     session.callShard(
         shard,
         FindKnownSequences.newBuilder().setFirstSequence(first).setEndSequence(end).build(),
         KnownSequences.getDefaultInstance(),
-        known -> inquireRange(shard, first, end, known.getSequencesList(), onEnd));
+        known ->
+            inquireRange(
+                shard,
+                first,
+                end,
+                known.getSequencesList(),
+                nextEnd -> searchRange(shard, end, Math.max(gapEnd, nextEnd), onEnd)));
   }
 
   /** {@code knownSequences} were found in a report or a list, and show that the gap continues. */
   private void inquireRange(
-      int shard, long first, long end, List<Long> knownSequences, Runnable onEnd) {
+      int shard, long first, long end, List<Long> knownSequences, LongConsumer onEnd) {
     List<AcquirerTransaction> lines = new ArrayList<>();
     long[] nextEnd = {
       knownSequences.isEmpty() ? end : knownSequences.getLast() + 1 + MAX_MISS_COUNT
@@ -141,7 +175,7 @@ final class GapSearch {
                   lines.addAll(result.getTransactionsList());
                   onDone.run();
                 }),
-        () -> shards.recordUnrecorded(lines, () -> searchRange(shard, end, nextEnd[0], onEnd)));
+        () -> shards.recordUnrecorded(lines, () -> onEnd.accept(nextEnd[0])));
   }
 
   /**
@@ -195,20 +229,5 @@ final class GapSearch {
     double rate = RATE_SHARE * session.getProfile().recovery().inquiriesPerSecond();
     nextInquiryNanos = nowNanos + delayNanos + (long) (TimeUnit.SECONDS.toNanos(1) / rate);
     return delayNanos;
-  }
-
-  private void finishSearch(BatchProgress progress) {
-    ConcurrentSteps.runAll(
-        shards.getShards(),
-        (shard, onDone) -> {
-          BatchStatus status = progress.getStatus(shard);
-          int gapCount =
-              status.getState().getSearchedGapCount() + status.getUnsearchedGapSequencesCount();
-          shards.commitStep(shard, BatchCommand.newBuilder().setSearchedGapCount(gapCount), onDone);
-        },
-        () -> {
-          LOG.info("Searched for lost transactions: acquirer={}", session.getProfile().name());
-          isRunning = false;
-        });
   }
 }

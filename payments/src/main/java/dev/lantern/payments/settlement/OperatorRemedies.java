@@ -6,6 +6,7 @@ import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.resolution.proto.VoidResult;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
@@ -16,6 +17,7 @@ import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.Verdict;
 import dev.lantern.payments.shard.ShardState;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -48,6 +50,9 @@ public final class OperatorRemedies {
     }
     ExceptionKind kind = exception.getKey().getKind();
     Remedy remedy = exception.getRemedy();
+    if (kind == ExceptionKind.REFUND_UNRESOLVED) {
+      return List.of(Action.MARK_FAILED);
+    }
     if (kind == ExceptionKind.MISSING_FROM_REPORT) {
       return List.of(Action.RESUBMIT);
     }
@@ -72,6 +77,15 @@ public final class OperatorRemedies {
   /** Returns why the last applied decision had no effect, or an empty string. */
   String getLastRefusal() {
     return lastRefusal;
+  }
+
+  /** Returns whether {@code command} states that a refund whose void was refused is paid. */
+  boolean marksRefundPaid(ResolveException command) {
+    SettlementException exception = exceptions.findException(command.getKey());
+    return command.getAction() == Action.MARK_APPROVED
+        && command.getKey().getKind() == ExceptionKind.VOID_REFUSED
+        && exception != null
+        && Transactions.isRefund(exception.getTransaction());
   }
 
   void resolveException(ResolveException command) {
@@ -115,18 +129,26 @@ public final class OperatorRemedies {
         .toLowerCase(Locale.ROOT);
   }
 
-  /** Ends a void or a capture as if the acquirer had answered. */
+  /** Ends a void, a refund or a capture as if the acquirer had answered. */
   private String markResult(SettlementException exception, boolean isApproved) {
     ExceptionKey key = exception.getKey();
     if (key.getKind() == ExceptionKind.VOID_REFUSED) {
-      VoidResult.Status status =
-          isApproved ? VoidResult.Status.ALREADY_SETTLED : VoidResult.Status.COMPLETED;
-      settlement
-          .getStuckItems()
-          .findVoid(key)
-          .ifPresent(entry ->
-              settlement.applyVoidResult(
-                  VoidResult.newBuilder().setEntry(entry).setStatus(status).build()));
+      // Until then reconciliation would void the refund that the ledger counts as paid.
+      if (isApproved
+          && Transactions.isRefund(exception.getTransaction())
+          && exception.getBatchId()
+              >= settlement.getBatches(key.getAcquirer()).getOldestBatchId()) {
+        return "batch=" + exception.getBatchId() + " can still void it: repeat when it has settled";
+      }
+      settlement.getStuckItems().findVoid(key).ifPresent(entry -> endVoid(entry, isApproved));
+    } else if (key.getKind() == ExceptionKind.REFUND_UNRESOLVED) {
+      Operation refund = shard.getDeferredOperations().findOperation(key.getSubject());
+      if (refund == null
+          || refund.getDeferral().getOpenReference() != 0
+          || settlement.getVoids().hasUnconfirmedVoid(refund)) {
+        return "an attempt may still be paid: repeat when its void is confirmed";
+      }
+      shard.failRefund(refund);
     } else if (!shard.decideCapture(key.getSubject(), isApproved)) {
       return "the capture has a result";
     }
@@ -135,6 +157,34 @@ public final class OperatorRemedies {
             .setIsClosed(true)
             .setRemedy(isApproved ? Remedy.MARKED_APPROVED : Remedy.MARKED_FAILED));
     return NO_REFUSAL;
+  }
+
+  private void endVoid(VoidEntry entry, boolean isApproved) {
+    List<VoidEntry> entries = List.of(entry);
+    if (isApproved && entry.getKind() == TransactionKind.TRANSACTION_KIND_REFUND) {
+      // A void by id goes first, so that the ledger adopts the id that the report has.
+      entries =
+          settlement.getVoids().getEntries().stream()
+              .filter(other -> other.getReference() == entry.getReference())
+              .filter(other -> other.getAcquirer().equals(entry.getAcquirer()))
+              .sorted(Comparator.comparing(other -> other.getTransactionId() == 0))
+              .toList();
+    }
+    SettlementException unrecorded =
+        exceptions.findException(
+            Transactions.createKey(
+                entry.getAcquirer(),
+                ExceptionKind.UNRECORDED_TRANSACTION,
+                entry.getTransactionId()));
+    // The transaction stands, but it may never settle, so it must not be refunded yet.
+    if (isApproved && unrecorded != null && unrecorded.getRemedy() == Remedy.VOID_PENDING) {
+      exceptions.putException(unrecorded.toBuilder().setRemedy(Remedy.VOID_TOO_LATE));
+    }
+    VoidResult.Builder result =
+        VoidResult.newBuilder()
+            .setStatus(
+                isApproved ? VoidResult.Status.ALREADY_SETTLED : VoidResult.Status.COMPLETED);
+    entries.forEach(ended -> settlement.applyVoidResult(result.setEntry(ended).build()));
   }
 
   private String resubmitTransaction(SettlementException exception) {
@@ -248,6 +298,10 @@ public final class OperatorRemedies {
           || !payment.getCurrency().equals(line.getCurrency())) {
         return "a refund needs its payment, which must be in the ledger and in the refund's shard,"
             + " with the same acquirer and currency";
+      }
+      if (shard.getOpenOperations().stream()
+          .anyMatch(open -> open.getIntent().getPaymentReference() == paymentReference)) {
+        return "the payment has an operation in doubt, which this refund may repeat";
       }
       // The lost history may have sent a refund that the ledger still has in its queue.
       Operation.Builder refund =

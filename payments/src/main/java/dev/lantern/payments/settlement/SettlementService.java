@@ -153,6 +153,11 @@ final class SettlementService implements SettlementLeader {
                 leader.submitBulkRead(() -> handler.accept(request, responder)));
   }
 
+  private boolean isHostCapture(String acquirer) {
+    return profiles.isConfigured(acquirer)
+        && profiles.getProfile(acquirer).settlement().captureKind() == CaptureKind.HOST;
+  }
+
   private boolean isHeld() {
     return leader.getLeadership().getClusterView().getRecoveryHold();
   }
@@ -185,6 +190,10 @@ final class SettlementService implements SettlementLeader {
     } else if (keyCount > 0 && !isHeld()) {
       // A proposed intent may have chosen the key's index slot.
       respond.accept("an idempotency key can be adopted only during a recovery hold");
+    } else if (state.getOperatorRemedies().marksRefundPaid(request)
+        && !isHostCapture(request.getKey().getAcquirer())) {
+      // Replicas can have different profiles, so the application cannot check this.
+      respond.accept("the acquirer pays only the refunds that a batch lists: use mark-failed");
     } else {
       proposedKeyCount += keyCount;
       leader.proposeCommand(
@@ -294,7 +303,7 @@ final class SettlementService implements SettlementLeader {
         unconfirmed.stream().filter(entry -> isAwaited(entry, batchId)).toList();
     List<Operation> openIntents = batches.findOpenIntents();
     BatchState batchState = batches.captureState();
-    List<Long> gapSequences = state.getGapSequences();
+
     LongSummaryStatistics deferredTimesMs =
         state.getShardState().getDeferredOperations().summarizeCreationTimesMs(acquirer);
     return BatchStatus.newBuilder()
@@ -304,8 +313,7 @@ final class SettlementService implements SettlementLeader {
             Math.max(0, scheduler.getWallClockMillis() - deferredTimesMs.getMin()))
         .setState(batchState)
         .setIsFormatCurrent(isFormatCurrent())
-        .addAllUnsearchedGapSequences(
-            gapSequences.stream().skip(batchState.getSearchedGapCount()).toList())
+        .addAllUnsearchedGaps(state.findUnsearchedGaps(acquirer))
         .addAllTotals(state.getShardState().getLedger().getBatchTotals(acquirer, batchId))
         .setOpenCount(openIntents.size())
         .setOpenCaptureCount(

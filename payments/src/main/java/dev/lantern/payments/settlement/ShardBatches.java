@@ -12,6 +12,7 @@ import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchPage;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
+import dev.lantern.payments.settlement.proto.GapRange;
 import dev.lantern.payments.settlement.proto.ReadBatchPage;
 import dev.lantern.payments.settlement.proto.SettledBatch;
 import dev.lantern.payments.shard.OpenOperation;
@@ -161,9 +162,8 @@ final class ShardBatches {
       state.setRequestedBatchId(Math.max(state.getRequestedBatchId(), command.getBatchId()));
       return;
     }
-    if (command.hasSearchedGapCount()) {
-      state.setSearchedGapCount(
-          Math.max(state.getSearchedGapCount(), command.getSearchedGapCount()));
+    if (command.hasSearchedGap()) {
+      recordSearchedGap(command.getSearchedGap());
       return;
     }
     if (command.getBatchId() != state.getBatchId()) {
@@ -207,6 +207,21 @@ final class ShardBatches {
     return isClosed
         ? pages.readPage(request, state.getFirstSequence(), state.getEndSequence(), false)
         : null;
+  }
+
+  /** Returns whether {@code line} was resubmitted into a batch that has not settled. */
+  boolean isResubmissionPending(AcquirerTransaction line) {
+    return pages.hasAddedLine(state.getBatchId(), line)
+        || pages.hasAddedLine(state.getBatchId() + 1, line);
+  }
+
+  private void recordSearchedGap(GapRange range) {
+    int index = range.getGapIndex();
+    while (state.getSearchedGapEndsCount() <= index) {
+      state.addSearchedGapEnds(0);
+    }
+    state.setSearchedGapEnds(
+        index, Math.max(state.getSearchedGapEnds(index), range.getEndSequence()));
   }
 
   /** A batch that has settled has no digest. */

@@ -23,6 +23,7 @@ import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.CheckTransactions;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.GapRange;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
@@ -32,7 +33,6 @@ import dev.lantern.payments.shard.SettlementLeader;
 import dev.lantern.payments.shard.SettlementState;
 import dev.lantern.payments.shard.ShardLeader;
 import dev.lantern.payments.shard.ShardState;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +49,7 @@ public final class ShardSettlement implements SettlementState {
   private final ExceptionTable exceptions;
   private final Map<String, ShardBatches> batchesByAcquirer = new TreeMap<>();
   private final IntentTimes intentTimes;
-  private final List<Long> gapSequences;
+  private final JournalGaps gaps;
   private final StuckItems stuckItems;
   private final WithheldVoids withheldVoids;
   private final AutomaticRemedies automaticRemedies;
@@ -65,7 +65,7 @@ public final class ShardSettlement implements SettlementState {
         new ExceptionTable(
             shard, image.getOpenExceptionCountsMap(), image.getOpenLostRefundCountsMap());
     this.intentTimes = new IntentTimes(scheduler);
-    this.gapSequences = new ArrayList<>(image.getGapSequencesList());
+    this.gaps = new JournalGaps(image);
     this.stuckItems = new StuckItems(shard, voids, exceptions);
     this.withheldVoids = new WithheldVoids(this, exceptions);
     this.automaticRemedies = new AutomaticRemedies(this, exceptions);
@@ -92,7 +92,7 @@ public final class ShardSettlement implements SettlementState {
     SettlementImage.Builder image =
         SettlementImage.newBuilder()
             .addAllVoids(voids.getEntries())
-            .addAllGapSequences(gapSequences)
+            .addAllGaps(gaps.getGaps())
             .putAllOpenLostRefundCounts(exceptions.getOpenLostRefundCounts())
             .putAllOpenExceptionCounts(exceptions.getOpenCounts());
     batchesByAcquirer.values().forEach(batches -> image.addBatches(batches.captureState()));
@@ -168,7 +168,7 @@ public final class ShardSettlement implements SettlementState {
 
   @Override
   public void recordJournalGap() {
-    gapSequences.add(shard.getNextSequence());
+    gaps.addGap(shard.getNextSequence());
     batchesByAcquirer.values().forEach(ShardBatches::recordJournalGap);
     batchesByAcquirer.keySet().forEach(automaticRemedies::withholdPendingRefunds);
   }
@@ -191,12 +191,24 @@ public final class ShardSettlement implements SettlementState {
     return hasUnsearchedGap(acquirer) ? LostCapture.POSSIBLE : LostCapture.NONE;
   }
 
+  @Override
+  public boolean isMissingFromReports(Operation approval) {
+    AcquirerTransaction line = Transactions.toTransaction(approval);
+    String acquirer = approval.getAcquirer();
+    SettlementException exception =
+        exceptions.findException(
+            Transactions.createKey(
+                acquirer, ExceptionKind.MISSING_FROM_REPORT, line.getTransactionId()));
+    return exception != null
+        && (!exception.getIsClosed() || getBatches(acquirer).isResubmissionPending(line));
+  }
+
   boolean precedesGap(long reference) {
-    return !gapSequences.isEmpty() && References.getSequence(reference) < gapSequences.getLast();
+    return gaps.precedesGap(References.getSequence(reference));
   }
 
   boolean hasUnsearchedGap(String acquirer) {
-    return getBatches(acquirer).captureState().getSearchedGapCount() < gapSequences.size();
+    return !findUnsearchedGaps(acquirer).isEmpty();
   }
 
   @Override
@@ -234,8 +246,8 @@ public final class ShardSettlement implements SettlementState {
     return intentTimes;
   }
 
-  List<Long> getGapSequences() {
-    return gapSequences;
+  List<GapRange> findUnsearchedGaps(String acquirer) {
+    return gaps.findUnsearchedRanges(getBatches(acquirer).captureState().getSearchedGapEndsList());
   }
 
   StuckItems getStuckItems() {
@@ -291,6 +303,7 @@ public final class ShardSettlement implements SettlementState {
   void reserveReference(String acquirer, long reference) {
     if (isOwnReference(reference) && shard.findOperation(reference) == null) {
       shard.createTombstone(reference, acquirer);
+      gaps.recordLostSequence(References.getSequence(reference));
     }
   }
 

@@ -191,6 +191,11 @@ final class AppliedState implements ShardState {
   }
 
   @Override
+  public void failRefund(Operation refund) {
+    attemptOutcomes.failRefund(refund);
+  }
+
+  @Override
   public boolean decideCapture(long reference, boolean isApproved) {
     return attemptOutcomes.decideCapture(reference, isApproved);
   }

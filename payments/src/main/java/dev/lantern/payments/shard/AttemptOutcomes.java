@@ -16,9 +16,6 @@ import dev.lantern.payments.proto.Outcome;
 final class AttemptOutcomes {
   private static final int MAX_REJECTION_COUNT = 8;
 
-  /** A void is no decline, so these attempts span more than a day before the refund fails. */
-  private static final int MAX_VOIDED_COUNT = 28;
-
   private final AppliedState state;
 
   AttemptOutcomes(AppliedState state) {
@@ -50,9 +47,7 @@ final class AttemptOutcomes {
     }
     boolean isFinal =
         isFailure
-            ? deferral.getVoidedCount() >= MAX_VOIDED_COUNT
-                || deferral.getFailedReferencesCount() - deferral.getVoidedCount()
-                    >= MAX_REJECTION_COUNT
+            ? deferral.getFailedReferencesCount() - deferral.getVoidedCount() >= MAX_REJECTION_COUNT
             : outcome == Outcome.APPROVED || outcome == Outcome.DECLINED;
     if (hasParent) {
       Operation attempt = state.decideOperation(intent, outcome, decision);
@@ -108,6 +103,18 @@ final class AttemptOutcomes {
         isApproved ? Outcome.APPROVED : Outcome.DECLINED,
         Decision.newBuilder().setTransactionId(isApproved ? parent.getOriginalTransactionId() : 0));
     return true;
+  }
+
+  /** Fails a deferred refund that has no open attempt, and several that were voided. */
+  void failRefund(Operation parent) {
+    Deferral deferral = parent.getDeferral();
+    decideParent(
+        parent,
+        Outcome.VOIDED,
+        Decision.newBuilder()
+            .setSource(DecisionSource.RESOLUTION)
+            .setAttemptReference(deferral.getFailedReferencesList().getLast()),
+        deferral.toBuilder());
   }
 
   /** Only an attempt has a batch, so one is created unless one is open. */

@@ -130,6 +130,8 @@ final class QueryService {
         postedReference == operation.getReference()
             ? operation
             : state.getOperations().getOperation(postedReference);
-    return view.toBuilder().setIsSettled(state.getLedger().hasSettled(posted)).build();
+    boolean isSettled =
+        state.getLedger().hasSettled(posted) && !state.getSettlement().isMissingFromReports(posted);
+    return view.toBuilder().setIsSettled(isSettled).build();
   }
 }

@@ -67,6 +67,11 @@ public interface SettlementState {
     return LostCapture.NONE;
   }
 
+  /** Returns whether the acquirer has yet to settle {@code approval}, which its batch lacked. */
+  default boolean isMissingFromReports(Operation approval) {
+    return false;
+  }
+
   /** Starts the components that run only on the leader. */
   SettlementLeader startLeading(ShardLeader leader);
 }

@@ -60,6 +60,9 @@ public interface ShardState {
   /** Approves a deferred refund, if {@code reference} is one of its attempts and none is open. */
   void adoptRefund(long reference, long transactionId);
 
+  /** Fails the deferred {@code refund}, which has voided attempts and no open one. */
+  void failRefund(Operation refund);
+
   /** Returns false, unless it decided the pending capture that {@code reference} belongs to. */
   boolean decideCapture(long reference, boolean isApproved);
 

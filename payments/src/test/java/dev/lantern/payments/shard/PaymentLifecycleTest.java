@@ -198,11 +198,11 @@ final class PaymentLifecycleTest {
   }
 
   @Test
-  void refundFailsOnlyAfterTwentyEightVoidedAttempts() {
+  void refundStaysPendingHoweverManyAttemptsAreVoided() {
     Operation sale = cluster.completeOperation(createSale("pay", 1_000)).getOperation();
     cluster.acquirers.nextStatus = () -> Status.UNKNOWN;
     Operation request = createFollowUp(REFUND, "refund", sale, 0);
-    for (int count = 1; count <= 28; count++) {
+    for (int count = 1; count <= 100; count++) {
       long reference =
           ((SubmissionResult.Pending) cluster.submitOperation(request))
               .view()
@@ -211,7 +211,7 @@ final class PaymentLifecycleTest {
       cluster.getShardOf(reference).getSettlement().proposeVoid(reference);
       cluster.runForSeconds(1);
       Operation refund = cluster.findByKey("refund").getOperation();
-      assertThat(refund.getOutcome()).isEqualTo(count < 28 ? Outcome.PENDING : Outcome.VOIDED);
+      assertThat(refund.getOutcome()).isEqualTo(Outcome.PENDING);
       request = Attempts.createRequest(refund);
     }
   }

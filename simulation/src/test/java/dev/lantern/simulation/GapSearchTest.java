@@ -1,0 +1,71 @@
+package dev.lantern.simulation;
+
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE;
+import static dev.lantern.simulation.AcquirerContract.ACQUIRER_NAME;
+import static dev.lantern.simulation.LostHistoryTest.releaseHold;
+import static dev.lantern.simulation.LostHistoryTest.searchGap;
+import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
+import static dev.lantern.simulation.SettlementScenarios.restartGateways;
+import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Empty;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.settlement.Transactions;
+import dev.lantern.payments.settlement.proto.BatchStatus;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.RecordDifferences;
+import dev.lantern.payments.settlement.proto.SettlementCommand;
+import dev.lantern.simulation.acquirer.CallFault;
+import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** The search for lost transactions at an acquirer without a list. */
+class GapSearchTest {
+  /** The other acquirer's list becomes readable only after its visibility lag, or its outage. */
+  @Test
+  void searchesAsFarAsAnotherAcquirerLaterShowsTheGapToReach() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    long saleId = sendUnrecordedSale(fixture, References.createReference(1, 700));
+    assertThat(searchGap(fixture)).isEmpty();
+    releaseHold(fixture);
+    restartGateways(fixture);
+    fixture.runFor(Duration.ofSeconds(20));
+
+    var differences = RecordDifferences.newBuilder();
+    differences
+        .addExceptionsBuilder()
+        .setKey(Transactions.createKey("other", ExceptionKind.UNRECORDED_TRANSACTION, 1))
+        .getTransactionBuilder()
+        .setReference(References.createReference(1, 600));
+    fixture.callShard(
+        1,
+        SettlementCommand.newBuilder().setRecordDifferences(differences).build(),
+        Empty.getDefaultInstance());
+
+    assertThat(fixture.readProgress().hasUnsearchedGap()).isTrue();
+    fixture.runFor(Duration.ofSeconds(20));
+    assertThat(fixture.readProgress().hasUnsearchedGap()).isFalse();
+    assertThat(findOpenExceptions(fixture))
+        .filteredOn(item -> item.getKey().getAcquirer().equals(ACQUIRER_NAME))
+        .extracting(item -> item.getKey().getSubject())
+        .containsExactly(saleId);
+  }
+
+  @Test
+  void searchesTheGapWhileTheInquiriesAboutAFewPaymentsAreRefused() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    fixture.acquirer.addCallFault(
+        new CallFault(CallFault.Effect.REJECTION, Set.of(INQUIRE), 0.12, true));
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    fixture.startPayments(45);
+    fixture.runFor(Duration.ofSeconds(2));
+    fixture.acquirer.setMode(Mode.NORMAL);
+    sendUnrecordedSale(fixture, References.createReference(1, 51));
+
+    assertThat(searchGap(fixture)).hasSize(1);
+    assertThat(fixture.readProgress().getSum(BatchStatus::getInDoubtCount)).isPositive();
+  }
+}
