@@ -35,6 +35,7 @@ public final class Logging {
     appender.setContext(getContext());
     appender.setQueueSize(QUEUE_CAPACITY);
     appender.setNeverBlock(true);
+    appender.addFilter(new WarningLimiter(System::nanoTime));
     appender.addAppender(createConsoleAppender(new JsonLayout(node)));
     appender.start();
     replaceAppender(appender);

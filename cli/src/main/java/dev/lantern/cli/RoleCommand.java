@@ -1,5 +1,6 @@
 package dev.lantern.cli;
 
+import dev.lantern.gateway.MerchantPort;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.cli.ClusterOptions;
@@ -65,8 +66,8 @@ abstract class RoleCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void stopNode(NodeRuntime runtime) {
-    Thread.ofPlatform().daemon().name("shutdown-timeout").start(RoleCommand::haltAfterTimeout);
+  private void stopNode(NodeRuntime runtime) {
+    Thread.ofPlatform().daemon().name("shutdown-timeout").start(this::haltAfterTimeout);
     try {
       runtime.close();
     } catch (IOException e) {
@@ -77,11 +78,15 @@ abstract class RoleCommand implements Callable<Integer> {
     Runtime.getRuntime().halt(0);
   }
 
-  private static void haltAfterTimeout() {
+  private void haltAfterTimeout() {
+    Duration timeout =
+        role == Role.EDGE || role == Role.GATEWAY
+            ? SHUTDOWN_TIMEOUT.plus(MerchantPort.RETIREMENT_TIMEOUT)
+            : SHUTDOWN_TIMEOUT;
     try {
-      Thread.sleep(SHUTDOWN_TIMEOUT);
+      Thread.sleep(timeout);
       FatalErrors.haltProcess(
-          new TimeoutException("Shutdown took over " + SHUTDOWN_TIMEOUT.toSeconds() + " s"));
+          new TimeoutException("Shutdown took over " + timeout.toSeconds() + " s"));
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

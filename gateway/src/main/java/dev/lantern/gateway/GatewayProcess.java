@@ -144,7 +144,7 @@ public final class GatewayProcess {
     port.startListening(this::isReady, () -> workers.stream().allMatch(GatewayProcess::isDrained));
     Path certificateFile = runtime.getSecrets().getMerchantIdentity().certificateFile();
     WarmUpRunner.startThread(
-        () -> new WarmUp(port.getTlsContext(), certificateFile),
+        () -> new WarmUp(port.getTls(), certificateFile),
         this::isStandby,
         () -> getRequestCount() >= WARM_REQUEST_COUNT);
   }

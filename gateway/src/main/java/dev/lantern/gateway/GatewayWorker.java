@@ -211,6 +211,11 @@ public final class GatewayWorker {
     }
 
     @Override
+    public void retireConnections() {
+      connections.retireConnections();
+    }
+
+    @Override
     public void recordResponse(MerchantResponse response, long durationNanos) {
       process.getMetrics().recordResponse(response, durationNanos);
     }

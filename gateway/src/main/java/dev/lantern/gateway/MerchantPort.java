@@ -1,5 +1,10 @@
 package dev.lantern.gateway;
 
+import dev.lantern.common.security.TlsIdentity;
+import dev.lantern.gateway.http.MerchantTls;
+import dev.lantern.common.security.SharedTicketKeys;
+import java.util.concurrent.TimeUnit;
+import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.security.TlsContexts;
@@ -22,17 +27,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The merchant port of a gateway or an edge: its TLS settings, its listener and its drain. */
-final class MerchantPort {
+public final class MerchantPort {
+  /** The longest wait for merchants' pools to use up their idle connections: the idle timeout. */
+  public static final Duration RETIREMENT_TIMEOUT = Duration.ofMinutes(5);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(MerchantPort.class);
 
   /** The time that a load balancer gets to notice that {@code GET /ready} fails. */
   private static final Duration LOAD_BALANCER_DELAY = Duration.ofSeconds(2);
 
+  /** After this long without a request, closing the idle connections is unlikely to cross one. */
+  private static final Duration QUIET_PERIOD = Duration.ofSeconds(2);
+
+  private static final long KEY_ROTATION_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration DRAIN_POLL_PERIOD = Duration.ofMillis(50);
 
   private final NodeRuntime runtime;
-  private final SslContext tlsContext;
+  private final MerchantTls tls;
   private final Map<NodeLoop, ConnectionGroup> groupsByLoop = new ConcurrentHashMap<>();
   private final Map<NodeLoop, LoopLagMonitor> monitorsByLoop = new ConcurrentHashMap<>();
   private final HttpLimits limits;
@@ -41,15 +53,16 @@ final class MerchantPort {
   MerchantPort(NodeRuntime runtime) {
     this.runtime = runtime;
     this.limits = HttpLimits.createDefaults(runtime.getNode().workerCount());
-    this.tlsContext =
-        TlsContexts.createServerContext(
-            runtime.getSecrets().getMerchantIdentity(),
-            ApplicationProtocolNames.HTTP_2,
-            ApplicationProtocolNames.HTTP_1_1);
+    TlsIdentity identity = runtime.getSecrets().getMerchantIdentity();
+    String[] protocols = {ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1};
+    NodeLoop loop = runtime.getControlLoop();
+    SharedTicketKeys keys = new SharedTicketKeys(identity, System.currentTimeMillis(), protocols);
+    loop.schedulePeriodically(KEY_ROTATION_PERIOD_NANOS, () -> keys.rotateKeys(System.currentTimeMillis()));
+    this.tls = new MerchantTls(TlsContexts.createServerContext(identity, protocols), keys.getContext());
   }
 
-  SslContext getTlsContext() {
-    return tlsContext;
+  MerchantTls getTls() {
+    return tls;
   }
 
   boolean isStopping() {
@@ -72,7 +85,7 @@ final class MerchantPort {
     MerchantListener listener =
         new MerchantListener(
             Objects.requireNonNull(runtime.getNode().merchant()).listen().toSocketAddress(),
-            tlsContext,
+            tls,
             runtime.getWorkerLoops().stream()
                 .map(loop -> Objects.requireNonNull(groupsByLoop.get(loop)))
                 .toList());
@@ -109,13 +122,36 @@ final class MerchantPort {
       waitUntil(() -> false, LOAD_BALANCER_DELAY);
     }
     listener.stopAccepting();
+    // Otherwise merchants have nowhere else to connect, and waiting would prolong the outage.
+    if (hasAlternativeNode()) {
+      retireConnections();
+    }
     // Repeated, for connections whose handshake was not complete.
     groupsByLoop.forEach((loop, group) ->
-        loop.runAndWait(
-            () -> loop.schedulePeriodically(DRAIN_POLL_PERIOD.toNanos(), group::closeConnections)));
+        loop.schedulePeriodically(DRAIN_POLL_PERIOD.toNanos(), group::closeRetiredConnections));
     if (!waitUntil(() -> getConnectionCount() == 0 && isIdle.getAsBoolean(), DRAIN_TIMEOUT)) {
       LOGGER.warn("Stopping with open requests after timeout={}", DRAIN_TIMEOUT);
     }
+  }
+
+  private boolean hasAlternativeNode() {
+    NodeConfiguration node = runtime.getNode();
+    return runtime.getTopology().getNodes(node.role(), node.location()).size() > 1;
+  }
+
+  /** Waits until the pools have stopped using their connections, each of which serves once more. */
+  private void retireConnections() {
+    long deadlineNanos = System.nanoTime() + RETIREMENT_TIMEOUT.toNanos();
+    long requestCount = -1;
+    while (requestCount != countRetiredRequests() && System.nanoTime() - deadlineNanos < 0) {
+      requestCount = countRetiredRequests();
+      groupsByLoop.forEach((loop, group) -> loop.execute(group::retireConnections));
+      waitUntil(() -> getConnectionCount() == 0, QUIET_PERIOD);
+    }
+  }
+
+  private long countRetiredRequests() {
+    return groupsByLoop.values().stream().mapToLong(ConnectionGroup::getRetiredRequestCount).sum();
   }
 
   private static boolean waitUntil(BooleanSupplier condition, Duration timeout) {

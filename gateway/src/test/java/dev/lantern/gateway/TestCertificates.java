@@ -1,5 +1,7 @@
 package dev.lantern.gateway;
 
+import dev.lantern.common.security.SharedTicketKeys;
+import dev.lantern.gateway.http.MerchantTls;
 import dev.lantern.common.security.CertificateAuthority;
 import dev.lantern.common.security.Secrets;
 import dev.lantern.common.security.TlsContexts;
@@ -19,6 +21,11 @@ public record TestCertificates(Path caFile, TlsIdentity identity) {
     new CertificateAuthority(secrets)
         .issueServerCertificate("test", List.of(host), secrets.getMerchantIdentity());
     return new TestCertificates(secrets.getCaCertificateFile(), secrets.getMerchantIdentity());
+  }
+
+  public MerchantTls createMerchantTls() {
+    return new MerchantTls(
+        createServerContext(), new SharedTicketKeys(identity, 0, "h2", "http/1.1").getContext());
   }
 
   public SslContext createServerContext() {

@@ -72,12 +72,14 @@ public final class Secrets {
 
   /** Returns an HMAC-SHA-256 key that is the same on every node and differs for each purpose. */
   public SecretKey deriveKey(String purpose) {
+    return new SecretKeySpec(deriveBytes(readKey(getHmacKeyFile()), purpose, KEY_BYTES), "HmacSHA256");
+  }
+
+  static byte[] deriveBytes(byte[] secret, String purpose, int byteCount) {
     HKDFParameterSpec parameters =
-        HKDFParameterSpec.ofExtract()
-            .addIKM(readKey(getHmacKeyFile()))
-            .thenExpand(purpose.getBytes(UTF_8), KEY_BYTES);
+        HKDFParameterSpec.ofExtract().addIKM(secret).thenExpand(purpose.getBytes(UTF_8), byteCount);
     try {
-      return new SecretKeySpec(KDF.getInstance("HKDF-SHA256").deriveData(parameters), "HmacSHA256");
+      return KDF.getInstance("HKDF-SHA256").deriveData(parameters);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("HKDF-SHA256 is unavailable", e);
     }

@@ -38,13 +38,17 @@ public final class TlsContexts {
   /** Returns a server context that offers {@code applicationProtocols}, such as h2, by ALPN. */
   public static SslContext createServerContext(
       TlsIdentity identity, String... applicationProtocols) {
-    return buildContext(createServerBuilder(identity), applicationProtocols);
+    return buildContext(createServerBuilder(identity).protocols(TLS_1_3, TLS_1_2), applicationProtocols);
+  }
+
+  static SslContext createTls13ServerContext(TlsIdentity identity, String... applicationProtocols) {
+    return buildContext(createServerBuilder(identity).protocols(TLS_1_3), applicationProtocols);
   }
 
   /** Returns a client context that trusts only {@code caFile} and verifies host names. */
   public static SslContext createClientContext(Path caFile, String... applicationProtocols) {
     return buildContext(
-        SslContextBuilder.forClient().trustManager(Pem.readCertificates(caFile)),
+        SslContextBuilder.forClient().trustManager(Pem.readCertificates(caFile)).protocols(TLS_1_3, TLS_1_2),
         applicationProtocols);
   }
 
@@ -145,7 +149,7 @@ public final class TlsContexts {
               ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
               applicationProtocols));
     }
-    return buildWithBoringSsl(builder.protocols(TLS_1_3, TLS_1_2).ciphers(CIPHER_SUITES));
+    return buildWithBoringSsl(builder.ciphers(CIPHER_SUITES));
   }
 
   private static SslContext buildWithBoringSsl(SslContextBuilder builder) {

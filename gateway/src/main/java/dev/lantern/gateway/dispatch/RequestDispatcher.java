@@ -36,6 +36,11 @@ public final class RequestDispatcher implements MerchantHandler {
     /** Closes this loop's merchant connections once their open requests are answered. */
     void closeConnections();
 
+    /** Like {@link #closeConnections}, but leaves an idle connection open for one more request. */
+    default void retireConnections() {
+      closeConnections();
+    }
+
     /** Counts a response to an API request that arrived {@code durationNanos} ago. */
     void recordResponse(MerchantResponse response, long durationNanos);
   }
@@ -95,7 +100,7 @@ public final class RequestDispatcher implements MerchantHandler {
     this.nextConnectionCloseNanos = forwardingEndNanos;
     forwarder.receiveRequests(
         () -> api.isLoaded() && !host.isStopping(),
-        (request, responder) -> acceptRequest(request, responder, true));
+        (request, responder) -> acceptRequest(request, responder, true, mode));
     scheduler.schedulePeriodically(TICK_NANOS, this::runTick);
   }
 
@@ -128,7 +133,20 @@ public final class RequestDispatcher implements MerchantHandler {
     } else {
       requestCount++;
       hasMisdirectedConnections |= isOtherSitePreferred();
-      acceptRequest(request, responder, false);
+      acceptRequest(request, responder, false, mode);
+    }
+  }
+
+  /**
+   * A pool may use a connection minutes after a switchover has retired it. The standby forwards that
+   * request as it does one that it held while outgoing.
+   */
+  @Override
+  public void handleLastRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
+    if (mode == GatewayMode.STANDBY && !Readiness.isCheck(request)) {
+      acceptRequest(request, responder, false, GatewayMode.OUTGOING);
+    } else {
+      handleRequest(request, responder);
     }
   }
 
@@ -196,12 +214,12 @@ public final class RequestDispatcher implements MerchantHandler {
   }
 
   private void acceptRequest(
-      MerchantRequest request, Consumer<MerchantResponse> responder, boolean isForwarded) {
+      MerchantRequest request, Consumer<MerchantResponse> responder, boolean isForwarded, GatewayMode arrivalMode) {
     Consumer<MerchantResponse> finisher = trackRequest(request, responder);
     long timeoutNanos = isForwarded ? FORWARDED_HOLD_TIMEOUT_NANOS : HOLD_TIMEOUT_NANOS;
     HeldRequests.Entry entry =
         new HeldRequests.Entry(
-            request, finisher, isForwarded, mode, scheduler.getMonotonicNanos() + timeoutNanos);
+            request, finisher, isForwarded, arrivalMode, scheduler.getMonotonicNanos() + timeoutNanos);
     if (!dispatchRequest(entry) && !heldRequests.holdRequest(entry)) {
       finisher.accept(ApiError.NOT_ACTIVE.createResponse());
     }
@@ -272,7 +290,12 @@ public final class RequestDispatcher implements MerchantHandler {
     if (hasMisdirectedConnections && nowNanos - nextConnectionCloseNanos >= 0) {
       hasMisdirectedConnections = false;
       nextConnectionCloseNanos = nowNanos + CONNECTION_CLOSE_INTERVAL_NANOS;
-      host.closeConnections();
+      // After a planned move the gateway can forward, so no idle connection needs to be closed.
+      if (mode == GatewayMode.STANDBY && nowNanos - forwardingEndNanos < CONNECTION_CLOSE_INTERVAL_NANOS) {
+        host.retireConnections();
+      } else {
+        host.closeConnections();
+      }
     }
   }
 

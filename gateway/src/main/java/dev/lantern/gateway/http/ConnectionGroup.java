@@ -1,5 +1,7 @@
 package dev.lantern.gateway.http;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -40,6 +42,7 @@ public final class ConnectionGroup {
   private final AdaptiveRecvByteBufAllocator readAllocator =
       new AdaptiveRecvByteBufAllocator(MAX_READ_BYTES / 16, MAX_READ_BYTES / 4, MAX_READ_BYTES);
   private final ReadScheduler readScheduler;
+  private final AtomicLong retiredRequestCount = new AtomicLong();
   private volatile int maxConnectionCount = Integer.MAX_VALUE;
 
   /** Creates a group that is served by {@code handler}. Callable from any thread. */
@@ -67,7 +70,35 @@ public final class ConnectionGroup {
     return channelCount.get();
   }
 
-  /** Closes the current connections without failing a request that is open or in transit. */
+  /** Returns how many requests have arrived on retired connections, on any thread. */
+  public long getRetiredRequestCount() {
+    return retiredRequestCount.get();
+  }
+
+  /**
+   * Closes the current connections without failing any request. An idle HTTP/1.1 connection stays
+   * open until it has served one more or times out, since its close could cross a request.
+   */
+  public void retireConnections() {
+    for (MerchantConnection connection : List.copyOf(connections.keySet())) {
+      if (!connection.retire()) {
+        startClosing(connection, CLOSE_GRACE_MILLIS);
+      }
+    }
+  }
+
+  /** Closes the idle retired connections now, and retires the rest. */
+  public void closeRetiredConnections() {
+    retireConnections();
+    List.copyOf(connections.keySet()).stream()
+        .filter(MerchantConnection::retire)
+        .forEach(MerchantConnection::closeWhenIdle);
+  }
+
+  /**
+   * Closes the connections that are not retired: each after its open requests, or if it is idle,
+   * after a second.
+   */
   public void closeConnections() {
     List.copyOf(connections.keySet())
         .forEach(connection -> startClosing(connection, CLOSE_GRACE_MILLIS));
@@ -107,6 +138,16 @@ public final class ConnectionGroup {
     // Only the type is logged: a decoder's message can quote the client's bytes.
     LOGGER.debug("Closing a merchant connection after {}", cause.getClass().getName());
     context.close();
+  }
+
+  void dispatchRequest(
+      MerchantRequest request, boolean isConnectionRetired, Consumer<MerchantResponse> responder) {
+    if (isConnectionRetired) {
+      retiredRequestCount.incrementAndGet();
+      handler.handleLastRequest(request, responder);
+    } else {
+      handler.handleRequest(request, responder);
+    }
   }
 
   HttpLimits getLimits() {

@@ -1,5 +1,9 @@
 package dev.lantern.gateway.http;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.TimeUnit;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -12,6 +16,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ScheduledFuture;
 
 /**
  * Runs the TLS handshakes of one {@link ConnectionGroup} on a loop of their own, and then moves
@@ -23,14 +28,14 @@ final class Handshaker {
   private static final Duration START_INTERVAL = Duration.ofNanos(100_000);
 
   private final EventLoop loop;
-  private final SslContext sslContext;
+  private final MerchantTls tls;
   private final ConnectionGroup group;
   private final BufferLimiter buffers;
   private final HandshakeQueue queue;
 
-  Handshaker(EventLoop loop, SslContext sslContext, ConnectionGroup group) {
+  Handshaker(EventLoop loop, MerchantTls tls, ConnectionGroup group) {
     this.loop = loop;
-    this.sslContext = sslContext;
+    this.tls = tls;
     this.group = group;
     this.buffers = new BufferLimiter(group.getLimits().maxBufferedBytesPerLoop());
     this.queue =
@@ -54,33 +59,54 @@ final class Handshaker {
   }
 
   private void startHandshake(Channel channel) {
-    SslHandler sslHandler = sslContext.newHandler(channel.alloc());
-    sslHandler.setHandshakeTimeoutMillis(group.getLimits().receiveTimeout().toMillis());
     ConnectionMeter meter = new ConnectionMeter(channel);
     meter.attachLimiter(buffers);
-    channel.pipeline().addLast(meter, sslHandler, new Handover(meter, sslHandler));
+    channel.pipeline().addLast(meter, new Handover(meter));
     channel.config().setAutoRead(true);
   }
 
-  /** Keeps what the client sends with the end of its handshake until a codec can take it. */
+  /**
+   * Starts TLS at the first read, and keeps what the client sends with the end of its handshake
+   * until a codec can take it.
+   */
   private final class Handover extends ChannelInboundHandlerAdapter {
     private final ConnectionMeter meter;
-    private final SslHandler sslHandler;
     private final List<Object> earlyInput = new ArrayList<>();
+    private @Nullable SslHandler sslHandler;
+    private @Nullable ScheduledFuture<?> timeout;
 
-    private Handover(ConnectionMeter meter, SslHandler sslHandler) {
+    private Handover(ConnectionMeter meter) {
       this.meter = meter;
-      this.sslHandler = sslHandler;
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object input) {
-      earlyInput.add(input);
+      if (sslHandler == null) {
+        sslHandler = tls.selectContext((ByteBuf) input).newHandler(context.alloc());
+        sslHandler.setHandshakeTimeoutMillis(0);
+        context.pipeline().addBefore(context.name(), null, sslHandler);
+        context.pipeline().context(meter).fireChannelRead(input);
+      } else {
+        earlyInput.add(input);
+      }
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      timeout =
+          loop.schedule(
+              meter::abortConnection, group.getLimits().receiveTimeout().toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      Objects.requireNonNull(timeout).cancel(false);
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
       if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+        Objects.requireNonNull(timeout).cancel(false);
         Channel channel = context.channel();
         channel.config().setAutoRead(false);
         channel.deregister().addListener(_ -> moveChannel(context));
@@ -106,7 +132,7 @@ final class Handshaker {
       meter.detachLimiter();
       Channel channel = context.channel();
       if (channel.isActive()) {
-        boolean isHttp2 = ApplicationProtocolNames.HTTP_2.equals(sslHandler.applicationProtocol());
+        boolean isHttp2 = ApplicationProtocolNames.HTTP_2.equals(Objects.requireNonNull(sslHandler).applicationProtocol());
         group.adoptConnection(channel, meter, isHttp2, () -> channel.pipeline().remove(this));
       }
     }

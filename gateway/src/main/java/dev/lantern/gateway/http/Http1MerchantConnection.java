@@ -35,6 +35,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   private final Http1RequestDecoder decoder = new Http1RequestDecoder(this::getInputMode);
   private @Nullable Exchange exchange;
   private boolean isKeepAlive = true;
+  private boolean isRetired;
   private boolean isReceivingHead;
   private boolean isDiscardingInput;
   private long stateStartNanos;
@@ -111,6 +112,13 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public boolean retire() {
+    isRetired = true;
+    isKeepAlive = false;
+    return true;
+  }
+
+  @Override
   public void closeWhenIdle() {
     isKeepAlive = false;
     if (exchange == null && !decoder.hasPartialRequest()) {
@@ -168,9 +176,8 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     if (refusal != null) {
       refuseRequest(refusal);
     } else if (isLast) {
-      group
-          .getHandler()
-          .handleRequest(current.startProcessing(), response -> writeResponse(current, response));
+      group.dispatchRequest(
+          current.startProcessing(), isRetired, response -> writeResponse(current, response));
     }
   }
 

@@ -19,6 +19,14 @@ interface MerchantConnection {
    */
   boolean announceClose();
 
+  /**
+   * Makes the next response the last one, if the protocol cannot tell an idle client to reconnect.
+   * Returns false if it can.
+   */
+  default boolean retire() {
+    return false;
+  }
+
   /** Accepts no more requests, and closes the connection after the last open one is answered. */
   void closeWhenIdle();
 }

@@ -37,7 +37,7 @@ public final class MerchantListener implements AutoCloseable {
 
   /** Starts to listen on {@code address}. */
   public MerchantListener(
-      InetSocketAddress address, SslContext sslContext, List<ConnectionGroup> groups) {
+      InetSocketAddress address, MerchantTls tls, List<ConnectionGroup> groups) {
     handshakeLoops =
         new MultiThreadIoEventLoopGroup(
             groups.size(),
@@ -45,7 +45,7 @@ public final class MerchantListener implements AutoCloseable {
             EpollIoHandler.newFactory());
     handshakers =
         groups.stream()
-            .map(group -> new Handshaker(handshakeLoops.next(), sslContext, group))
+            .map(group -> new Handshaker(handshakeLoops.next(), tls, group))
             .toList();
     groups.forEach(group ->
         group.setMaxConnectionCount(

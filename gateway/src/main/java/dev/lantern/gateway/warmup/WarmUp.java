@@ -1,5 +1,6 @@
 package dev.lantern.gateway.warmup;
 
+import dev.lantern.gateway.http.MerchantTls;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.runtime.Location;
@@ -80,9 +81,9 @@ public final class WarmUp implements WarmUpRunner.Workload {
   /**
    * Opens a temporary loopback port.
    *
-   * @param certificateFile the certificate chain that {@code serverContext} presents
+   * @param certificateFile the certificate chain that {@code tls} presents
    */
-  public WarmUp(SslContext serverContext, Path certificateFile) {
+  public WarmUp(MerchantTls tls, Path certificateFile) {
     http1Context = TlsContexts.createClientContext(certificateFile);
     http2Context =
         TlsContexts.createClientContext(certificateFile, ApplicationProtocolNames.HTTP_2);
@@ -97,7 +98,7 @@ public final class WarmUp implements WarmUpRunner.Workload {
     listener =
         new MerchantListener(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            serverContext,
+            tls,
             List.of(connections));
   }
 

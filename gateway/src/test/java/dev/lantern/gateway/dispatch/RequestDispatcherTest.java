@@ -181,6 +181,24 @@ final class RequestDispatcherTest {
   }
 
   @Test
+  void forwardsFromARetiredConnectionLongAfterASwitchoverUnlessTheWitnessesAreLost() {
+    active.dispatcher.updateMode(GatewayMode.DRAINING);
+    active.stopServing();
+    standby.startServing(2);
+    otherStandby.startServing(2);
+    runFor(60_000);
+    active.sendPayment();
+    active.isConnectionRetired = true;
+    active.sendPayment();
+    runFor(1_200);
+    active.reachesWitnesses = false;
+    active.sendPayment();
+
+    assertThat(active.getStatuses()).containsExactly(503, 200, 503);
+    assertThat(active.submissionCount).isZero();
+  }
+
+  @Test
   void anOutgoingGatewayWithoutWitnessesForwardsNothing() {
     standby.startServing(2);
     otherStandby.startServing(2);

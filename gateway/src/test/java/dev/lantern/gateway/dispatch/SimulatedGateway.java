@@ -61,6 +61,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   FindOperationResponse findResponse = FindOperationResponse.getDefaultInstance();
   int submissionCount;
   int connectionCloseCount;
+  boolean isConnectionRetired;
   boolean reachesWitnesses = true;
 
   SimulatedGateway(SimulatedProcess process, Topology topology, boolean isLiveMode) {
@@ -138,7 +139,12 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   void sendRequest(String method, String path, String form) {
     MerchantRequest.Head head =
         new MerchantRequest.Head(method, path, "Bearer " + API_KEY, "key", null, null);
-    dispatcher.handleRequest(new MerchantRequest(head, form.getBytes(UTF_8)), responses::add);
+    MerchantRequest request = new MerchantRequest(head, form.getBytes(UTF_8));
+    if (isConnectionRetired) {
+      dispatcher.handleLastRequest(request, responses::add);
+    } else {
+      dispatcher.handleRequest(request, responses::add);
+    }
   }
 
   List<Integer> getStatuses() {

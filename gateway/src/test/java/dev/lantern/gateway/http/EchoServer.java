@@ -37,6 +37,10 @@ final class EchoServer implements AutoCloseable {
 
   EchoServer(Path directory, int loopCount, HttpLimits limits) throws IOException {
     TestCertificates certificates = TestCertificates.createCertificates(directory, "localhost");
+    this(certificates, certificates.createMerchantTls(), loopCount, limits);
+  }
+
+  EchoServer(TestCertificates certificates, MerchantTls tls, int loopCount, HttpLimits limits) {
     clientContext = TlsContexts.createJdkClientContext(certificates.caFile());
     loops = new MultiThreadIoEventLoopGroup(loopCount, EpollIoHandler.newFactory());
     for (int index = 0; index < loopCount; index++) {
@@ -48,7 +52,7 @@ final class EchoServer implements AutoCloseable {
     listener =
         new MerchantListener(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            certificates.createServerContext(),
+            tls,
             groups);
   }
 

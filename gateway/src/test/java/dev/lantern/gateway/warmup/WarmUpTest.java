@@ -16,7 +16,7 @@ final class WarmUpTest {
     TestCertificates certificates = TestCertificates.createCertificates(directory, "pay.example");
 
     try (WarmUp warmUp =
-        new WarmUp(certificates.createServerContext(), certificates.identity().certificateFile())) {
+        new WarmUp(certificates.createMerchantTls(), certificates.identity().certificateFile())) {
       warmUp.runRound();
       warmUp.runRound();
 

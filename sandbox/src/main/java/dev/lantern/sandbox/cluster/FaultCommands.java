@@ -89,7 +89,8 @@ public final class FaultCommands {
 
   @Command(name = "stop", description = "Send SIGTERM and wait for the graceful shutdown.")
   void stopNodes(@Parameters(paramLabel = "TARGET") String target) {
-    ManagedProcess.stopAll(processes.findNodes(target), SIGNAL_TIMEOUT);
+    // An edge or a gateway drains keep-alive connections for up to five minutes.
+    ManagedProcess.stopAll(processes.findNodes(target), SIGNAL_TIMEOUT.plusMinutes(5));
   }
 
   @Command(name = "restart", description = "Start the target's nodes that are not running.")
