@@ -1,6 +1,5 @@
 package dev.lantern.cli;
 
-import dev.lantern.gateway.MerchantPort;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.cli.ClusterOptions;
@@ -9,6 +8,7 @@ import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.warmup.ClassPreloader;
 import dev.lantern.common.warmup.LibraryPreloader;
+import dev.lantern.gateway.MerchantPort;
 import dev.lantern.payments.shard.PaymentShard;
 import dev.lantern.replication.shard.ReplicaNode;
 import dev.lantern.store.JournalPrefetcher;

@@ -1,14 +1,14 @@
 package dev.lantern.cli;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.LongSupplier;
-import java.util.concurrent.TimeUnit;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.core.spi.FilterReply;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.event.KeyValuePair;
 
 /**

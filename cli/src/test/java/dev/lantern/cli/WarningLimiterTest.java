@@ -1,11 +1,12 @@
 package dev.lantern.cli;
 
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.spi.LoggingEvent;
 import ch.qos.logback.core.spi.FilterReply;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.slf4j.event.KeyValuePair;
 
 class WarningLimiterTest {

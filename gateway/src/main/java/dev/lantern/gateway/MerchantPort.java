@@ -1,26 +1,25 @@
 package dev.lantern.gateway;
 
-import dev.lantern.common.security.TlsIdentity;
-import dev.lantern.gateway.http.MerchantTls;
-import dev.lantern.common.security.SharedTicketKeys;
-import java.util.concurrent.TimeUnit;
 import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
+import dev.lantern.common.security.SharedTicketKeys;
 import dev.lantern.common.security.TlsContexts;
+import dev.lantern.common.security.TlsIdentity;
 import dev.lantern.gateway.admission.LoopLagMonitor;
 import dev.lantern.gateway.http.ConnectionGroup;
 import dev.lantern.gateway.http.HttpLimits;
 import dev.lantern.gateway.http.MerchantHandler;
 import dev.lantern.gateway.http.MerchantListener;
+import dev.lantern.gateway.http.MerchantTls;
 import dev.lantern.gateway.http.OverloadControl;
 import io.netty.handler.ssl.ApplicationProtocolNames;
-import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
@@ -57,8 +56,10 @@ public final class MerchantPort {
     String[] protocols = {ApplicationProtocolNames.HTTP_2, ApplicationProtocolNames.HTTP_1_1};
     NodeLoop loop = runtime.getControlLoop();
     SharedTicketKeys keys = new SharedTicketKeys(identity, System.currentTimeMillis(), protocols);
-    loop.schedulePeriodically(KEY_ROTATION_PERIOD_NANOS, () -> keys.rotateKeys(System.currentTimeMillis()));
-    this.tls = new MerchantTls(TlsContexts.createServerContext(identity, protocols), keys.getContext());
+    loop.schedulePeriodically(
+        KEY_ROTATION_PERIOD_NANOS, () -> keys.rotateKeys(System.currentTimeMillis()));
+    this.tls =
+        new MerchantTls(TlsContexts.createServerContext(identity, protocols), keys.getContext());
   }
 
   MerchantTls getTls() {

@@ -1,11 +1,11 @@
 package dev.lantern.gateway;
 
-import dev.lantern.common.security.SharedTicketKeys;
-import dev.lantern.gateway.http.MerchantTls;
 import dev.lantern.common.security.CertificateAuthority;
 import dev.lantern.common.security.Secrets;
+import dev.lantern.common.security.SharedTicketKeys;
 import dev.lantern.common.security.TlsContexts;
 import dev.lantern.common.security.TlsIdentity;
+import dev.lantern.gateway.http.MerchantTls;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;

@@ -72,7 +72,8 @@ public final class Secrets {
 
   /** Returns an HMAC-SHA-256 key that is the same on every node and differs for each purpose. */
   public SecretKey deriveKey(String purpose) {
-    return new SecretKeySpec(deriveBytes(readKey(getHmacKeyFile()), purpose, KEY_BYTES), "HmacSHA256");
+    return new SecretKeySpec(
+        deriveBytes(readKey(getHmacKeyFile()), purpose, KEY_BYTES), "HmacSHA256");
   }
 
   static byte[] deriveBytes(byte[] secret, String purpose, int byteCount) {

@@ -1,20 +1,21 @@
 package dev.lantern.common.security;
 
-import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.ssl.OpenSslServerSessionContext;
 import io.netty.handler.ssl.OpenSslSessionTicketKey;
 import io.netty.handler.ssl.SslContext;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 
 /**
  * A TLS 1.3 context whose session tickets every node with the same private key accepts. Its ticket
  * keys are derived from that key and the hour, so nodes exchange nothing.
  *
- * <p>That costs no forward secrecy, because BoringSSL resumes TLS 1.3 only with a fresh key exchange
- * and without early data. A ticket key thus permits only impersonating the server, as the private key
- * already does. A TLS 1.2 ticket holds the traffic's own secret, so this context refuses TLS 1.2.
+ * <p>That costs no forward secrecy, because BoringSSL resumes TLS 1.3 only with a fresh key
+ * exchange and without early data. A ticket key thus permits only impersonating the server, as the
+ * private key already does. A TLS 1.2 ticket holds the traffic's own secret, so this context
+ * refuses TLS 1.2.
  */
 public final class SharedTicketKeys {
   private static final long PERIOD_MILLIS = TimeUnit.HOURS.toMillis(1);

@@ -38,7 +38,8 @@ public final class TlsContexts {
   /** Returns a server context that offers {@code applicationProtocols}, such as h2, by ALPN. */
   public static SslContext createServerContext(
       TlsIdentity identity, String... applicationProtocols) {
-    return buildContext(createServerBuilder(identity).protocols(TLS_1_3, TLS_1_2), applicationProtocols);
+    return buildContext(
+        createServerBuilder(identity).protocols(TLS_1_3, TLS_1_2), applicationProtocols);
   }
 
   static SslContext createTls13ServerContext(TlsIdentity identity, String... applicationProtocols) {
@@ -48,7 +49,9 @@ public final class TlsContexts {
   /** Returns a client context that trusts only {@code caFile} and verifies host names. */
   public static SslContext createClientContext(Path caFile, String... applicationProtocols) {
     return buildContext(
-        SslContextBuilder.forClient().trustManager(Pem.readCertificates(caFile)).protocols(TLS_1_3, TLS_1_2),
+        SslContextBuilder.forClient()
+            .trustManager(Pem.readCertificates(caFile))
+            .protocols(TLS_1_3, TLS_1_2),
         applicationProtocols);
   }
 

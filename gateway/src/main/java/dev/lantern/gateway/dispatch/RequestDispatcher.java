@@ -138,8 +138,8 @@ public final class RequestDispatcher implements MerchantHandler {
   }
 
   /**
-   * A pool may use a connection minutes after a switchover has retired it. The standby forwards that
-   * request as it does one that it held while outgoing.
+   * A pool may use a connection minutes after a switchover has retired it. The standby forwards
+   * that request as it does one that it held while outgoing.
    */
   @Override
   public void handleLastRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
@@ -214,12 +214,19 @@ public final class RequestDispatcher implements MerchantHandler {
   }
 
   private void acceptRequest(
-      MerchantRequest request, Consumer<MerchantResponse> responder, boolean isForwarded, GatewayMode arrivalMode) {
+      MerchantRequest request,
+      Consumer<MerchantResponse> responder,
+      boolean isForwarded,
+      GatewayMode arrivalMode) {
     Consumer<MerchantResponse> finisher = trackRequest(request, responder);
     long timeoutNanos = isForwarded ? FORWARDED_HOLD_TIMEOUT_NANOS : HOLD_TIMEOUT_NANOS;
     HeldRequests.Entry entry =
         new HeldRequests.Entry(
-            request, finisher, isForwarded, arrivalMode, scheduler.getMonotonicNanos() + timeoutNanos);
+            request,
+            finisher,
+            isForwarded,
+            arrivalMode,
+            scheduler.getMonotonicNanos() + timeoutNanos);
     if (!dispatchRequest(entry) && !heldRequests.holdRequest(entry)) {
       finisher.accept(ApiError.NOT_ACTIVE.createResponse());
     }
@@ -291,7 +298,8 @@ public final class RequestDispatcher implements MerchantHandler {
       hasMisdirectedConnections = false;
       nextConnectionCloseNanos = nowNanos + CONNECTION_CLOSE_INTERVAL_NANOS;
       // After a planned move the gateway can forward, so no idle connection needs to be closed.
-      if (mode == GatewayMode.STANDBY && nowNanos - forwardingEndNanos < CONNECTION_CLOSE_INTERVAL_NANOS) {
+      if (mode == GatewayMode.STANDBY
+          && nowNanos - forwardingEndNanos < CONNECTION_CLOSE_INTERVAL_NANOS) {
         host.retireConnections();
       } else {
         host.closeConnections();

@@ -1,22 +1,21 @@
 package dev.lantern.gateway.http;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import io.netty.buffer.ByteBuf;
-import java.util.concurrent.TimeUnit;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.ApplicationProtocolNames;
-import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the TLS handshakes of one {@link ConnectionGroup} on a loop of their own, and then moves
@@ -95,7 +94,9 @@ final class Handshaker {
     public void handlerAdded(ChannelHandlerContext context) {
       timeout =
           loop.schedule(
-              meter::abortConnection, group.getLimits().receiveTimeout().toNanos(), TimeUnit.NANOSECONDS);
+              meter::abortConnection,
+              group.getLimits().receiveTimeout().toNanos(),
+              TimeUnit.NANOSECONDS);
     }
 
     @Override
@@ -132,7 +133,9 @@ final class Handshaker {
       meter.detachLimiter();
       Channel channel = context.channel();
       if (channel.isActive()) {
-        boolean isHttp2 = ApplicationProtocolNames.HTTP_2.equals(Objects.requireNonNull(sslHandler).applicationProtocol());
+        boolean isHttp2 =
+            ApplicationProtocolNames.HTTP_2.equals(
+                Objects.requireNonNull(sslHandler).applicationProtocol());
         group.adoptConnection(channel, meter, isHttp2, () -> channel.pipeline().remove(this));
       }
     }

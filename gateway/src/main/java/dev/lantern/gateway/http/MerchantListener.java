@@ -11,7 +11,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -44,9 +43,7 @@ public final class MerchantListener implements AutoCloseable {
             new DefaultThreadFactory("handshake", true),
             EpollIoHandler.newFactory());
     handshakers =
-        groups.stream()
-            .map(group -> new Handshaker(handshakeLoops.next(), tls, group))
-            .toList();
+        groups.stream().map(group -> new Handshaker(handshakeLoops.next(), tls, group)).toList();
     groups.forEach(group ->
         group.setMaxConnectionCount(
             Math.ceilDiv(group.getLimits().maxConnectionCount(), groups.size())));

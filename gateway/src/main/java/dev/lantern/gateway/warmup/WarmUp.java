@@ -1,6 +1,5 @@
 package dev.lantern.gateway.warmup;
 
-import dev.lantern.gateway.http.MerchantTls;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.runtime.Location;
@@ -21,6 +20,7 @@ import dev.lantern.gateway.http.ConnectionGroup;
 import dev.lantern.gateway.http.HttpLimits;
 import dev.lantern.gateway.http.MerchantListener;
 import dev.lantern.gateway.http.MerchantResponse;
+import dev.lantern.gateway.http.MerchantTls;
 import dev.lantern.payments.client.PaymentClient;
 import dev.lantern.payments.client.PaymentQueries;
 import dev.lantern.payments.merchants.ApiKeys;
@@ -97,9 +97,7 @@ public final class WarmUp implements WarmUpRunner.Workload {
             overloadControl);
     listener =
         new MerchantListener(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            tls,
-            List.of(connections));
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls, List.of(connections));
   }
 
   @Override

@@ -51,9 +51,7 @@ final class EchoServer implements AutoCloseable {
     }
     listener =
         new MerchantListener(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            tls,
-            groups);
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls, groups);
   }
 
   int getPort() {

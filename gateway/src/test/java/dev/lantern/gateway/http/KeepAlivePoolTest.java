@@ -1,30 +1,28 @@
 package dev.lantern.gateway.http;
 
-import javax.net.ssl.X509TrustManager;
-import java.security.cert.X509Certificate;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.common.security.SharedTicketKeys;
+import dev.lantern.gateway.TestCertificates;
+import io.netty.channel.EventLoop;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
-import java.io.IOException;
-import org.junit.jupiter.params.provider.CsvSource;
+import javax.net.ssl.X509TrustManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import java.io.InputStreamReader;
-import dev.lantern.gateway.TestCertificates;
-import javax.net.ssl.SSLContext;
-import dev.lantern.common.security.TlsContexts;
-import java.util.List;
-import java.io.BufferedReader;
-import dev.lantern.common.security.SharedTicketKeys;
-import java.net.InetAddress;
-import java.util.ArrayList;
-import io.netty.channel.EventLoop;
-import static org.awaitility.Awaitility.await;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.US_ASCII;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a merchant's HTTP/1.1 pool meets when it has to move from one node to another. */
 final class KeepAlivePoolTest {
@@ -50,7 +48,13 @@ final class KeepAlivePoolTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"TLSv1.3, 0, true", "TLSv1.3, 1, true", "TLSv1.3, -1, true", "TLSv1.3, 2, false", "TLSv1.2, 0, false"})
+  @CsvSource({
+    "TLSv1.3, 0, true",
+    "TLSv1.3, 1, true",
+    "TLSv1.3, -1, true",
+    "TLSv1.3, 2, false",
+    "TLSv1.2, 0, false"
+  })
   void onlyARecentTls13SessionResumesAtAnotherNode(
       String protocol, int elapsedHours, boolean isResumed) throws Exception {
     TestCertificates certificates = TestCertificates.createCertificates(directory, "localhost");
@@ -62,7 +66,8 @@ final class KeepAlivePoolTest {
       keys.rotateKeys(hour * HOUR_MILLIS);
       MerchantTls tls = new MerchantTls(certificates.createServerContext(), keys.getContext());
       try (EchoServer server = new EchoServer(certificates, tls, 1, HttpLimits.createDefaults(1));
-          Socket plainSocket = new Socket(InetAddress.getLoopbackAddress(), server.getPort()) {
+          Socket plainSocket =
+              new Socket(InetAddress.getLoopbackAddress(), server.getPort()) {
                 // The client looks its session up by host and port.
                 @Override
                 public int getPort() {
@@ -70,10 +75,11 @@ final class KeepAlivePoolTest {
                 }
               };
           SSLSocket socket =
-              (SSLSocket) client.getSocketFactory().createSocket(plainSocket, "localhost", 443, true)) {
+              (SSLSocket)
+                  client.getSocketFactory().createSocket(plainSocket, "localhost", 443, true)) {
         socket.setEnabledProtocols(new String[] {protocol});
         assertThat(requestHead(socket)).contains("HTTP/1.1 200 OK");
-        }
+      }
     }
 
     assertThat(counter.count).isEqualTo(isResumed ? 1 : 2);

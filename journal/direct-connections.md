@@ -1,0 +1,52 @@
+# Keep-alive pools: draining, ticket keys and the overload signal
+
+The first version was tested with a few HTTP/2 connections. With one HTTP/1.1 pool for each merchant, a planned
+switchover lost 1,300 requests, only HTTP/2 input could start the per-merchant limit, and a gateway logged 120,000
+warnings a minute. [Ingress alternatives](ingress-alternatives.md) has the measurements on separate machines.
+
+## Draining
+
+HTTP/1.1 has no GOAWAY. When a server closes an idle connection, a request that is sent within the next round trip is lost.
+The old drain closed every idle connection after one second. The expected loss is the rate at which pools use those connections, times
+the round trip, so closing them gradually does not reduce it. Only waiting does, as the busy merchants use up their connections first.
+
+| Option | Why not, or why |
+| --- | --- |
+| Send an unsolicited 503 or 408 before closing | Turns a reset into an error response, which is still an error |
+| Advertise a short `Keep-Alive: timeout` | Not every client reads it, and it causes handshakes all day to help a rare event |
+| Keep each connection until its next response | Chosen |
+
+After a switchover the process lives on, so a retired connection simply stays open, and the standby forwards its one request. New connections to the standby
+are still refused. Reconnections also spread over minutes, and not one second.
+
+A stopping process has to close the rest at some time. Calculated for 40,000 Zipf merchants at 9,000/s, with one idle connection each and a 30 ms round trip,
+that loses 22 requests after 15 s, 0.7 after two minutes and 0.01 after five. So the drain ends after 2 s without a
+request, or at the idle timeout of five minutes. The loss is then unlikely, and not impossible. The price is a slow rolling restart at peak. A node without a peer of its role skips
+the wait, because its listener is already closed and waiting would only prolong the outage.
+
+## Ticket keys
+
+| Option | Why not, or why |
+| --- | --- |
+| A key file that operators rotate | Nobody rotates it, and it then decrypts all recorded TLS 1.2 traffic |
+| Random keys, distributed by the witnesses | A new protocol, and a secret that edges would have to receive |
+| Keys derived from the merchant private key and the hour, for both TLS versions | The private key would decrypt recorded TLS 1.2 traffic, which undoes ECDHE |
+| The same for TLS 1.3 only | Chosen. Its resumption has a fresh key exchange, so a ticket key permits nothing that the private key does not |
+
+BoringSSL has one switch for the tickets of both versions, so there are two contexts, and the ClientHello selects one. The shared one refuses TLS 1.2, so a parsing
+error cannot weaken anything. `openssl s_client` resumed TLS 1.3 between two machines, and made a full handshake for TLS 1.2. The gain in a takeover was not measured,
+because the load generator never resumes.
+
+Two versions of the test were wrong: a JDK client gives a resumed TLS 1.3 session a new creation time, and it finds a session by the socket's real port.
+
+## Overload
+
+The signal is the duration of one loop iteration, which a request of any origin waits for. A timer's lateness was the first idea, but it
+hides iterations shorter than the timer's period. HTTP/2's read backlog remains as well: its time slice keeps iterations short on purpose.
+
+That backlog refuses a fixed tenth, and TCP backpressure does the rest. Pools and edges do not respond to backpressure, so under lag the limit keeps falling. It ignores the first
+10 s of serving, because an edge passes a 429 on, and the backlog of a takeover ends without one. The thresholds are reasoned and unit-tested, and were not tuned under a real overload.
+
+## Warnings
+
+Netty's protocol negotiation handler warns about every failed handshake, and the handshake loops no longer use it. To cover the next such source, each logger is limited to 100 warnings in 10 s.
