@@ -191,6 +191,7 @@ public final class EdgeService {
                       .setReleaseCount(grantReleases())
                       .setViewRevision(view.getRevision())
                       .setEpoch(view.getEpoch())
+                      .setIsActiveSiteLive(view.getLiveGatewaysCount() > 0)
                       .setActiveSite(view.getActiveSite())));
     }
 

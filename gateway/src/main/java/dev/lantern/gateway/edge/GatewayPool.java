@@ -68,12 +68,17 @@ final class GatewayPool {
     return selected;
   }
 
-  /** Returns whether a gateway of the active site has responded in the last five seconds. */
+  /**
+   * Returns whether, in the last five seconds, a gateway of the active site has responded, or the
+   * standby has said that none runs. No other edge would do better then.
+   */
   boolean reachesActiveSite() {
     return ticksWithoutActiveSite < CUT_OFF_TICK_COUNT;
   }
 
-  /** Returns whether the standby has said for five seconds that a silent site is still active. */
+  /**
+   * Returns whether the standby has said for five seconds that a silent site is active and running.
+   */
   boolean isCutOff() {
     return ticksWithOnlyStandby >= CUT_OFF_TICK_COUNT;
   }
@@ -89,23 +94,24 @@ final class GatewayPool {
   private void runTick() {
     updateSessions();
     sessions.forEach(GatewaySession::runTick);
-    String activeSite =
+    GatewayStatus newest =
         sessions.stream()
             .filter(GatewaySession::isResponsive)
             .map(GatewaySession::getStatus)
             .max(Comparator.comparingLong(GatewayStatus::getViewRevision))
-            .map(GatewayStatus::getActiveSite)
-            .orElse("");
+            .orElse(GatewayStatus.getDefaultInstance());
+    String activeSite = newest.getActiveSite();
     boolean isReached =
         sessions.stream()
             .anyMatch(session ->
                 session.isResponsive() && session.getSite().getLabel().equals(activeSite));
+    boolean isMissingLiveSite = !isReached && newest.getIsActiveSiteLive();
     ticksWithoutActiveSite =
-        isReached ? 0 : Math.min(CUT_OFF_TICK_COUNT, ticksWithoutActiveSite + 1);
+        activeSite.isEmpty() || isMissingLiveSite
+            ? Math.min(CUT_OFF_TICK_COUNT, ticksWithoutActiveSite + 1)
+            : 0;
     ticksWithOnlyStandby =
-        isReached || activeSite.isEmpty()
-            ? 0
-            : Math.min(CUT_OFF_TICK_COUNT, ticksWithOnlyStandby + 1);
+        isMissingLiveSite ? Math.min(CUT_OFF_TICK_COUNT, ticksWithOnlyStandby + 1) : 0;
   }
 
   /** Adopts the gateways that were added to the configuration. A removed one just stays silent. */

@@ -26,6 +26,9 @@ final class Handshaker {
   /** Faster than a core can finish them, so that only the queue's burst limits an iteration. */
   private static final Duration START_INTERVAL = Duration.ofNanos(100_000);
 
+  /** An SDK's request waits on the connection that it opened, and fails if that is closed. */
+  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(30);
+
   private final EventLoop loop;
   private final MerchantTls tls;
   private final ConnectionGroup group;
@@ -37,9 +40,7 @@ final class Handshaker {
     this.tls = tls;
     this.group = group;
     this.buffers = new BufferLimiter(group.getLimits().maxBufferedBytesPerLoop());
-    this.queue =
-        new HandshakeQueue(
-            loop, START_INTERVAL, group.getLimits().receiveTimeout(), this::startHandshake);
+    this.queue = new HandshakeQueue(loop, START_INTERVAL, QUEUE_TIMEOUT, this::startHandshake);
   }
 
   ConnectionGroup getGroup() {

@@ -23,6 +23,8 @@ import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.OutcomeResponse;
 import dev.lantern.payments.proto.RecordOutcome;
 import dev.lantern.payments.proto.Rejection;
+import dev.lantern.payments.proto.WatchOperation;
+import dev.lantern.payments.proto.WatchOperationResponse;
 import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BooleanSupplier;
@@ -58,6 +60,10 @@ final class SyntheticBackend implements AcquirerPort, AcquirerRouter {
           scope,
           RecordOutcome.getDefaultInstance(),
           (request, responder) -> responder.accept(answerOutcome(request.getResult())));
+      rpc.registerHandler(
+          scope,
+          WatchOperation.getDefaultInstance(),
+          (_, responder) -> responder.accept(WatchOperationResponse.getDefaultInstance()));
     }
   }
 

@@ -16,8 +16,10 @@ import dev.lantern.gateway.api.MerchantApi;
 import dev.lantern.gateway.card.CardCipher;
 import dev.lantern.gateway.dispatch.RequestDispatcher;
 import dev.lantern.gateway.dispatch.RequestForwarder;
+import dev.lantern.gateway.edge.GatewayEdgeHost;
 import dev.lantern.gateway.http.ConnectionGroup;
 import dev.lantern.gateway.http.HttpLimits;
+import dev.lantern.gateway.http.MerchantHandler;
 import dev.lantern.gateway.http.MerchantListener;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.http.MerchantTls;
@@ -93,7 +95,7 @@ public final class WarmUp implements WarmUpRunner.Workload {
         new ConnectionGroup(
             loop.getEventLoop(),
             HttpLimits.createDefaults(1),
-            loop.callAndWait(this::createDispatcher),
+            loop.callAndWait(this::createHandler),
             overloadControl);
     listener =
         new MerchantListener(
@@ -152,7 +154,7 @@ public final class WarmUp implements WarmUpRunner.Workload {
         .awaitUninterruptibly(CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
-  private RequestDispatcher createDispatcher() {
+  private MerchantHandler createHandler() {
     Topology topology =
         new Topology(List.of(new Topology.Node(NODE, Role.GATEWAY, Location.A, 1)), SHARD_COUNT);
     Lease lease = new Lease(loop::getMonotonicNanos);
@@ -163,13 +165,13 @@ public final class WarmUp implements WarmUpRunner.Workload {
     AdmissionController admission = new AdmissionController(loop, SHARD_COUNT, MAX_REQUEST_COUNT);
     PaymentClient client = new PaymentClient(loop, shardClient, topology, lease, backend, backend);
     ApiSettings settings = createSettings();
+    PaymentQueries queries = new PaymentQueries(shardClient, topology);
     RequestDispatcher dispatcher =
         new RequestDispatcher(
             loop,
             Location.A,
             lease,
-            new MerchantApi(
-                loop, settings, client, new PaymentQueries(shardClient, topology), admission),
+            new MerchantApi(loop, settings, client, queries, admission),
             new RequestForwarder(
                 loop,
                 loop.getRpc(),
@@ -180,7 +182,7 @@ public final class WarmUp implements WarmUpRunner.Workload {
             MAX_REQUEST_COUNT,
             new InertHost());
     dispatcher.updateMode(GatewayMode.SERVING);
-    return dispatcher;
+    return new SyntheticEdge(loop, topology, new GatewayEdgeHost(dispatcher, admission, queries));
   }
 
   private ApiSettings createSettings() {
@@ -216,7 +218,7 @@ public final class WarmUp implements WarmUpRunner.Workload {
   private static final class InertHost implements RequestDispatcher.Host {
     @Override
     public boolean isReady() {
-      return false;
+      return true;
     }
 
     @Override

@@ -349,6 +349,21 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
   }
 
   @Test
+  void holdsRequestsAndStaysReadyThroughASlowTakeover() {
+    active.process.kill();
+    sibling.process.kill();
+    standby.adoptView(2, "a");
+    sendRequests(1);
+    runFor(20_000);
+    sendRequest("/ready", null);
+
+    standby.setServing(true);
+    runFor(1_000);
+
+    assertEveryRequestApprovedOnce();
+  }
+
+  @Test
   void answersAWaitingCallBeforeItStops() {
     answerPending(true);
     sendRequests(1);

@@ -29,13 +29,14 @@ final class ModelGateway implements EdgeService.Host {
   ModelGateway(SimulatedProcess process) {
     this.process = process;
     this.service = new EdgeService(process, process.getNetwork(1), this);
-    adoptView(1, "a");
+    adoptView(1, "a", "a1", "a2");
   }
 
-  void adoptView(long revision, String activeSite) {
+  void adoptView(long revision, String activeSite, String... liveGateways) {
     service.updateView(
         ClusterView.newBuilder()
             .setRevision(revision)
+            .addAllLiveGateways(List.of(liveGateways))
             .setEpoch(revision)
             .setActiveSite(activeSite)
             .build());
