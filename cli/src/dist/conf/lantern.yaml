@@ -22,24 +22,6 @@ replicas_per_site: 2
 #   merchant  the merchant API
 # worker_count is the number of event loops. Leave a node a few more cores than that.
 nodes:
-  # Merchants connect to the edges. Run at least two, anywhere outside both sites.
-  - name: edge-1
-    role: edge
-    location: third
-    worker_count: 4
-    data_directory: /var/lib/lantern/edge-1
-    peer: 10.3.0.11:7000
-    admin: 10.3.0.11:7001
-    merchant: 10.3.0.11:443
-  - name: edge-2
-    role: edge
-    location: third
-    worker_count: 4
-    data_directory: /var/lib/lantern/edge-2
-    peer: 10.3.0.12:7000
-    admin: 10.3.0.12:7001
-    merchant: 10.3.0.12:443
-
   - name: a-gateway-1
     role: gateway
     location: a
@@ -149,6 +131,24 @@ nodes:
     data_directory: /var/lib/lantern/log-replica-2
     peer: 10.3.0.42:7000
     admin: 10.3.0.42:7001
+
+  # Merchants connect to the edges. Run at least two, anywhere outside both sites.
+  - name: edge-1
+    role: edge
+    location: third
+    worker_count: 4
+    data_directory: /var/lib/lantern/edge-1
+    peer: 10.3.0.11:7000
+    admin: 10.3.0.11:7001
+    merchant: 10.3.0.11:443
+  - name: edge-2
+    role: edge
+    location: third
+    worker_count: 4
+    data_directory: /var/lib/lantern/edge-2
+    peer: 10.3.0.12:7000
+    admin: 10.3.0.12:7001
+    merchant: 10.3.0.12:443
 
 # One entry for each acquirer. Take the values from its contract: recovery relies on them, and a
 # bound that is too short voids payments that could have been kept. See docs/acquirers.md.

@@ -94,7 +94,10 @@ public final class LoadCommand implements Callable<Integer> {
     return 0;
   }
 
-  @Command(name = ChildProcess.COMMAND_NAME, hidden = true)
+  @Command(
+      name = ChildProcess.COMMAND_NAME,
+      hidden = true,
+      description = "Generate a share of the load for the parent process.")
   void serveParent() throws IOException, InterruptedException {
     new ChildProcess().serveParent();
   }
