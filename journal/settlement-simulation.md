@@ -69,6 +69,7 @@ a matter of speed, and no failing seed was traced to a lost `settle` command.
 | A held approval is voided or refunded after a restore | It was open in the archive, and its inquiries were refused until a deadline |
 | A refund is uploaded again after a restore, with no transaction id | Its void found it settled, and only hosts were then asked for the id |
 | References are reused after a restore | The lost history had a hold of its own, and an adoption moved the sequence into its range |
+| A refund from before a gap waits for ever | Any open exception at its acquirer held it back. Now only a lost refund of the same amount does |
 | With real processes: an adopted refund is exported under a reference that the acquirer never saw | The ledger posts it through an attempt that is never sent |
 
 A payment that is open in the archive and gets no answer has three possible ends. Keeping it pending

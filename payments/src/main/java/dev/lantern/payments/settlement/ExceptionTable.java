@@ -34,9 +34,17 @@ final class ExceptionTable {
     return openCounts;
   }
 
-  /** Returns, by acquirer, how many refunds that the ledger lacks await an operator. */
+  /** Returns, by amount and acquirer, how many refunds that the ledger lacks await an operator. */
   Map<String, Long> getOpenLostRefundCounts() {
     return openLostRefundCounts;
+  }
+
+  boolean hasOpenLostRefund(String acquirer, long amount) {
+    return openLostRefundCounts.containsKey(formatRefundKey(acquirer, amount));
+  }
+
+  private static String formatRefundKey(String acquirer, long amount) {
+    return amount + "@" + acquirer;
   }
 
   /** Creates {@code exception} or, if it exists and has no remedy yet, adopts its remedy. */
@@ -135,7 +143,9 @@ final class ExceptionTable {
     if (key.getKind() == ExceptionKind.STRAY_REFUND
         || (key.getKind() == ExceptionKind.UNRECORDED_TRANSACTION
             && Transactions.isRefund(exception.getTransaction()))) {
-      openLostRefundCounts.merge(key.getAcquirer(), change, Long::sum);
+      String refundKey = formatRefundKey(key.getAcquirer(), exception.getTransaction().getAmount());
+      openLostRefundCounts.merge(refundKey, change, Long::sum);
+      openLostRefundCounts.remove(refundKey, 0L);
     }
     byte[] value = exception.toByteArray();
     shard.getStorage().putEntry(SettlementKeys.createExceptionKey(key), value);

@@ -207,7 +207,7 @@ final class SettlementService implements SettlementLeader {
 
   /**
    * A lost history may have sent a refund that was queued before a gap, under a reference of its
-   * own. The refund waits until an operator has dealt with the refunds in the gap.
+   * own. The refund waits until an operator has dealt with the refunds of its amount.
    */
   private boolean mayRepeatLostRefund(Operation request) {
     String acquirer = request.getAcquirer();
@@ -215,7 +215,7 @@ final class SettlementService implements SettlementLeader {
         && Attempts.hasParent(request)
         && state.precedesGap(request.getParentReference())
         && (state.hasUnsearchedGap(acquirer)
-            || state.getExceptions().getOpenLostRefundCounts().getOrDefault(acquirer, 0L) > 0);
+            || state.getExceptions().hasOpenLostRefund(acquirer, request.getAmount()));
   }
 
   private void proposeResolution(ResolutionCommand command) {

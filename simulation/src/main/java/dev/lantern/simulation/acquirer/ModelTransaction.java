@@ -102,11 +102,6 @@ public final class ModelTransaction {
     return settledAtMs != 0;
   }
 
-  /** Returns whether both are deliveries of one request. */
-  public boolean isCopyOf(ModelTransaction other) {
-    return id != other.id && operation.equals(other.operation);
-  }
-
   void markSettled(long nowMs) {
     if (settledAtMs == 0) {
       settledAtMs = nowMs;

@@ -242,8 +242,7 @@ public final class SettlementChecker {
    * that the network made and whose response was lost. Neither can settle.
    */
   private boolean isUndetectable(ModelTransaction stray) {
-    return !hasReport()
-        && (stray.isDelayed() || acquirer.getTransactions().stream().anyMatch(stray::isCopyOf));
+    return !hasReport() && (stray.isDelayed() || acquirer.hasReceivedCopyOf(stray));
   }
 
   /**
