@@ -86,3 +86,17 @@ back an approval that a merchant holds. The ledger therefore fails it, sends no 
   excused only if a cut held it in the network, or if it is a copy.
 - A settled stray was excused only if its sender's clock was ahead. It is now also excused by a refused
   call or a recent disruption. Replication schedules record neither, so their check is unchanged.
+
+## Failures that remain
+
+Seeds 0 to 49,999 ran on commit 6ee9e63, with the faults that each seed picks, and 12 failed. Three
+were fixed by e37c06a. The other nine still fail with that fix, and so does one more. No run of a
+million has been made. A seed reproduces only on the same code.
+
+| Seeds | Violation | What the trace shows |
+| --- | --- | --- |
+| 37739 | A refund is uploaded twice | After a restore, its void finds it settled, and it is adopted into a later batch |
+| 23377, 31633, 34179, 35810 | A held approval is voided | After a restore, an inquiry is followed by a void of the merchant's transaction. In 31633 and 35810 the network had duplicated the request, so the other copy was probably adopted |
+| 32867, 33825 | A stray settles at a host, and is refunded | Responses were dropped during a backlog of captures, at five recovery calls a second. Whether that limit or the order of the calls is the cause is not known |
+| 25934, 28406 | A refund stays pending with no exception | Not analysed |
+| 14930 | A refund is paid that no merchant was told of | Not analysed |
