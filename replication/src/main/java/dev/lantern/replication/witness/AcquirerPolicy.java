@@ -25,9 +25,16 @@ final class AcquirerPolicy {
   private final List<NodeSettings> nodes;
   private final Set<String> ledgerAcquirers = new TreeSet<>();
   private final boolean hasGateway;
+  private final boolean isEveryStoreRunning;
   private boolean isEveryShardExamined = true;
 
-  AcquirerPolicy(List<ShardConfiguration> shards, List<SettingsPolicy.Voter> voters) {
+  AcquirerPolicy(
+      Topology topology, List<ShardConfiguration> shards, List<SettingsPolicy.Voter> voters) {
+    this.isEveryStoreRunning =
+        voters.stream()
+            .map(SettingsPolicy.Voter::node)
+            .toList()
+            .containsAll(topology.getNodes(Role.STORE));
     this.nodes =
         voters.stream()
             .filter(voter -> voter.node().role() != Role.LOG_REPLICA)
@@ -53,7 +60,9 @@ final class AcquirerPolicy {
     nodes.forEach(node -> node.getAcquirersList().forEach(it -> newNames.add(it.getName())));
     newNames.removeAll(entriesByName.keySet());
     for (String name : newNames) {
-      if (nodes.stream().allMatch(node -> SettingsRules.findAcquirer(node, name).isEmpty())) {
+      // A store that is down may have it, as when a site fails while the acquirer is being added.
+      if (isEveryStoreRunning
+          && nodes.stream().allMatch(node -> SettingsRules.findAcquirer(node, name).isEmpty())) {
         AcquirerIdentity nameOnly = AcquirerIdentity.newBuilder().setName(name).build();
         entriesByName.put(name, createEntry(nameOnly, State.IN_USE));
       }

@@ -66,7 +66,7 @@ final class SettingsPolicy {
       ClusterSettings.Builder settings = next.getSettings().toBuilder();
       updateGatewayValues(settings, voters, next.getActiveSite());
       updateWorkerCounts(settings, voters, next.getActiveSite());
-      new AcquirerPolicy(next.getShardsList(), voters).updateAcquirers(settings);
+      new AcquirerPolicy(topology, next.getShardsList(), voters).updateAcquirers(settings);
       next.setSettings(settings);
     }
   }

@@ -155,6 +155,26 @@ final class SettingsPolicyTest {
   }
 
   @Test
+  void takesOverWhileOnlyTheLostSiteHasANewAcquirer() {
+    startCluster();
+    for (String node : cluster.findNodes("a-")) {
+      restartNodes(node, it -> it.addAcquirers(createAcquirer("g")).addRoutedAcquirers("g"));
+    }
+    cluster.acquirerUsage = AcquirerUsage.newBuilder().addAcquirers("g").build();
+    cluster.runFor(1_000);
+    assertNoFault();
+
+    cluster.killNodes("a-");
+    cluster.runFor(10_000);
+
+    assertThat(cluster.findFault("b-gateway-1")).isEmpty();
+    assertThat(cluster.isServing("b")).isTrue();
+    cluster.startNodes("a-");
+    cluster.runFor(3_000);
+    assertNoFault();
+  }
+
+  @Test
   void removesAnAcquirerOnlyWhenTheLedgerNoLongerNeedsIt() {
     cluster.acquirerUsage = AcquirerUsage.newBuilder().addAcquirers("e").build();
     startCluster();
