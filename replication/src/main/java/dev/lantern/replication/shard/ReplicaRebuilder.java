@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  * IDLE        -> REQUESTING         the leader cannot stream to this replica
  * REQUESTING  -> PREPARING          a source has sent a manifest
  * PREPARING   -> WAITING_FOR_SPACE  and back, each second
+ * PREPARING   -> INSTALLING         an empty state, to make room, and back
  * PREPARING   -> COPYING -> VERIFYING -> INSTALLING -> CATCHING_UP -> IDLE
  * any earlier than INSTALLING -> REQUESTING, after a failure; received files are kept
  * </pre>
@@ -77,6 +78,10 @@ final class ReplicaRebuilder {
   private long leaderCommitIndex;
   private boolean isUrgent;
   private boolean isShortOfSpace;
+
+  /** Whether the replica has waited since the manifest arrived, so that the source may be gone. */
+  private boolean isManifestStale;
+
   private String suspectFile = "";
   private ManifestResponse export = ManifestResponse.getDefaultInstance();
   private @Nullable SnapshotDownload download;
@@ -154,6 +159,7 @@ final class ReplicaRebuilder {
       return;
     }
     export = response;
+    isManifestStale = false;
     suspectFile = "";
     totalBytes =
         response.getManifest().getFilesList().stream().mapToLong(SnapshotFile::getByteCount).sum();
@@ -348,13 +354,21 @@ final class ReplicaRebuilder {
           "The snapshot waits for disk space: shard={} totalBytes={}", context.shard(), totalBytes);
     }
     isShortOfSpace = true;
+    isManifestStale = true;
     enterState(State.WAITING_FOR_SPACE);
   }
 
-  /** A replica that holds the base may be its site's only copy of the earlier entries (R4). */
+  /**
+   * A replica that holds the base may be its site's only copy of the earlier entries (R4). Any other
+   * may be the last copy of the shard, unless a source has just offered a newer one.
+   */
   private void discardStateIfUnneeded() {
     if (applier.isSuspended() || (context.holdsBase(configuration) && !applier.needsSnapshot())) {
       waitForSpace();
+      return;
+    }
+    if (isManifestStale) {
+      requestManifest();
       return;
     }
     LOG.warn("Deleting outdated state to make room for a snapshot: shard={}", context.shard());
