@@ -41,12 +41,14 @@ final class ClusterWaiter {
     requireCondition("the hold is released", this::releaseHold);
   }
 
-  /** Throws unless {@code condition} holds within five minutes, plus the search for a gap. */
+  /**
+   * Throws unless {@code condition} holds within five minutes, plus the search for a gap in a
+   * cluster of more than three shards.
+   */
   void requireCondition(String invariant, BooleanSupplier condition) {
+    int shardCount = cluster.getTopology().getPaymentShardCount();
     long searchNanos =
-        hasAdoptedSurvivors
-            ? GAP_SEARCH_NANOS_PER_SHARD * cluster.getTopology().getPaymentShardCount()
-            : 0;
+        hasAdoptedSurvivors && shardCount > 3 ? GAP_SEARCH_NANOS_PER_SHARD * shardCount : 0;
     requireWithin(invariant, condition, RESOLUTION_TIMEOUT_NANOS + searchNanos);
   }
 

@@ -90,7 +90,7 @@ class SnapshotTransferTest {
     fixture.waitUntil("it joins", fixture.cluster::isFullyRedundant, Duration.ofSeconds(6));
   }
 
-  private static Message clearFormatVersion(Message message) {
+  static Message clearFormatVersion(Message message) {
     return message instanceof ViewUpdate update
         ? update.toBuilder().setView(update.getView().toBuilder().clearFormatVersion()).build()
         : message;
