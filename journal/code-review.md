@@ -98,7 +98,7 @@ JavaScript, which was skimmed. None had a safety bug, and only the audit's check
 They include a new HTTP/2 layer for the acquirers, which got a fuzzer, a map that halts the node on
 a key out of order (each of its users has increasing keys), and reconciliation by digest.
 
-`Election.bridgeGap` is safe by reading. A sealed log that ends in the best log's last term is a
+`Election.copyTrimmedEntries` is safe by reading. A sealed log that ends in the best log's last term is a
 prefix of it, so copying from it replaces nothing that copying from the best log would keep. Adoption
 still requires the best log's last position, and each log is tried once.
 
@@ -143,7 +143,7 @@ The review left these open. Other models fixed them. The test marked * was also 
 | Low | If damage erased a journal's last frame, and that was a truncation which had already freed a segment, the recovered log started at an uncommitted entry. | A segment is kept until the truncation is behind the first frame of a later segment, whose loss recovery detects. The open segment ends early if that frees space. The recovery property is strict again. | `JournalRecoveryTest`* |
 | Low | An unknown field in an ISO response closed the connection. | 29 common response fields are skipped. Their lengths were compared with jPOS's ISO 8583:1987 packager. | `IsoMessageTest` |
 | Low | `Stripe-Account` was ignored. | Status 400. | `MerchantListenerTest` |
-| Test | `Election.bridgeGap` had only a simulator seed. | Four direct cases replace it. | `ElectionTest` |
+| Test | `Election.copyTrimmedEntries` had only a simulator seed. | Four direct cases replace it. | `ElectionTest` |
 | Design | The parser of a site's name, the lookup of a merchant and the pacing of scans were each written twice. | Shared. Ledger audits now count towards their loop's limit on scans. | |
 
 ### Not fixed

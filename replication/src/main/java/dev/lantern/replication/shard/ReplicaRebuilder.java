@@ -359,8 +359,8 @@ final class ReplicaRebuilder {
   }
 
   /**
-   * A replica that holds the base may be its site's only copy of the earlier entries (R4). Any other
-   * may be the last copy of the shard, unless a source has just offered a newer one.
+   * A replica that holds the base may be its site's only copy of the earlier entries (R4). Any
+   * other may be the last copy of the shard, unless a source has just offered a newer one.
    */
   private void discardStateIfUnneeded() {
     if (applier.isSuspended() || (context.holdsBase(configuration) && !applier.needsSnapshot())) {
