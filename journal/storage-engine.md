@@ -91,6 +91,10 @@ The change moved the byte that a test overwrites in RocksDB's manifest onto a re
 RocksDB took that for an interrupted write, and opened an earlier checkpoint without an error. Replication copes with
 an old disk, but nobody would have learnt of the damage. The file `COMMITTED` now reveals it.
 
+The same test later hung for 99 minutes inside RocksDB 11.14's open call. One flipped bit had turned a manifest record's
+type from 1 into 5, a type of recycled logs, and the reader looped on it. A store would have spun at start-up instead of
+rebuilding the replica. The manifest's record types are now checked first.
+
 ## Options that gained too little
 
 After the index, a replica's compactions cost about 1.0 µs for `records`, which stays flat, and 0.5 to 1.5 µs for

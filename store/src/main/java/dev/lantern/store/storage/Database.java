@@ -87,6 +87,7 @@ final class Database implements AutoCloseable {
 
   static Database openDatabase(Path directory, DatabaseOptions options)
       throws IOException, RocksDBException {
+    ManifestFraming.checkManifests(directory);
     return new Database(directory, options, options.forExistingDatabase);
   }
 

@@ -1,6 +1,7 @@
 package dev.lantern.store.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.common.DurableFiles;
@@ -8,6 +9,9 @@ import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.storage.ShardStorage;
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -17,8 +21,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -27,6 +33,7 @@ import org.rocksdb.RocksDBException;
  * Opens a damaged database as a large one is opened, without reading it in full. A missed index
  * entry would charge a key twice, so each read must fail or be right, Bloom filters included.
  */
+@Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class DatabaseDamageTest {
   private static final int TRIAL_COUNT = Integer.getInteger("lantern.damage.trials", 100);
   private static final int ROWS_PER_CHECKPOINT = 1_000;
@@ -64,6 +71,29 @@ final class DatabaseDamageTest {
     }
 
     assertThat(readFailureCount).isPositive();
+  }
+
+  @Test
+  void reportsEveryDamagedRecordTypeInTheManifest() throws IOException, RocksDBException {
+    RocksDB.loadLibrary();
+    DatabaseOptions options = new DatabaseOptions();
+    Map<String, byte[]> contentsByFile = createFiles(options);
+    String name = new String(contentsByFile.get("CURRENT"), StandardCharsets.US_ASCII).strip();
+    byte[] manifest = contentsByFile.get(name);
+    ByteBuffer headers = ByteBuffer.wrap(manifest).order(ByteOrder.LITTLE_ENDIAN);
+    Path original = directory.resolve("original");
+
+    for (int offset = 0; offset < manifest.length; offset += 7 + headers.getShort(offset + 4)) {
+      for (int bit = 0; bit < Byte.SIZE; bit++) {
+        byte[] content = manifest.clone();
+        content[offset + 6] ^= (byte) (1 << bit);
+        Files.write(original.resolve(name), content);
+
+        assertThatThrownBy(() -> Database.openDatabase(original, options).close())
+            .as("offset=%d bit=%d", offset, bit)
+            .matches(Database::isCorruption);
+      }
+    }
   }
 
   private Map<String, byte[]> createFiles(DatabaseOptions options)
