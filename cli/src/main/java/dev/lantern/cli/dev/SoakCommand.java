@@ -90,7 +90,7 @@ final class SoakCommand implements Callable<Integer> {
         scenario.injectFault(repair);
       }
     }
-    scenario.waitUntilWhole();
+    scenario.waitUntilHealthy();
     Thread.sleep(TIME_BETWEEN_EPISODES);
   }
 }

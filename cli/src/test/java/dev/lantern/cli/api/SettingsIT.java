@@ -63,7 +63,7 @@ final class SettingsIT {
     assertThat(merchant.post(PAYMENTS, SALE, "key").getId()).isEqualTo(paymentId);
     Files.writeString(keyFile, originalKey);
     restartNodes(GATEWAY);
-    waitUntilWhole();
+    waitUntilHealthy();
   }
 
   @Test
@@ -78,19 +78,19 @@ final class SettingsIT {
 
     editAcquirer("renamed", acquirer -> acquirer.put("name", name).put("weight", 0));
     restartNodes("all");
-    waitUntilWhole();
+    waitUntilHealthy();
     editAcquirer(name, ObjectNode::removeAll);
     restartNodes("b-gateway-1");
     waitForFault("b-gateway-1", "lacks acquirer " + name);
     merchant.post(PAYMENTS + "/" + paymentId + "/capture", "").requireSuccess();
     await().during(Duration.ofSeconds(1)).until(() -> !findFault("b-gateway-1").isEmpty());
     cluster.runCommand("settlement", "close");
-    waitUntilWhole();
+    waitUntilHealthy();
 
     assertThat(merchant.post("/v1/refunds", "payment_intent=" + paymentId).describeError())
         .isEqualTo("400 charge_not_refundable");
     restartNodes("all");
-    waitUntilWhole();
+    waitUntilHealthy();
     merchant.post(PAYMENTS, SALE).requireSuccess();
   }
 
@@ -133,7 +133,7 @@ final class SettingsIT {
         .orElse("");
   }
 
-  private void waitUntilWhole() {
-    cluster.getSandbox().waitForHealth("the cluster is whole", TIMEOUT, ClusterHealth::isWhole);
+  private void waitUntilHealthy() {
+    cluster.getSandbox().waitForHealth("the cluster is healthy", TIMEOUT, ClusterHealth::isHealthy);
   }
 }

@@ -60,7 +60,9 @@ final class StoredDataIT {
     cluster.injectFault("wipe all");
     runTar("-xzf", release.toAbsolutePath().toString());
     cluster.injectFault("restart all");
-    cluster.getSandbox().waitForHealth("the cluster is whole", TIMEOUT, health -> health.isWhole());
+    cluster
+        .getSandbox()
+        .waitForHealth("the cluster is healthy", TIMEOUT, health -> health.isHealthy());
     Expected expected =
         Json.MAPPER.readValue(cluster.getDirectory().resolve(EXPECTED_FILE), Expected.class);
     MerchantClient merchant = new MerchantClient(cluster, openApi, 0);

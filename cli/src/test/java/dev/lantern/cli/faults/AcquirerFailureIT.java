@@ -30,7 +30,7 @@ final class AcquirerFailureIT {
   @Test
   void routesAroundFailedAcquirersAndReturnsToThem() throws Exception {
     Scenario scenario = cluster.startScenario(TestCluster.createLoadProfile());
-    long epoch = scenario.waitUntilWhole().epoch();
+    long epoch = scenario.waitUntilHealthy().epoch();
     int expectedCount = (int) (TestCluster.createLoadProfile().getRate() * WINDOW.toSeconds());
     long maxProbeCount = LOOP_COUNT * (WINDOW.toSeconds() + 1);
 
@@ -60,7 +60,7 @@ final class AcquirerFailureIT {
         });
 
     scenario.finish().requirePassed();
-    assertThat(scenario.waitUntilWhole().epoch()).isEqualTo(epoch);
+    assertThat(scenario.waitUntilHealthy().epoch()).isEqualTo(epoch);
     assertThat(cluster.runCommand("ledger", "export").lines().map(Json.MAPPER::readTree))
         .filteredOn(payment -> payment.get("created_at_ms").asLong() >= faultAtMs)
         .filteredOn(payment -> HEALTHY_ACQUIRERS.contains(payment.get("acquirer").asString()))

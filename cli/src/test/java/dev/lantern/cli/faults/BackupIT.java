@@ -62,7 +62,7 @@ final class BackupIT extends FaultTestBase {
     destroyAndRestore();
 
     cluster.runCommand("cluster", "release-hold", "--reason=test");
-    getScenario().waitUntilWhole();
+    getScenario().waitUntilHealthy();
     // Restored journals start at their snapshots, so this store must copy another one's files.
     repairCluster("kill b-store-1", "wipe b-store-1", "restart b-store-1");
     assertThat(cluster.getSandbox().getDirectory().getLogFile("b-store-1"))

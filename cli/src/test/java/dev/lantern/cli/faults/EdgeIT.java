@@ -37,7 +37,7 @@ final class EdgeIT {
       Thread.sleep(FAULT_DURATION);
       scenario.waitUntilServingFrom(episode.get(2));
       cluster.injectFault(episode.get(1));
-      scenario.waitUntilWhole();
+      scenario.waitUntilHealthy();
     }
     cluster.runCommand("switchover", "--to", "a");
 
@@ -55,7 +55,9 @@ final class EdgeIT {
     cluster.injectFault("kill edge-1");
     Thread.sleep(FAULT_DURATION);
     cluster.injectFault("restart edge-1");
-    assertThat(scenario.waitUntilWhole().epoch()).as("one edge's links move no epoch").isEqualTo(1);
+    assertThat(scenario.waitUntilHealthy().epoch())
+        .as("one edge's links move no epoch")
+        .isEqualTo(1);
 
     Tally totals = finishScenario(scenario).load().getTotals();
     assertThat(totals.getErrorCount(ErrorKind.RESET)).isPositive();

@@ -56,7 +56,7 @@ abstract class FaultTestBase {
   /** Applies {@code repairs}, waits for full redundancy, and returns the epoch. */
   final long repairCluster(String... repairs) throws IOException {
     injectFaults(repairs);
-    return getScenario().waitUntilWhole().epoch();
+    return getScenario().waitUntilHealthy().epoch();
   }
 
   /** Settles, and requires that every answer was right and every promise held. */

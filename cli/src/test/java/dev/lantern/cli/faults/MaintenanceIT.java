@@ -15,10 +15,10 @@ final class MaintenanceIT extends FaultTestBase {
   void switchesOverBothWaysWithoutAnError() throws Exception {
     for (String site : List.of("b", "a")) {
       cluster.runCommand("switchover", "--to", site);
-      assertThat(getScenario().waitUntilWhole().activeSite()).isEqualTo(site);
+      assertThat(getScenario().waitUntilHealthy().activeSite()).isEqualTo(site);
       Thread.sleep(FAULT_DURATION);
     }
-    assertThat(getScenario().waitUntilWhole().epoch()).isEqualTo(3);
+    assertThat(getScenario().waitUntilHealthy().epoch()).isEqualTo(3);
     assertNoMerchantSawAnError(verifyPromises());
   }
 

@@ -76,7 +76,7 @@ final class NodeFailureIT extends FaultTestBase {
       throws IOException, InterruptedException {
     List<FaultRecord> faults = new ArrayList<>();
     for (List<String> episode : episodes) {
-      String node = nodeSelector.apply(getScenario().waitUntilWhole());
+      String node = nodeSelector.apply(getScenario().waitUntilHealthy());
       faults.add(holdFault(episode.getFirst().formatted(node)));
       String[] repairs =
           episode.stream().skip(1).map(repair -> repair.formatted(node)).toArray(String[]::new);

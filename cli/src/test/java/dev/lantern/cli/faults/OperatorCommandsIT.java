@@ -23,13 +23,13 @@ final class OperatorCommandsIT extends FaultTestBase {
     assertThat(runAudited("retire-store a-store-1").requireSuccess()).contains("hosts 0 replicas");
     assertThat(runAudited("retire-store a-store-2").errorOutput()).contains("add a store first");
     injectFaults("stop a-store-1", "wipe a-store-1", "restart a-store-1");
-    getScenario().waitUntilWhole();
+    getScenario().waitUntilHealthy();
     Thread.sleep(FAULT_DURATION);
     int expectedReplicaCount = 2 * getStatus().shards().size() / 3;
     assertThat(runAudited("add-store a-store-1").requireSuccess())
         .contains("hosts " + expectedReplicaCount + " replicas");
 
-    assertThat(getScenario().waitUntilWhole().epoch()).isEqualTo(1);
+    assertThat(getScenario().waitUntilHealthy().epoch()).isEqualTo(1);
     assertNothingInDoubt(verifyPromises());
   }
 

@@ -46,7 +46,7 @@ final class TakeoverIT extends FaultTestBase {
     injectFaults(
         "clock a -10800", "clock b 7200", "clock witness-1 -14400", "clock witness-2 14400");
     Thread.sleep(FAULT_DURATION);
-    assertThat(getScenario().waitUntilWhole().epoch()).isEqualTo(1);
+    assertThat(getScenario().waitUntilHealthy().epoch()).isEqualTo(1);
     Outcome outcome = takeOverAndRepair("cut-witness a", "heal");
     assertExercised(outcome, Check.FENCED_WITHIN_3_SECONDS);
     assertThat(outcome.load().getTotals().getOutcomeCount(Result.APPROVED))
@@ -82,7 +82,7 @@ final class TakeoverIT extends FaultTestBase {
         Thread.sleep(periodMs / 2);
       }
     }
-    getScenario().waitUntilWhole();
+    getScenario().waitUntilHealthy();
     verifyPromises();
   }
 

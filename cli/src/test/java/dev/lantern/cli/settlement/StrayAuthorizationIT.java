@@ -77,7 +77,7 @@ class StrayAuthorizationIT extends SettlementTestBase {
     scenario.waitUntilServingFrom("b");
     waitUntilSettled(close);
     cluster.injectFault("resume a");
-    scenario.waitUntilWhole();
+    scenario.waitUntilHealthy();
 
     verifyPromises(APPROVAL_SETTLED_ONCE, STRAY_AUTHORIZATION_VOIDED);
     assertThat(countDuplicates("e")).isPositive();

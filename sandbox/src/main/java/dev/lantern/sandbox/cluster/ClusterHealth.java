@@ -37,7 +37,7 @@ public record ClusterHealth(
   }
 
   /** Returns whether every node works and every shard has all its replicas. */
-  public boolean isWhole() {
+  public boolean isHealthy() {
     return serving && fullyReplicated && nodes.stream().allMatch(node -> node.fault() == null);
   }
 }

@@ -108,7 +108,7 @@ public final class SandboxCluster {
       processes.startProcesses(stoppedProcesses);
       waitUntilServing(progress);
       if (isNew) {
-        waitForHealth("every replica is in sync", READY_TIMEOUT, ClusterHealth::isWhole);
+        waitForHealth("every replica is in sync", READY_TIMEOUT, ClusterHealth::isHealthy);
       }
     } catch (IOException | RuntimeException e) {
       if (wasStopped) {

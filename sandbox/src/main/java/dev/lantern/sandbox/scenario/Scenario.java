@@ -75,10 +75,10 @@ public final class Scenario implements AutoCloseable {
   }
 
   /** Waits until every node works and every shard has all its replicas. */
-  public ClusterHealth waitUntilWhole() {
+  public ClusterHealth waitUntilHealthy() {
     cluster.waitUntilGatewaysReady();
     ClusterHealth health =
-        cluster.waitForHealth("every replica is in sync", REPAIR_TIMEOUT, ClusterHealth::isWhole);
+        cluster.waitForHealth("every replica is in sync", REPAIR_TIMEOUT, ClusterHealth::isHealthy);
     progress.accept(
         "==> Fully replicated; site "
             + health.activeSite()
