@@ -173,7 +173,7 @@ final class ProcessTable {
         switch (node.role()) {
           case GATEWAY, EDGE -> createHeapOptions(settings.gatewayHeapMb());
           case STORE -> createHeapOptions(settings.storeHeapMb());
-          case LOG_REPLICA -> List.of("-Xmx" + Math.max(128, settings.storeHeapMb() / 2) + "m");
+          case LOG_REPLICA -> createHeapOptions(Math.max(128, settings.storeHeapMb() / 2));
           case WITNESS -> List.of();
         };
     Path configurationFile =
