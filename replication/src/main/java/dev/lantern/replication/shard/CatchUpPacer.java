@@ -1,5 +1,6 @@
 package dev.lantern.replication.shard;
 
+import dev.lantern.replication.proto.Append;
 import dev.lantern.replication.proto.EntryRange;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -28,9 +29,14 @@ final class CatchUpPacer {
     return range.getEntriesCount() > 0 && range.getCommitIndex() > range.getPrevious().getIndex();
   }
 
-  /** Any range that arrives behind a backlog must wait too, since it would commit all of that. */
-  boolean shouldPace(EntryRange range) {
-    return backlogCount > 0 || (isBacklog(range) && context.loop().snapshotActivity().isActive());
+  /**
+   * Backlogs are large after a snapshot, and while a site is absent: a store that has just taken
+   * over copies the whole tail of the shards that it follows. Any range that arrives behind a
+   * backlog must wait too, since it would commit all of that.
+   */
+  boolean shouldPace(Append append) {
+    boolean expectsLargeBacklog = append.hasBase() || context.loop().snapshotActivity().isActive();
+    return backlogCount > 0 || (isBacklog(append.getRange()) && expectsLargeBacklog);
   }
 
   /**

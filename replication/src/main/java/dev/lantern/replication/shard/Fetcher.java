@@ -134,7 +134,7 @@ final class Fetcher {
     }
     request = null;
     long completedId = requestId;
-    if (!context.replicatedLog().acceptRange(result.getRange())) {
+    if (!context.replicatedLog().mergeRange(result.getRange())) {
       completeRequest(completedId, Outcome.GAP);
       return;
     }
@@ -149,7 +149,17 @@ final class Fetcher {
     }
     Outcome outcome =
         result.getRange().getEntriesCount() > 0 ? Outcome.COPIED_ENTRIES : Outcome.UP_TO_DATE;
-    context.log().sync(() -> completeRequest(completedId, outcome));
+    context
+        .log()
+        .sync(() -> {
+          completeRequest(completedId, outcome);
+          // The next request leaves first, so that its round trip and read overlap with applying.
+          context.loop().scheduler().schedule(0, this::applyCommittedEntries);
+        });
+  }
+
+  private void applyCommittedEntries() {
+    context.replicatedLog().applyThrough(context.replicatedLog().getCommitIndex());
   }
 
   private void startAttempt(Fetch.Builder fetch) {

@@ -54,7 +54,7 @@ final class Follower {
     }
     boolean needsSnapshot = applier != null && applier.needsSnapshot();
     EntryRange range = append.getRange();
-    boolean isPaced = pacer.shouldPace(range);
+    boolean isPaced = applier != null && pacer.shouldPace(append);
     if (needsSnapshot
         || !prepareLogReplica(append)
         || !context
@@ -73,7 +73,7 @@ final class Follower {
     }
     ShardLog log = context.log();
     log.raisePromise(term, append.getVersion());
-    if (range.getEntriesCount() == 0 && !log.isDurable()) {
+    if (range.getEntriesCount() == 0 && (isPaced || !log.isDurable())) {
       // A heartbeat proves only that this replica still follows the term; it needs no fsync.
       sendResult(leaderNode, createResult(append));
     }

@@ -58,13 +58,28 @@ final class ReplicatedLog {
   }
 
   /**
-   * Merges {@code range}, replacing conflicting entries. It must come from a log that has every
-   * committed entry up to its end. Newly committed entries are left to the {@link
-   * BackgroundApplier}, unless this replica is catching up.
+   * As {@link #mergeRange}. Newly committed entries are left to the {@link BackgroundApplier},
+   * unless this replica is catching up.
+   */
+  boolean acceptRange(EntryRange range) {
+    if (!mergeRange(range)) {
+      return false;
+    }
+    // No commit has waited for such a range. Applying it now keeps the sender to this node's pace.
+    boolean isCatchingUp = range.getCommitIndex() > range.getPrevious().getIndex();
+    if (isCatchingUp || applier == null) {
+      applyThrough(commitIndex);
+    }
+    return true;
+  }
+
+  /**
+   * Merges {@code range}, replacing conflicting entries, and applies nothing. It must come from a
+   * log that has every committed entry up to its end.
    *
    * @return false if the log lacks the range's predecessor
    */
-  boolean acceptRange(EntryRange range) {
+  boolean mergeRange(EntryRange range) {
     long index = range.getPrevious().getIndex();
     if (!includesPosition(range.getPrevious())) {
       requireUncommitted(index);
@@ -83,11 +98,6 @@ final class ReplicatedLog {
       log.appendEntry(entry);
     }
     commitIndex = Math.max(commitIndex, Math.min(range.getCommitIndex(), index));
-    // No commit has waited for such a range. Applying it now keeps the sender to this node's pace.
-    boolean isCatchingUp = range.getCommitIndex() > range.getPrevious().getIndex();
-    if (isCatchingUp || applier == null) {
-      applyThrough(commitIndex);
-    }
     return true;
   }
 

@@ -5,15 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.common.rpc.Rpc;
+import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Network;
+import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.journal.FileDisk;
 import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.journal.ShardLog;
+import dev.lantern.replication.proto.Append;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.EntryRange;
+import dev.lantern.replication.proto.FetchResult;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.Member;
+import dev.lantern.replication.proto.ShardMessage;
 import dev.lantern.replication.storage.CheckpointedStateMachine;
 import dev.lantern.replication.storage.MemoryShardStorage;
 import dev.lantern.testkit.SimulatedProcess;
@@ -75,33 +80,53 @@ class BackgroundApplierTest {
 
   @Test
   void appliesABacklogInSlicesBeforeItIsAcknowledged() {
-    ShardLog log = journal.openShardLog(1, process);
-    ReplicatedLog replicatedLog = openLog(1, log);
-    SnapshotActivity activity = new SnapshotActivity(process);
-    Network network = process.getNetwork(1);
-    LoopContext loop =
-        new LoopContext(
-            Member.getDefaultInstance(),
-            new Topology(List.of(), 1),
-            ReplicationSettings.DEFAULT,
-            process,
-            network,
-            new Rpc(process, network),
-            activity,
-            _ -> {});
-    CatchUpPacer pacer = new CatchUpPacer(new ShardContext(1, loop, log, replicatedLog));
+    ShardContext context = createContext();
+    CatchUpPacer pacer = new CatchUpPacer(context);
     List<Integer> countsAtAcknowledgement = new ArrayList<>();
-    activity.recordProgress();
+    context.loop().snapshotActivity().recordProgress();
 
-    replicatedLog.acceptRange(createRange(0, 64, 0));
+    context.replicatedLog().acceptRange(createRange(0, 64, 0));
     pacer.addRange(
         createRange(0, 64, 100), () -> countsAtAcknowledgement.add(appliedShards.size()));
-    assertThat(pacer.shouldPace(createRange(64, 0, 100))).isTrue();
+    assertThat(pacer.shouldPace(createAppend(64, 0, 100).build())).isTrue();
     world.runFor(MILLISECONDS.toNanos(1));
 
     assertThat(countsBetweenSlices.stream().distinct()).hasSize(32);
     assertThat(countsAtAcknowledgement).containsExactly(64);
-    assertThat(pacer.shouldPace(createRange(64, 1, 64))).isFalse();
+    assertThat(pacer.shouldPace(createAppend(64, 1, 64).build())).isFalse();
+  }
+
+  @Test
+  void pacesABacklogWhileASiteIsAbsent() {
+    CatchUpPacer pacer = new CatchUpPacer(createContext());
+    LogPosition base = LogPosition.getDefaultInstance();
+
+    assertThat(pacer.shouldPace(createAppend(0, 64, 100).setBase(base).build())).isTrue();
+    assertThat(pacer.shouldPace(createAppend(0, 64, 0).setBase(base).build())).isFalse();
+  }
+
+  @Test
+  void requestsTheNextRangeBeforeApplyingAFetchedOne() {
+    ShardContext context = createContext();
+    Fetcher fetcher = new Fetcher(context);
+    List<Integer> countsAtOutcome = new ArrayList<>();
+    process
+        .getNetwork(1)
+        .register(
+            ShardMessage.getDefaultInstance(),
+            (_, message) ->
+                fetcher.handleResult(
+                    FetchResult.newBuilder()
+                        .setRequestId(message.getFetch().getRequestId())
+                        .setRange(createRange(0, 30, 20))
+                        .build()));
+
+    fetcher.fetchEntries(
+        () -> List.of("store"), false, _ -> countsAtOutcome.add(appliedShards.size()));
+    world.runFor(MILLISECONDS.toNanos(100));
+
+    assertThat(countsAtOutcome).containsExactly(0);
+    assertThat(appliedShards).hasSize(20);
   }
 
   @Test
@@ -117,6 +142,22 @@ class BackgroundApplierTest {
     assertThat(appliedShards).hasSize(30);
   }
 
+  private ShardContext createContext() {
+    ShardLog log = journal.openShardLog(1, process);
+    Network network = process.getNetwork(1);
+    LoopContext loop =
+        new LoopContext(
+            Member.getDefaultInstance(),
+            new Topology(List.of(new Topology.Node("store", Role.STORE, Location.B, 1)), 1),
+            ReplicationSettings.DEFAULT,
+            process,
+            network,
+            new Rpc(process, network),
+            new SnapshotActivity(process),
+            _ -> {});
+    return new ShardContext(1, loop, log, openLog(1, log));
+  }
+
   private ReplicatedLog openLog(int shard) {
     return openLog(shard, journal.openShardLog(shard, process));
   }
@@ -126,6 +167,10 @@ class BackgroundApplierTest {
         new CheckpointedStateMachine(
             process, new MemoryShardStorage(process), _ -> new RecordingState(shard));
     return new ReplicatedLog(shard, log, new Applier(log, machine));
+  }
+
+  private static Append.Builder createAppend(long previousIndex, int entryCount, long commitIndex) {
+    return Append.newBuilder().setRange(createRange(previousIndex, entryCount, commitIndex));
   }
 
   private static EntryRange createRange(long previousIndex, int entryCount, long commitIndex) {
