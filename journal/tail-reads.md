@@ -89,6 +89,59 @@ only 3 s, because the limit moved to the log replicas' reading thread. Each read
 and 23 s of CPU time, nearly two thirds of it in the kernel, with about 250,000 page faults as its heap grew. The larger cache may
 thus cost as much as it saves on such machines; the two changes were not measured apart.
 
-Not tried: reusing the cache's buffers, a resident heap for log replicas, and forwarding entries without parsing them. Applying
+Not tried: reusing the cache's buffers, and forwarding entries without parsing them. Applying
 2.4 million payments on a store's two loops would still take about 14 s, or twice the floor. After the leaders start, their followers
 in the site catch up on the same cores that serve 400,000 waiting payments, which probably accounts for much of the remaining 27 s.
+
+## Second attempt
+
+Three changes were made (`01aea1f`, `b7fb569`). **Neither target is met.**
+
+- A log replica's heap is resident, like a store's.
+- A candidate requests the next range before it applies the last one. It already applied while copying, but in turns with the link.
+- While a site is absent, a follower applies a backlog in slices, as it does after a snapshot, and answers heartbeats meanwhile.
+
+The machines had the sizes above, except that the witnesses shared one and site a's load balancer had 2 cores. The code was
+`f2e0628` with the changes. The conditions were easier in two ways: processes were killed, so page caches survived, and extra load
+shortened the outage. From shortly before the fault the rate was 12,000/s. One run each; times are seconds from the loss of site a.
+
+| | Resident heap only | All three |
+| --- | --- | --- |
+| Tail | 1.5 GB, in 270 s at 27,000/s | 1.1 GB, in 3 minutes at 30,000/s |
+| Epoch 2 starts | 16 | 16 |
+| Shards of the three stores | 48, 1, 24 | 48, 25, 0 |
+| The lighter store leads its shards | 39 | 27 |
+| Every shard has a leader | 43 | 36 |
+| Last refusal | 71 | 48 |
+| Busier log replica's reading thread: CPU time, of it in the kernel, page faults | 10.2 s, 2.0 s, 4,200 | 6.0 s, 1.4 s, 1,600 |
+| Followers that needed a snapshot | 37 | 13 |
+
+The tails differ, so 71 and 48 are no measure of a gain. The load generator found no invalid response and left nothing unresolved.
+The planned run of all three changes at full size, ending in `lantern verify`, was not made for lack of time.
+
+| Change | Gain by itself |
+| --- | --- |
+| Resident heap | The reading thread fell from 27 s of CPU time to 10 s, and is no longer the limit. The takeover was no shorter, because only two stores copied. |
+| Requesting before applying | None shown. The store with 48 shards took 18 s for each GB of tail in both runs, with its loops about 80% busy. A store with half of that took 10 s instead of 14 s, but on another machine. |
+| Slices | Not isolated. From the last leader to the last refusal took 12 s instead of 28 s, but 290,000 payments waited instead of 470,000. In the run without slices the witnesses also replaced leaders twice, for missing reports and a stall. |
+
+Where the 48 s went:
+
+| Seconds | Work |
+| --- | --- |
+| 9 | Heap pre-touch, on memory that the host had reclaimed |
+| 7 | The rest of the start, and the wait for a stable standby |
+| 19 | Copying and applying. The loops share 4 cores with the JIT compiler, which takes up to 1.4 of them, and with the collector. |
+| 12 | Serving the waiting payments |
+
+Wrong guess: that the log replicas were all that kept the copy from the 14 s of applying. Two other faults matter as much, and both remain.
+
+- **Shards are spread unevenly.** In the first column, one store left the in-sync sets a moment before the others, so it lacked the base and could
+  not be a candidate. It was idle during the copy. In the second, one store started about 10 s late. Either way, another store applied two thirds of the tail.
+- **Followers need snapshots.** A store keeps 512 MiB of journal beyond need, and a copied tail pushes older entries out. A follower
+  that lacks the base by a few entries then needs a snapshot. By reading, so does one that holds the base, if it answers only after the term
+  is installed or is silent for 600 ms. The snapshots here were about 10 MB; in production each is a whole replica. Payments do not wait for them, but
+  the shard has one copy in the site meanwhile.
+
+With two loops on each of three stores, applying alone exceeds 1.5 times the download. Meeting that target needs more loops or
+cheaper applying, and meeting 30 s also needs a shorter start.
