@@ -71,6 +71,8 @@ a matter of speed, and no failing seed was traced to a lost `settle` command.
 | References are reused after a restore | The lost history had a hold of its own, and an adoption moved the sequence into its range |
 | A refund from before a gap waits for ever | Any open exception at its acquirer held it back. Now only a lost refund of the same amount does |
 | With real processes: an adopted refund is exported under a reference that the acquirer never saw | The ledger posts it through an attempt that is never sent |
+| A refund is uploaded twice after a restore (37739) | The report and the ledger had it under different references in one batch, so it counted as missing and was resubmitted |
+| A capture is voided, or a sale settles twice, after a restore | The request had been duplicated, and the resolver adopted the copy that the lost history had not used. Found by tests written for the seeds under "Changed expectations" |
 
 A payment that is open in the archive and gets no answer has three possible ends. Keeping it pending
 would stop its batch, because only captures and refunds can move to the next one. Voiding it can take
@@ -82,6 +84,11 @@ back an approval that a merchant holds. The ledger therefore fails it, sends no 
 - After `adopt-survivors`, a replication schedule allows 6.4 s more for each shard until every key has
   an outcome. A refund from before the gap waits for the search, which takes 128 inquiries a shard at
   an acquirer without a list. One seed with many shards exceeded the five minutes while it made progress.
+- After a restore, the ledger may hold the other approval of a duplicated request (23377, 31633, 34179,
+  35810). Nothing tells the two apart unless one was captured or has settled, and no merchant sees a
+  transaction id. Withholding the void would charge the customer twice at a host. The checker now reads
+  the restored ledger, and applies every rule to the copy that it holds for the same key and amount.
+  The void of a copy that was captured is still a violation.
 - At an acquirer without a list, a stray was excused if it arrived after the first close. It is now
   excused only if a cut held it in the network, or if it is a copy.
 - A settled stray was excused only if its sender's clock was ahead. It is now also excused by a refused
@@ -90,13 +97,11 @@ back an approval that a merchant holds. The ledger therefore fails it, sends no 
 ## Failures that remain
 
 Seeds 0 to 49,999 ran on commit 6ee9e63, with the faults that each seed picks, and 12 failed. Three
-were fixed by e37c06a. The other nine still fail with that fix, and so does one more. No run of a
+were fixed by e37c06a. The table lists those that have no fix, and one found later. No run of a
 million has been made. A seed reproduces only on the same code.
 
 | Seeds | Violation | What the trace shows |
 | --- | --- | --- |
-| 37739 | A refund is uploaded twice | After a restore, its void finds it settled, and it is adopted into a later batch |
-| 23377, 31633, 34179, 35810 | A held approval is voided | After a restore, an inquiry is followed by a void of the merchant's transaction. In 31633 and 35810 the network had duplicated the request, so the other copy was probably adopted |
 | 32867, 33825 | A stray settles at a host, and is refunded | Responses were dropped during a backlog of captures, at five recovery calls a second. Whether that limit or the order of the calls is the cause is not known |
 | 25934, 28406 | A refund stays pending with no exception | Not analysed |
 | 14930 | A refund is paid that no merchant was told of | Not analysed |

@@ -11,6 +11,7 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.ModelAcquirer;
 import dev.lantern.simulation.acquirer.ModelProfiles;
+import dev.lantern.simulation.check.AdoptedDuplicates;
 import dev.lantern.simulation.check.FaultHistory;
 import dev.lantern.simulation.check.InvariantViolation;
 import dev.lantern.simulation.check.SettlementChecker;
@@ -241,7 +242,11 @@ public final class SettlementSchedule {
     exceptions.forEach(exception ->
         cluster.addTrace("Exception: " + exception.toString().replaceAll("\\s+", " ")));
     return cluster.getAcquirerLinks().getAcquirers().stream()
-        .map(acquirer -> new SettlementChecker(acquirer, answers, exceptions, history))
+        .map(acquirer -> {
+          var duplicates = new AdoptedDuplicates(acquirer, history, operator::readOperation);
+          return new SettlementChecker(
+              acquirer, duplicates.replaceTransactionIds(answers), exceptions, history);
+        })
         .toList();
   }
 

@@ -4,9 +4,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.proto.ReadOperations;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.ExceptionPage;
 import dev.lantern.payments.settlement.proto.ExceptionResolution;
@@ -47,6 +50,18 @@ final class SimulatedOperator {
       exceptions.addAll(readExceptions(shard));
     }
     return exceptions;
+  }
+
+  /** Returns the ledger's operation with {@code reference}, or the default instance. */
+  Operation readOperation(long reference) {
+    OperationPage page =
+        callShard(
+            References.getShard(reference),
+            ReadOperations.newBuilder().addReferences(reference).build(),
+            OperationPage.getDefaultInstance());
+    return page.getViewsCount() == 0
+        ? Operation.getDefaultInstance()
+        : page.getViews(0).getOperation();
   }
 
   void traceBatches() {

@@ -486,7 +486,7 @@ class LostHistoryTest {
         .containsExactly(40L, 30L);
   }
 
-  private static Runnable rejectCalls(SettlementFixture fixture, AcquirerCall.KindCase kind) {
+  static Runnable rejectCalls(SettlementFixture fixture, AcquirerCall.KindCase kind) {
     return fixture.acquirer.addCallFault(
         new CallFault(CallFault.Effect.REJECTION, Set.of(kind), 1, /* isPermanent= */ true));
   }

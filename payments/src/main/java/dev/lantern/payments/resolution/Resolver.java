@@ -10,6 +10,7 @@ import dev.lantern.payments.acquirer.CallResults;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.acquirer.proto.InquireCall;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
@@ -26,6 +27,7 @@ import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.shard.OpenOperation;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.slf4j.Logger;
@@ -167,7 +169,8 @@ public final class Resolver {
     }
 
     @Override
-    public void handleResult(AcquirerResult result) {
+    public void handleResult(AcquirerResult response) {
+      AcquirerResult result = selectApproval(response);
       boolean wasResubmitted = isResubmitting;
       isResubmitting = false;
       Status status = result.getStatus();
@@ -196,6 +199,26 @@ public final class Resolver {
         isResubmitting = isCapture() && !wasResubmitted && callNanos - getVisibleNanos() >= 0;
         submitCall(BACKOFF.getDelayNanos(failureCount++));
       }
+    }
+
+    /**
+     * Of several approvals of one duplicated request, selects the one that was captured or has
+     * settled. A lost history may have adopted it, and the shard voids all the others (S5).
+     */
+    private AcquirerResult selectApproval(AcquirerResult result) {
+      if (isCapture() || result.getStatus() != Status.APPROVED) {
+        return result;
+      }
+      List<Long> usedIds =
+          result.getTransactionsList().stream()
+              .filter(listed ->
+                  listed.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
+                      || (listed.getIsSettled() && listed.getAmount() == intent.getAmount()))
+              .map(AcquirerTransaction::getTransactionId)
+              .toList();
+      return usedIds.isEmpty() || usedIds.contains(result.getTransactionId())
+          ? result
+          : result.toBuilder().setTransactionId(usedIds.getFirst()).clearApprovalCode().build();
     }
 
     /** After a restore, an open authorization can be listed with the amount of its lost capture. */

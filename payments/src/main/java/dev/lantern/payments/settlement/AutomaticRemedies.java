@@ -135,18 +135,30 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
     return batches.adoptApproval(attempt, exception.getBatchId(), line.getTransactionId());
   }
 
-  /** Returns whether an earlier batch has the opposite difference, and closes that if so. */
+  /**
+   * Returns whether the opposite difference exists, and closes that if so. Only a refund's can be
+   * in the same batch: the report lists it under the attempt that was paid, and the ledger under
+   * the unsent attempt that adopted it.
+   */
   private boolean closeCounterpart(SettlementException exception, ExceptionKind counterpartKind) {
     SettlementException counterpart =
         exceptions.findException(exception.getKey().toBuilder().setKind(counterpartKind).build());
     if (counterpart == null
         || counterpart.getRemedy() != Remedy.NO_REMEDY
-        || counterpart.getBatchId() == exception.getBatchId()) {
+        || (counterpart.getBatchId() == exception.getBatchId()
+            && !isSameRefund(counterpart.getTransaction(), exception.getTransaction()))) {
       return false;
     }
     exceptions.putException(
         counterpart.toBuilder().setRemedy(Remedy.SETTLED_IN_OTHER_BATCH).setIsClosed(true));
     return true;
+  }
+
+  private static boolean isSameRefund(AcquirerTransaction first, AcquirerTransaction second) {
+    return Transactions.isRefund(first)
+        && Transactions.isRefund(second)
+        && first.getAmount() == second.getAmount()
+        && first.getCurrency().equals(second.getCurrency());
   }
 
   /** A transaction that was open when it was first listed can be captured, and then settle. */

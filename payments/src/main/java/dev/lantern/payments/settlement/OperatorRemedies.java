@@ -6,6 +6,7 @@ import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.resolution.proto.VoidResult;
 import dev.lantern.payments.settlement.proto.BatchStage;
@@ -28,6 +29,8 @@ import java.util.Objects;
  */
 public final class OperatorRemedies {
   private static final String NO_REFUSAL = "";
+  private static final String OTHER_APPROVAL_REFUSAL =
+      "the ledger holds another approval under its reference";
 
   /** The most that one recovery hold skips, and so the farthest that a lost reference can be. */
   private static final long MAX_SEQUENCE_LEAD = 1L << 32;
@@ -232,7 +235,7 @@ public final class OperatorRemedies {
     }
     Verdict verdict = settlement.checkTransaction(acquirer, line, true);
     if (!Reconciliation.isUnrecorded(verdict)) {
-      return "the ledger holds another approval under its reference";
+      return OTHER_APPROVAL_REFUSAL;
     }
     long batchId =
         exception.getBatchId() == 0 ? batches.getOldestBatchId() : exception.getBatchId();
@@ -271,7 +274,9 @@ public final class OperatorRemedies {
       }
       Operation existing = shard.findOperation(reference);
       if (existing != null && existing.getKind() != OperationKind.TOMBSTONE) {
-        return "the ledger has failed the payment with its reference";
+        return existing.getOutcome() == Outcome.APPROVED
+            ? OTHER_APPROVAL_REFUSAL
+            : "the ledger has failed the payment with its reference";
       }
       Operation.Builder request =
           Operation.newBuilder()

@@ -296,6 +296,11 @@ public final class ShardSettlement implements SettlementState {
         && operation.getAcquirer().equals(acquirer)) {
       return checkApproval(operation, transaction, isFormatCurrent);
     }
+    // The ledger captures only what it adopted, so a lost history gave this one to a merchant.
+    if (transaction.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
+        && precedesGap(reference)) {
+      return Verdict.UNKNOWN_REFERENCE;
+    }
     return isInOldestBatch(acquirer, reference) ? Verdict.STRAY : Verdict.LATER_STRAY;
   }
 

@@ -1,0 +1,229 @@
+package dev.lantern.simulation;
+
+import static dev.lantern.simulation.LostHistoryTest.rejectCalls;
+import static dev.lantern.simulation.LostHistoryTest.releaseHold;
+import static dev.lantern.simulation.LostHistoryTest.searchGap;
+import static dev.lantern.simulation.SettlementScenarios.auditLedger;
+import static dev.lantern.simulation.SettlementScenarios.closeUnrecordedBatch;
+import static dev.lantern.simulation.SettlementScenarios.createOperation;
+import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
+import static dev.lantern.simulation.SettlementScenarios.findRefundedIds;
+import static dev.lantern.simulation.SettlementScenarios.readBalance;
+import static dev.lantern.simulation.SettlementScenarios.resolveException;
+import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedCall;
+import static dev.lantern.simulation.SettlementScenarios.sumSettledAmounts;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lantern.common.config.AcquirerProfile.Recovery;
+import dev.lantern.common.config.AcquirerProfile.ReversalKey;
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.acquirer.proto.CaptureCall;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.settlement.proto.ResolveException.Action;
+import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.replication.proto.OperatorAction;
+import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
+import dev.lantern.simulation.acquirer.ModelTransaction;
+import dev.lantern.simulation.check.AdoptedDuplicates;
+import dev.lantern.simulation.check.FaultHistory;
+import dev.lantern.simulation.check.SettlementChecker;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The ledger has an open intent that a lost history decided and then acted on. */
+class LostDecisionTest {
+  @ParameterizedTest
+  @EnumSource(names = {"A", "B", "E"})
+  void adoptsTheDuplicateThatTheLostHistoryCaptured(AcquirerContract contract) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1);
+    Runnable acceptInquiries = rejectInquiries(fixture);
+    ModelTransaction original = sendPayment(fixture, OperationKind.AUTHORIZATION);
+    ModelTransaction duplicate = sendDuplicate(fixture, original);
+    sendCapture(fixture, duplicate);
+
+    resolveAfterGap(fixture, acceptInquiries);
+    fixture.closeBatch();
+
+    assertThat(duplicate.isLive()).isTrue();
+    assertThat(original.isLive()).isFalse();
+    fixture.readOutcomes();
+    assertThat(getFirstAnswer(fixture).getDecision().getTransactionId())
+        .isEqualTo(duplicate.getId());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"A", "B"})
+  void adoptsTheDuplicateThatTheLostHistorySettled(AcquirerContract contract) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1);
+    Runnable acceptInquiries = rejectInquiries(fixture);
+    ModelTransaction original = sendPayment(fixture, OperationKind.SALE);
+    ModelTransaction duplicate = sendDuplicate(fixture, original);
+    fixture.acquirer.getOmittedIds().add(original.getId());
+    closeUnrecordedBatch(fixture, 1, true);
+    fixture.acquirer.getOmittedIds().clear();
+
+    resolveAfterGap(fixture, acceptInquiries);
+    fixture.closeBatch();
+    fixture.closeBatch();
+
+    assertThat(fixture.acquirer.getTransactions())
+        .filteredOn(ModelTransaction::isSettled)
+        .containsExactly(duplicate);
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    fixture.checkSettlement();
+  }
+
+  /** The acquirer shows the duplicate only after the inquiry that decided the payment. */
+  @ParameterizedTest
+  @EnumSource(names = {"B", "E"})
+  void leavesACapturedDuplicateThatItDidNotAdoptToAnOperator(AcquirerContract contract) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1);
+    Runnable acceptInquiries = rejectInquiries(fixture);
+    ModelTransaction original = sendPayment(fixture, OperationKind.AUTHORIZATION);
+    resolveAfterGap(fixture, acceptInquiries);
+    ModelTransaction duplicate = sendDuplicate(fixture, original);
+    sendCapture(fixture, duplicate);
+    fixture.runFor(Duration.ofSeconds(15));
+
+    fixture.closeBatch();
+
+    assertThat(duplicate.isLive()).isTrue();
+    assertThat(findRefundedIds(fixture)).isEmpty();
+    List<SettlementException> exceptions = findOpenExceptions(fixture);
+    assertThat(exceptions).hasSize(1);
+    assertThat(exceptions.getFirst().getKey().getSubject()).isEqualTo(duplicate.getId());
+    assertThat(resolveException(fixture, exceptions.getFirst(), Action.ADOPT))
+        .contains("another approval");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"B", "E"})
+  void settlesARefundOnceThatItsVoidFindsSettledInTheOpenBatch(AcquirerContract contract) {
+    // The result of a void by id is never hidden.
+    Recovery recovery = new Recovery(100, 200, 2_000, ReversalKey.TRANSACTION_ID, 0, false);
+    SettlementFixture fixture = new SettlementFixture(contract, recovery, 1, Duration.ofHours(12));
+    ModelTransaction sale = sendPayment(fixture, OperationKind.SALE);
+    fixture.waitUntilResolved(Duration.ofMinutes(1));
+    Runnable acceptBatchInquiries = rejectCalls(fixture, AcquirerCall.KindCase.INQUIRE_BATCH);
+    Runnable acceptInquiries = rejectInquiries(fixture);
+    sendWithoutResponse(
+        fixture,
+        Operation.newBuilder()
+            .setKind(OperationKind.REFUND)
+            .setPaymentReference(sale.getReference())
+            .setAmount(40));
+    closeUnrecordedBatch(fixture, 1, true);
+    // The report lacks this sale, so the batch is recovered.
+    fixture.startPayments(1);
+    fixture.waitUntilResolved(Duration.ofMinutes(10));
+    acceptInquiries.run();
+    fixture.runFor(Duration.ofMinutes(1));
+    acceptBatchInquiries.run();
+
+    fixture.closeBatch();
+    fixture.closeBatch();
+
+    assertThat(findRefundedIds(fixture)).containsExactly(sale.getId());
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    assertThat(readBalance(fixture).getPending()).isZero();
+    assertThat(readBalance(fixture).getAvailable()).isEqualTo(sumSettledAmounts(fixture));
+    auditLedger(fixture);
+    fixture.checkSettlement();
+  }
+
+  @Test
+  void checkerAcceptsAnotherDuplicateOnlyIfTheRestoredLedgerHoldsIt() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    Runnable acceptInquiries = rejectInquiries(fixture);
+    ModelTransaction duplicate = sendDuplicate(fixture, sendPayment(fixture, OperationKind.SALE));
+    FaultHistory history = new FaultHistory();
+    history.setGap(0, fixture.getNowMs());
+    resolveAfterGap(fixture, acceptInquiries);
+    fixture.closeBatch();
+    fixture.readOutcomes();
+    Operation stored = getFirstAnswer(fixture);
+    Operation.Builder lostAnswer = stored.toBuilder();
+    lostAnswer.getDecisionBuilder().setTransactionId(duplicate.getId());
+    Operation failed = stored.toBuilder().setOutcome(Outcome.VOIDED).build();
+
+    checkAnswer(fixture, history, lostAnswer.build(), stored);
+    assertThatThrownBy(() -> checkAnswer(fixture, history, lostAnswer.build(), failed))
+        .hasMessageContaining("no approval is voided");
+    assertThatThrownBy(() -> checkAnswer(fixture, new FaultHistory(), lostAnswer.build(), stored))
+        .hasMessageContaining("no approval is voided");
+  }
+
+  private static void checkAnswer(
+      SettlementFixture fixture, FaultHistory history, Operation answer, Operation stored) {
+    List<Operation> answers =
+        new AdoptedDuplicates(fixture.acquirer, history, _ -> stored)
+            .replaceTransactionIds(List.of(answer));
+    new SettlementChecker(fixture.acquirer, answers, List.of(), history).checkRecords();
+  }
+
+  private static Operation getFirstAnswer(SettlementFixture fixture) {
+    return fixture.cluster.getPaymentChecker().getFinalOperations().getFirst();
+  }
+
+  private static Runnable rejectInquiries(SettlementFixture fixture) {
+    return rejectCalls(fixture, AcquirerCall.KindCase.INQUIRE);
+  }
+
+  private static void resolveAfterGap(SettlementFixture fixture, Runnable acceptInquiries) {
+    // Longer than the visibility lag.
+    fixture.runFor(Duration.ofSeconds(15));
+    fixture.cluster.submitCommand(OperatorAction.OPERATOR_ACTION_SET_HOLD, "", () -> {});
+    fixture.runFor(Duration.ofSeconds(2));
+    acceptInquiries.run();
+    searchGap(fixture);
+    fixture.waitUntilResolved(Duration.ofMinutes(1));
+    releaseHold(fixture);
+  }
+
+  private static ModelTransaction sendPayment(SettlementFixture fixture, OperationKind kind) {
+    return sendWithoutResponse(
+        fixture, Operation.newBuilder().setKind(kind).setAmount(900).setCurrency("usd"));
+  }
+
+  private static ModelTransaction sendWithoutResponse(
+      SettlementFixture fixture, Operation.Builder request) {
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    fixture.submitOperation(request);
+    fixture.runFor(Duration.ofSeconds(8));
+    fixture.acquirer.setMode(Mode.NORMAL);
+    ModelTransaction transaction = fixture.acquirer.getTransactions().getLast();
+    assertThat(transaction.isLive()).as("the acquirer approved %s", transaction).isTrue();
+    return transaction;
+  }
+
+  private static ModelTransaction sendDuplicate(
+      SettlementFixture fixture, ModelTransaction original) {
+    AcquirerCall call = fixture.getSentCalls(AcquirerCall.KindCase.AUTHORIZE).getFirst().call();
+    AcquirerCall.Builder copy = call.toBuilder();
+    copy.getAuthorizeBuilder()
+        .setOperation(createOperation(fixture, original.getReference(), original.getAmount()));
+    ModelTransaction duplicate;
+    do {
+      duplicate =
+          fixture.acquirer.getTransaction(sendUnrecordedCall(fixture, copy).getTransactionId());
+    } while (!duplicate.isLive());
+    return duplicate;
+  }
+
+  private static void sendCapture(SettlementFixture fixture, ModelTransaction authorization) {
+    long reference =
+        References.createReference(References.getShard(authorization.getReference()), 50);
+    var capture =
+        CaptureCall.newBuilder()
+            .setOperation(createOperation(fixture, reference, 700))
+            .setAuthorizationTransactionId(authorization.getId());
+    sendUnrecordedCall(fixture, AcquirerCall.newBuilder().setCapture(capture));
+  }
+}
