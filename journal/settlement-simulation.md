@@ -97,11 +97,9 @@ back an approval that a merchant holds. The ledger therefore fails it, sends no 
 ## Failures that remain
 
 Seeds 0 to 49,999 ran on commit 6ee9e63, with the faults that each seed picks, and 12 failed. Three
-were fixed by e37c06a. The table lists those that have no fix, and one found later. No run of a
+were fixed by e37c06a. The table lists those that have no fix. No run of a
 million has been made. A seed reproduces only on the same code.
 
 | Seeds | Violation | What the trace shows |
 | --- | --- | --- |
-| 32867, 33825 | A stray settles at a host, and is refunded | Responses were dropped during a backlog of captures, at five recovery calls a second. Whether that limit or the order of the calls is the cause is not known |
-| 25934, 28406 | A refund stays pending with no exception | Not analysed |
-| 14930 | A refund is paid that no merchant was told of | Not analysed |
+| 14930 | A refund is paid that no merchant was told of | After a restore, a queued refund that the lost history had declined is sent, and the refunds exceed the charge. [The analysis](close-under-a-backlog.md#other-seeds-of-the-same-run) also covers 25934, 28406, 32867 and 33825, which are fixed |

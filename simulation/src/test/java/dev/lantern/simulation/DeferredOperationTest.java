@@ -146,6 +146,33 @@ class DeferredOperationTest {
     assertPaidOnce(fixture, sales);
   }
 
+  @Test
+  void namesTheMerchantsRefundWhenTheVoidOfARepeatedAttemptIsRefused() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1);
+    List<Operation> sales = createSales(fixture).subList(0, 1);
+    fixture.acquirer.setMode(Mode.DOWN);
+    submitFollowUps(fixture, OperationKind.REFUND, sales);
+    fixture.runFor(Duration.ofSeconds(3));
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    fixture.waitUntil(
+        "an attempt is sent", () -> !fixture.getSentCalls(REFUND).isEmpty(), Duration.ofMinutes(1));
+    fixture.runFor(Duration.ofSeconds(3));
+    fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
+    fixture.runFor(Duration.ofMinutes(11));
+    fixture.acquirer.setMode(Mode.NORMAL);
+    fixture.runFor(Duration.ofSeconds(40));
+
+    fixture.readOutcomes();
+
+    long refundReference = findApprovals(fixture, OperationKind.REFUND).getFirst().getReference();
+    assertThat(fixture.readExceptions())
+        .singleElement()
+        .satisfies(exception -> {
+          assertThat(exception.getTransaction().getReference()).isNotEqualTo(refundReference);
+          assertThat(exception.getRefundReference()).isEqualTo(refundReference);
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {99, 100})
   void paysOneRefundThatAMerchantRequestedUnderManyKeysDuringAnOutage(int extraKeyCount) {

@@ -8,6 +8,8 @@ import static dev.lantern.simulation.RecoveryScenarios.runPastCutoff;
 import static dev.lantern.simulation.RecoveryScenarios.submitFollowUps;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.common.config.AcquirerProfile.Recovery;
+import dev.lantern.common.config.AcquirerProfile.ReversalKey;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
@@ -43,6 +45,26 @@ class VoidPriorityTest {
     assertThat(countSettledStrays(fixture)).isZero();
     assertThat(RecoveryScenarios.findApprovals(fixture, OperationKind.CAPTURE))
         .hasSameSizeAs(authorizations);
+  }
+
+  @Test
+  void voidsSalesInDoubtBeforeTheCutoffBehindABacklogOfAuthorizationsInDoubt() {
+    Recovery recovery = new Recovery(2, 10, 1_000, ReversalKey.REFERENCE, 0, false);
+    SettlementFixture fixture =
+        new SettlementFixture(AcquirerContract.E, recovery, 1, Duration.ofSeconds(330));
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    createAuthorizations(fixture, 660);
+    fixture.startPayments(20);
+    fixture.runFor(Duration.ofSeconds(2));
+    fixture.acquirer.setMode(Mode.NORMAL);
+
+    fixture.runUntilMs(fixture.cutoffMs);
+    fixture.acquirer.runCutoff();
+
+    assertThat(countSettledStrays(fixture)).isZero();
+    assertThat(fixture.getSentCalls(REVERSE))
+        .extracting(sent -> sent.call().getReverse().getOriginalKind())
+        .contains(TransactionKind.TRANSACTION_KIND_SALE);
   }
 
   @Test

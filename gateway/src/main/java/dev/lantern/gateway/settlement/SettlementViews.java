@@ -104,7 +104,7 @@ final class SettlementViews {
         exception.getIsClosed(),
         formatTime(exception.getRaisedAtMs()),
         exception.hasTransaction() ? toView(line) : null,
-        exception.hasTransaction() ? formatObjectId(line) : null,
+        exception.hasTransaction() ? formatObjectId(exception) : null,
         amounts,
         actions);
   }
@@ -125,6 +125,12 @@ final class SettlementViews {
 
   static String formatObjectId(AcquirerTransaction line) {
     return References.formatId(Transactions.isRefund(line) ? "re_" : "pi_", line.getReference());
+  }
+
+  private static String formatObjectId(SettlementException exception) {
+    return exception.getRefundReference() == 0
+        ? formatObjectId(exception.getTransaction())
+        : References.formatId("re_", exception.getRefundReference());
   }
 
   private static String formatExceptionId(ExceptionKey key) {

@@ -82,17 +82,19 @@ final class BatchSubmission {
             .setCutoffAtMs(state.getCutoffAtMs());
     shards.commitEverywhere(
         createStep().setDrain(drain),
-        () ->
-            BatchInquiry.inquireBatch(
-                session,
-                state.getBatchId(),
-                inquiry -> {
-                  if (isKnownClosed || inquiry.isClosed()) {
-                    acceptEarlierClose(inquiry.totals());
-                  } else {
-                    readProgress(this::runNextStep);
-                  }
-                }));
+        () -> {
+          deadlines.recordDrain();
+          BatchInquiry.inquireBatch(
+              session,
+              state.getBatchId(),
+              inquiry -> {
+                if (isKnownClosed || inquiry.isClosed()) {
+                  acceptEarlierClose(inquiry.totals());
+                } else {
+                  readProgress(this::runNextStep);
+                }
+              });
+        });
   }
 
   private void runNextStep(BatchProgress progress) {
@@ -142,7 +144,7 @@ final class BatchSubmission {
       return false;
     }
     if (!hasReconciled) {
-      return progress.getIdleMs() >= schedule.getRequiredIdleMs() || deadlines.isOverdue();
+      return deadlines.isListComplete() || deadlines.isOverdue();
     }
     if (isLastResort() && !hasVoidedEveryStray) {
       return true;

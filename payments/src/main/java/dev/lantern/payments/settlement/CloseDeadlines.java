@@ -28,6 +28,7 @@ final class CloseDeadlines {
   private boolean isProbing;
   private boolean hasLateMismatch;
 
+  private long drainedNanos;
   private long idleMs;
   private long voidableCount;
   private long maxVoidableCount;
@@ -45,8 +46,16 @@ final class CloseDeadlines {
     this.cutoffMs = cutoffMs;
   }
 
+  /** Notes that every shard has committed the drain, so that the batch gets no further intent. */
+  void recordDrain() {
+    drainedNanos = session.getNowNanos();
+  }
+
   void observeProgress(BatchProgress progress) {
-    idleMs = progress.getIdleMs();
+    // A shard restarts its idle time at each decision of an authorization, so a backlog of
+    // authorizations in doubt keeps it near 0. The time since the drain is also a lower bound.
+    long drainedMs = TimeUnit.NANOSECONDS.toMillis(session.getNowNanos() - drainedNanos);
+    idleMs = Math.max(progress.getIdleMs(), drainedMs);
     // In the previous format a capture cannot move, so it counts like any open operation.
     captureCount =
         progress.isFormatCurrent() ? progress.getBatchSum(BatchStatus::getOpenCaptureCount) : 0;
@@ -60,9 +69,14 @@ final class CloseDeadlines {
     chargeVoidCount = newCount;
     maxChargeVoidCount = Math.max(maxChargeVoidCount, chargeVoidCount);
     // The timeout of the voids starts when the last of them can be known.
-    if (voidableCount > 0 || idleMs < schedule.getRequiredIdleMs()) {
+    if (voidableCount > 0 || !isListComplete()) {
       voidStartMs = waitedMs;
     }
+  }
+
+  /** Returns whether the acquirer lists every request of the batch that can still arrive (S3). */
+  boolean isListComplete() {
+    return idleMs >= schedule.getRequiredIdleMs();
   }
 
   /** Lets the timeouts advance, if the acquirer answers. */

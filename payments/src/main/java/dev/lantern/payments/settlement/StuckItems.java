@@ -31,7 +31,12 @@ record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) 
     Operation operation = shard.findOperation(entry.getReference());
     if (result.getStatus() == VoidResult.Status.REFUSED) {
       if (findVoid(createKey(entry)).isPresent()) {
-        raiseException(createKey(entry), entry.getBatchId(), toTransaction(entry, operation));
+        raiseException(
+            SettlementException.newBuilder()
+                .setKey(createKey(entry))
+                .setBatchId(entry.getBatchId())
+                .setTransaction(toTransaction(entry, operation))
+                .setRefundReference(operation == null ? 0 : operation.getParentReference()));
       }
       return;
     }
@@ -99,14 +104,18 @@ record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) 
   }
 
   private void raiseException(ExceptionKey key, long batchId, AcquirerTransaction transaction) {
-    SettlementException existing = exceptions.findException(key);
+    raiseException(
+        SettlementException.newBuilder()
+            .setKey(key)
+            .setBatchId(batchId)
+            .setTransaction(transaction));
+  }
+
+  private void raiseException(SettlementException.Builder exception) {
+    SettlementException existing = exceptions.findException(exception.getKey());
     // An operator who has closed the exception is not told again.
     if (existing == null || existing.getRemedy() != Remedy.NO_REMEDY) {
-      exceptions.raiseException(
-          SettlementException.newBuilder()
-              .setKey(key)
-              .setBatchId(batchId)
-              .setTransaction(transaction));
+      exceptions.raiseException(exception);
     }
   }
 

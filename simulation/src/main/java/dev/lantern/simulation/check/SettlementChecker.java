@@ -281,7 +281,8 @@ public final class SettlementChecker {
     ModelTransaction payment = acquirer.getTransaction(operation.getOriginalTransactionId());
     return exceptions.stream()
         .filter(exception -> !exception.getIsClosed())
-        .map(exception -> exception.getTransaction().getReference())
+        .flatMap(exception ->
+            Stream.of(exception.getTransaction().getReference(), exception.getRefundReference()))
         .anyMatch(reference ->
             reference == operation.getReference() || acquirer.isAboutPayment(reference, payment));
   }
