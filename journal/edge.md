@@ -46,3 +46,24 @@ method would move the signature to the JDK's slower RSA. So a connection is regi
 On a sandbox with 100 payments/s from Node's HTTP/1.1 agent without retries, and a load average of 75 on 32 cores:
 no error in 6,000 payments across `kill`, `cut-ingress`, `cut-acquirers`, `cut-database` and a frozen gateway. Every payment in doubt got its
 final answer in its own call.
+
+## On separate machines
+
+[Performance](../docs/performance.md#merchants-own-connections) has the last campaign. Before it:
+
+- The first four runs were invalid. The script read several lines as the active site, and cut off both sites. Two of them had no error through
+  the resulting outage of 17 s, because the edges held every request.
+- At 49ba7a5, with seven of eight generators (about 10,500 payments/s), a site loss had a gap of 1.7 s. With about 31,500 retries/s it had no error and a gap
+  of 13.1 s, on 147,000 connections. Handshakes peaked at 16,400/s and cost about 1 ms each with RSA-2048.
+
+The full storm then failed twice, with 612 and 840 errors, and a third of it passed. The limit is arithmetic: during a gap of 2 s no
+connection is freed, so 96,000 requests each need a handshake, which takes these edges over 5 s. Requests that wait for a handshake
+cause more connections. The generators also lagged, by 154 and 270 ms at p99.
+
+Not tried: an ECDSA certificate, a faster RSA implementation, and serving handshakes oldest first. Answering a duplicate of a held key at once would free
+its connection, but the only truthful answer is 409, which a client without retries sees as an error.
+
+## A cutoff at peak
+
+The first `dev cutoff --rate 12000` failed: a host-capture batch was still draining 20 s after its cutoff. Other work had raised the machine's load
+average above 100, and the site's lease lapsed repeatedly in the 10 s around the cutoff, which restarted the close. The second run, at a load average of about 70, passed.
