@@ -28,9 +28,9 @@ intended. The exception named only the attempt, whose id the merchant was never 
 so nobody could tell which refund waited. It now also stores the refund's reference, and the checker
 accepts that reference for a pending refund.
 
-Seed 14930 no longer reproduces, but its cause remains. A refund of 135 was queued in the archive. The lost history
+Seed 14930 stopped reproducing before its cause was fixed. A refund of 135 was queued in the archive. The lost history
 declined it at its eighth rejection, and then paid refunds of 962 and 585 of the charge of 1,572. The
 restored ledger refused to adopt the 962, because the queued refund reserved its amount, and sent
-the 135. The refunds then exceeded the charge. A fix needs both parts: a refund from before a gap waits
+the 135. The refunds then exceeded the charge. The fix has two parts: a refund from before a gap waits
 while unrecorded refunds could exceed what its payment has left, and an adoption fails such a refund
 when it needs the amount. The wait alone would leave the refund pending with no command that ends it.

@@ -451,54 +451,19 @@ class LostHistoryTest {
         .noneMatch(lead -> lead > 0 && lead < 1_000_000);
   }
 
-  @Test
-  void sendsAQueuedRefundWhileALostRefundOfAnotherAmountIsOpen() {
-    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
-    fixture.startPayments(3);
-    fixture.runFor(Duration.ofSeconds(3));
-    Operation sale = findApprovals(fixture, OperationKind.SALE).getFirst();
-    long lostReference = References.createReference(References.getShard(sale.getReference()), 100);
-    sendUnrecordedCall(
-        fixture,
-        AcquirerCall.newBuilder()
-            .setRefund(
-                RefundCall.newBuilder()
-                    .setChargeTransactionId(sale.getDecision().getTransactionId())
-                    .setOperation(createOperation(fixture, lostReference, 40))));
-    fixture.runFor(Duration.ofSeconds(5));
-    Runnable acceptRefunds = rejectCalls(fixture, AcquirerCall.KindCase.REFUND);
-    fixture.submitOperation(
-        Operation.newBuilder()
-            .setKind(OperationKind.REFUND)
-            .setPaymentReference(sale.getReference())
-            .setAmount(30));
-    fixture.runFor(Duration.ofSeconds(1));
-    setHold(fixture);
-    acceptRefunds.run();
-    assertThat(searchGap(fixture)).hasSize(1);
-
-    releaseHold(fixture);
-    fixture.runFor(Duration.ofSeconds(30));
-
-    assertThat(fixture.acquirer.getTransactions())
-        .filteredOn(transaction -> transaction.getOriginalId() != 0)
-        .extracting(ModelTransaction::getAmount)
-        .containsExactly(40L, 30L);
-  }
-
   static Runnable rejectCalls(SettlementFixture fixture, AcquirerCall.KindCase kind) {
     return fixture.acquirer.addCallFault(
         new CallFault(CallFault.Effect.REJECTION, Set.of(kind), 1, /* isPermanent= */ true));
   }
 
-  private static void assertBalanceIsSettled(SettlementFixture fixture) {
+  static void assertBalanceIsSettled(SettlementFixture fixture) {
     Balance.Amounts balance = readBalance(fixture);
     assertThat(balance.getPending()).isZero();
     assertThat(balance.getAvailable()).isEqualTo(sumSettledAmounts(fixture));
     auditLedger(fixture);
   }
 
-  private static void setHold(SettlementFixture fixture) {
+  static void setHold(SettlementFixture fixture) {
     fixture.cluster.submitCommand(OperatorAction.OPERATOR_ACTION_SET_HOLD, "", () -> {});
     fixture.runFor(Duration.ofSeconds(2));
   }

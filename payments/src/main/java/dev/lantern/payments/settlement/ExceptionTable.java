@@ -43,6 +43,16 @@ final class ExceptionTable {
     return openLostRefundCounts.containsKey(formatRefundKey(acquirer, amount));
   }
 
+  long sumOpenLostRefunds(String acquirer) {
+    long sum = 0;
+    for (Map.Entry<String, Long> entry : openLostRefundCounts.entrySet()) {
+      String key = entry.getKey();
+      long amount = Long.parseLong(key, 0, key.indexOf('@'), 10);
+      sum += key.equals(formatRefundKey(acquirer, amount)) ? amount * entry.getValue() : 0;
+    }
+    return sum;
+  }
+
   private static String formatRefundKey(String acquirer, long amount) {
     return amount + "@" + acquirer;
   }

@@ -318,6 +318,9 @@ public final class OperatorRemedies {
               .map(queued ->
                   Attempts.createRequest(queued).toBuilder().setReference(line.getReference()))
               .orElseGet(() -> createFollowUp(request, OperationKind.REFUND, payment));
+      if (refund.getParentReference() == 0) {
+        settlement.getPreGapRefunds().releaseAmount(payment, line.getAmount());
+      }
       return adoptOperation(
           refund, "the payment does not allow a refund of amount=" + line.getAmount());
     }

@@ -5,7 +5,6 @@ import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile.CaptureKind;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
-import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -110,7 +109,9 @@ final class SettlementService implements SettlementLeader {
   @Override
   public boolean isAccepting(Operation request) {
     String acquirer = request.getAcquirer();
-    if (!profiles.isConfigured(acquirer) || proposedKeyCount > 0 || mayRepeatLostRefund(request)) {
+    if (!profiles.isConfigured(acquirer)
+        || proposedKeyCount > 0
+        || state.getPreGapRefunds().mustWait(request)) {
       return false;
     }
     boolean isDraining =
@@ -203,19 +204,6 @@ final class SettlementService implements SettlementLeader {
             respond.accept(state.getOperatorRemedies().getLastRefusal());
           });
     }
-  }
-
-  /**
-   * A lost history may have sent a refund that was queued before a gap, under a reference of its
-   * own. The refund waits until an operator has dealt with the refunds of its amount.
-   */
-  private boolean mayRepeatLostRefund(Operation request) {
-    String acquirer = request.getAcquirer();
-    return request.getKind() == OperationKind.REFUND
-        && Attempts.hasParent(request)
-        && state.precedesGap(request.getParentReference())
-        && (state.hasUnsearchedGap(acquirer)
-            || state.getExceptions().hasOpenLostRefund(acquirer, request.getAmount()));
   }
 
   private void proposeResolution(ResolutionCommand command) {

@@ -203,6 +203,10 @@ public final class ShardSettlement implements SettlementState {
         && (!exception.getIsClosed() || getBatches(acquirer).isResubmissionPending(line));
   }
 
+  PreGapRefunds getPreGapRefunds() {
+    return new PreGapRefunds(this);
+  }
+
   boolean precedesGap(long reference) {
     return gaps.precedesGap(References.getSequence(reference));
   }

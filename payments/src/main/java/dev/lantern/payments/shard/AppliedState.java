@@ -196,6 +196,16 @@ final class AppliedState implements ShardState {
   }
 
   @Override
+  public void declineRefund(Operation refund) {
+    attemptOutcomes.declineRefund(refund);
+  }
+
+  @Override
+  public long getUnreservedAmount(Operation payment) {
+    return lifecycle.getUnreservedAmount(payment);
+  }
+
+  @Override
   public boolean decideCapture(long reference, boolean isApproved) {
     return attemptOutcomes.decideCapture(reference, isApproved);
   }

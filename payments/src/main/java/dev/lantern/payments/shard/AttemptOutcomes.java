@@ -117,6 +117,10 @@ final class AttemptOutcomes {
         deferral.toBuilder());
   }
 
+  void declineRefund(Operation parent) {
+    decideUnsent(parent, Outcome.DECLINED, Decision.newBuilder());
+  }
+
   /** Only an attempt has a batch, so one is created unless one is open. */
   private void decideUnsent(Operation parent, Outcome outcome, Decision.Builder decision) {
     Operation attempt = state.getOperations().getOperation(Attempts.getAttemptReference(parent));

@@ -137,6 +137,11 @@ final class PaymentLifecycle {
         : new Admission.Rejected(Rejection.UNEXPECTED_STATE);
   }
 
+  long getUnreservedAmount(Operation payment) {
+    PaymentState state = getState(payment);
+    return state.getCapturedAmount() - state.getRefundedAmount() - state.getRefundingAmount();
+  }
+
   private boolean hasMaxRefundCount(PaymentState state) {
     int requestCount = state.getRefundReferencesCount();
     if (requestCount < MAX_REFUND_COUNT) {

@@ -63,6 +63,12 @@ public interface ShardState {
   /** Fails the deferred {@code refund}, which has voided attempts and no open one. */
   void failRefund(Operation refund);
 
+  /** Declines a deferred refund that has no open attempt. */
+  void declineRefund(Operation refund);
+
+  /** Returns the captured amount of {@code payment}, less its approved and pending refunds. */
+  long getUnreservedAmount(Operation payment);
+
   /** Returns false, unless it decided the pending capture that {@code reference} belongs to. */
   boolean decideCapture(long reference, boolean isApproved);
 

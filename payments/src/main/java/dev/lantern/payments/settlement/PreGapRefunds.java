@@ -1,0 +1,70 @@
+package dev.lantern.payments.settlement;
+
+import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.shard.ShardState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Guards the refunds that were queued before a journal gap. The lost history may have paid one
+ * under a reference of its own, or declined it and spent its amount on other refunds.
+ */
+final class PreGapRefunds {
+  private final ShardSettlement settlement;
+  private final ShardState shard;
+  private final ExceptionTable exceptions;
+
+  PreGapRefunds(ShardSettlement settlement) {
+    this.settlement = settlement;
+    this.shard = settlement.getShardState();
+    this.exceptions = settlement.getExceptions();
+  }
+
+  /**
+   * Returns whether {@code request} must wait until an operator has dealt with the lost refunds. An
+   * acquirer's line does not name its payment, so each of them may belong to this one.
+   */
+  boolean mustWait(Operation request) {
+    if (request.getKind() != OperationKind.REFUND
+        || !Attempts.hasParent(request)
+        || !settlement.precedesGap(request.getParentReference())) {
+      return false;
+    }
+    String acquirer = request.getAcquirer();
+    Operation payment = Objects.requireNonNull(shard.findOperation(request.getPaymentReference()));
+    return settlement.hasUnsearchedGap(acquirer)
+        || exceptions.hasOpenLostRefund(acquirer, request.getAmount())
+        || exceptions.sumOpenLostRefunds(acquirer) > shard.getUnreservedAmount(payment);
+  }
+
+  /**
+   * Declines as many queued refunds of {@code payment} as a lost refund of {@code amount}
+   * displaces, or none if that would not free enough. The payment must have no operation in doubt.
+   */
+  void releaseAmount(Operation payment, long amount) {
+    long missingAmount = amount - shard.getUnreservedAmount(payment);
+    List<Operation> displaced = new ArrayList<>();
+    for (Operation queued : shard.getDeferredOperations().getOperations()) {
+      if (missingAmount > 0
+          && queued.getPaymentReference() == payment.getReference()
+          && isKnownUnpaid(queued)) {
+        displaced.add(queued);
+        missingAmount -= queued.getAmount();
+      }
+    }
+    if (missingAmount <= 0) {
+      displaced.forEach(shard::declineRefund);
+    }
+  }
+
+  private boolean isKnownUnpaid(Operation queued) {
+    return queued.getKind() == OperationKind.REFUND
+        && settlement.precedesGap(queued.getReference())
+        && !settlement.hasUnsearchedGap(queued.getAcquirer())
+        && !settlement.getVoids().hasUnconfirmedVoid(queued)
+        && !exceptions.hasOpenLostRefund(queued.getAcquirer(), queued.getAmount());
+  }
+}

@@ -1,0 +1,97 @@
+package dev.lantern.simulation;
+
+import static dev.lantern.simulation.LostHistoryTest.assertBalanceIsSettled;
+import static dev.lantern.simulation.LostHistoryTest.rejectCalls;
+import static dev.lantern.simulation.LostHistoryTest.releaseHold;
+import static dev.lantern.simulation.LostHistoryTest.searchGap;
+import static dev.lantern.simulation.LostHistoryTest.setHold;
+import static dev.lantern.simulation.RecoveryScenarios.findApprovals;
+import static dev.lantern.simulation.SettlementScenarios.createOperation;
+import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
+import static dev.lantern.simulation.SettlementScenarios.resolveException;
+import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedCall;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.acquirer.proto.RefundCall;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.settlement.proto.ResolveException;
+import dev.lantern.simulation.acquirer.ModelTransaction;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A refund that was queued before a journal gap, in which its payment had another refund. */
+class PreGapRefundTest {
+  @Test
+  void sendsAQueuedRefundWhileALostRefundOfAnotherAmountIsOpen() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+
+    queueRefundBeforeGap(fixture, 30, 40);
+
+    assertThat(findRefundAmounts(fixture)).containsExactly(40L, 30L);
+  }
+
+  @Test
+  void declinesAQueuedRefundWhoseAmountTheLostHistorySpent() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    Operation sale = queueRefundBeforeGap(fixture, 30, 90);
+    assertThat(sale.getAmount()).isLessThan(30 + 90);
+    assertThat(findRefundAmounts(fixture)).containsExactly(90L);
+
+    var command = ResolveException.newBuilder().setPaymentReference(sale.getReference());
+    assertThat(resolveException(fixture, findOpenExceptions(fixture).getFirst(), command))
+        .isEmpty();
+    fixture.closeBatch();
+    fixture.readOutcomes();
+
+    assertThat(findRefundAmounts(fixture)).containsExactly(90L);
+    assertThat(fixture.cluster.getPaymentChecker().getFinalOperations())
+        .filteredOn(operation -> operation.getAmount() == 30)
+        .extracting(Operation::getOutcome)
+        .containsOnly(Outcome.DECLINED);
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    assertBalanceIsSettled(fixture);
+  }
+
+  /** Returns the sale of both refunds, 30 s after the hold's release. */
+  private static Operation queueRefundBeforeGap(
+      SettlementFixture fixture, long queuedAmount, long lostAmount) {
+    fixture.startPayments(3);
+    fixture.runFor(Duration.ofSeconds(3));
+    Operation sale = findApprovals(fixture, OperationKind.SALE).getFirst();
+    long lostReference = References.createReference(References.getShard(sale.getReference()), 100);
+    sendUnrecordedCall(
+        fixture,
+        AcquirerCall.newBuilder()
+            .setRefund(
+                RefundCall.newBuilder()
+                    .setChargeTransactionId(sale.getDecision().getTransactionId())
+                    .setOperation(createOperation(fixture, lostReference, lostAmount))));
+    fixture.runFor(Duration.ofSeconds(5));
+    Runnable acceptRefunds = rejectCalls(fixture, AcquirerCall.KindCase.REFUND);
+    fixture.submitOperation(
+        Operation.newBuilder()
+            .setKind(OperationKind.REFUND)
+            .setPaymentReference(sale.getReference())
+            .setAmount(queuedAmount));
+    fixture.runFor(Duration.ofSeconds(1));
+    setHold(fixture);
+    acceptRefunds.run();
+    assertThat(searchGap(fixture)).hasSize(1);
+
+    releaseHold(fixture);
+    fixture.runFor(Duration.ofSeconds(30));
+    return sale;
+  }
+
+  private static List<Long> findRefundAmounts(SettlementFixture fixture) {
+    return fixture.acquirer.getTransactions().stream()
+        .filter(transaction -> transaction.getOriginalId() != 0)
+        .map(ModelTransaction::getAmount)
+        .toList();
+  }
+}
