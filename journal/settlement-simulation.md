@@ -98,5 +98,5 @@ back an approval that a merchant holds. The ledger therefore fails it, sends no 
 
 Seeds 0 to 49,999 ran on commit 6ee9e63, with the faults that each seed picks, and 12 failed. Three
 were fixed by e37c06a. The other failures have a fix or a changed expectation; see also
-[the close under a backlog](close-under-a-backlog.md#other-seeds-of-the-same-run). That range has not been run again, and no run of a
-million has been made. At this failure rate a million would probably find more. A seed reproduces only on the same code.
+[the close under a backlog](close-under-a-backlog.md#other-seeds-of-the-same-run). Seeds 0 to 50,049 then passed on the product code of fcdef4f.
+No run of a million has been made; it needs about 270 core-hours. A seed reproduces only on the same code.
