@@ -17,10 +17,10 @@ final class PreGapRefunds {
   private final ShardState shard;
   private final ExceptionTable exceptions;
 
-  PreGapRefunds(ShardSettlement settlement) {
+  PreGapRefunds(ShardSettlement settlement, ShardState shard, ExceptionTable exceptions) {
     this.settlement = settlement;
-    this.shard = settlement.getShardState();
-    this.exceptions = settlement.getExceptions();
+    this.shard = shard;
+    this.exceptions = exceptions;
   }
 
   /**

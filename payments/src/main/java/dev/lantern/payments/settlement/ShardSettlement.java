@@ -54,6 +54,7 @@ public final class ShardSettlement implements SettlementState {
   private final WithheldVoids withheldVoids;
   private final AutomaticRemedies automaticRemedies;
   private final OperatorRemedies operatorRemedies;
+  private final PreGapRefunds preGapRefunds;
 
   private ShardSettlement(
       Scheduler scheduler, AcquirerProfiles profiles, ShardState shard, SettlementImage image) {
@@ -70,6 +71,7 @@ public final class ShardSettlement implements SettlementState {
     this.withheldVoids = new WithheldVoids(this, exceptions);
     this.automaticRemedies = new AutomaticRemedies(this, exceptions);
     this.operatorRemedies = new OperatorRemedies(this, shard, exceptions);
+    this.preGapRefunds = new PreGapRefunds(this, shard, exceptions);
     for (BatchState state : image.getBatchesList()) {
       batchesByAcquirer.put(state.getAcquirer(), new ShardBatches(shard, voids, state));
       intentTimes.recordIntent(state.getAcquirer(), state.getBatchId());
@@ -204,7 +206,7 @@ public final class ShardSettlement implements SettlementState {
   }
 
   PreGapRefunds getPreGapRefunds() {
-    return new PreGapRefunds(this);
+    return preGapRefunds;
   }
 
   boolean precedesGap(long reference) {
