@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.ListEntries;
+import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
@@ -52,6 +54,26 @@ class GapSearchTest {
         .filteredOn(item -> item.getKey().getAcquirer().equals(ACQUIRER_NAME))
         .extracting(item -> item.getKey().getSubject())
         .containsExactly(saleId);
+  }
+
+  /** A gap would delay cancellations and queued refunds, and spend the acquirer's inquiries. */
+  @Test
+  void recordsNoGapWhenAListAdvancesTheJournalTime() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    assertThat(fixture.createAuthorizations(20)).isNotEmpty();
+
+    fixture.callShard(
+        1,
+        ListOperations.newBuilder()
+            .setMerchant(1)
+            .setLimit(10)
+            .setMinJournalTimeMs(fixture.getNowMs())
+            .build(),
+        ListEntries.getDefaultInstance());
+
+    assertThat(fixture.readProgress().hasUnsearchedGap()).isFalse();
+    fixture.runFor(Duration.ofSeconds(30));
+    assertThat(fixture.getSentCalls(INQUIRE)).isEmpty();
   }
 
   @Test

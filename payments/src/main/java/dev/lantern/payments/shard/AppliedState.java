@@ -91,7 +91,7 @@ final class AppliedState implements ShardState {
       }
       case SETTLEMENT -> settlement.applyCommand(command.getSettlement());
       case SKIPPED_SEQUENCE_COUNT -> {
-        if (isFormatCurrent) {
+        if (isFormatCurrent && command.getSkippedSequenceCount() > 0) {
           settlement.recordJournalGap();
         }
         operations.skipSequences(command.getSkippedSequenceCount());
