@@ -10,7 +10,7 @@ import dev.lantern.gateway.admission.RequestBudget;
 import dev.lantern.gateway.edge.EdgeDispatcher;
 import dev.lantern.gateway.http.ConnectionGroup;
 import dev.lantern.gateway.http.OverloadControl;
-import dev.lantern.replication.cluster.EdgeReporter;
+import dev.lantern.replication.gateway.EdgeReporter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

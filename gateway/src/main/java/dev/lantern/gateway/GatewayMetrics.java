@@ -1,7 +1,7 @@
 package dev.lantern.gateway;
 
 import dev.lantern.gateway.http.MerchantResponse;
-import dev.lantern.replication.cluster.GatewayWitnessClient;
+import dev.lantern.replication.gateway.GatewayWitnessClient;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;

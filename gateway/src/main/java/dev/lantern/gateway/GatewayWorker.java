@@ -26,10 +26,10 @@ import dev.lantern.payments.client.PaymentQueries;
 import dev.lantern.payments.resolution.GatewayPorts;
 import dev.lantern.payments.settlement.GatewaySettlement;
 import dev.lantern.payments.webhook.WebhookService;
-import dev.lantern.replication.cluster.GatewayMode;
-import dev.lantern.replication.cluster.Lease;
+import dev.lantern.replication.gateway.GatewayMode;
+import dev.lantern.replication.gateway.Lease;
+import dev.lantern.replication.gateway.ShardClient;
 import dev.lantern.replication.proto.ClusterView;
-import dev.lantern.replication.shard.ShardClient;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

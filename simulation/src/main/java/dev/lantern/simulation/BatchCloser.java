@@ -7,7 +7,7 @@ import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
-import dev.lantern.replication.shard.ShardClient;
+import dev.lantern.replication.gateway.ShardClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

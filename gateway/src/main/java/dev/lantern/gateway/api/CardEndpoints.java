@@ -61,8 +61,8 @@ final class CardEndpoints {
     String key = IdempotencyKeys.requireKey(call.getHead());
     Parameters parameters = call.getParameters();
     boolean isExpanded = CommonParameters.isExpanded(parameters, PAYMENT_METHOD);
-    Submission submission =
-        new Submission(
+    OperationRequest submission =
+        new OperationRequest(
             call,
             key,
             ObjectType.PAYMENT_INTENT,
@@ -71,7 +71,7 @@ final class CardEndpoints {
     submissions.runOrReplay(submission, () -> selectCard(submission, parameters));
   }
 
-  private void selectCard(Submission submission, Parameters parameters) {
+  private void selectCard(OperationRequest submission, Parameters parameters) {
     PaymentParameters payment =
         PaymentParameters.parsePayment(parameters, isFormatCurrent.getAsBoolean());
     Parameters methodData = parameters.findObject("payment_method_data");
@@ -121,7 +121,7 @@ final class CardEndpoints {
   }
 
   private void submitPayment(
-      Submission submission, PaymentParameters payment, CardParameters method) {
+      OperationRequest submission, PaymentParameters payment, CardParameters method) {
     Amounts.checkBrandLimit(payment.amount(), method.details().getBrand());
     Operation.Builder operation =
         createOperation(method, payment.details())
@@ -132,8 +132,8 @@ final class CardEndpoints {
   }
 
   private void createPaymentMethod(ApiCall call) {
-    Submission submission =
-        new Submission(
+    OperationRequest submission =
+        new OperationRequest(
             call,
             IdempotencyKeys.getOrGenerateKey(call.getHead()),
             ObjectType.PAYMENT_METHOD,

@@ -122,8 +122,8 @@ final class PaymentIntentEndpoints {
         (json, view) -> writer.writePaymentIntent(json, view, false));
   }
 
-  private Submission createSubmission(ApiCall call) {
-    return new Submission(
+  private OperationRequest createSubmission(ApiCall call) {
+    return new OperationRequest(
         call,
         IdempotencyKeys.getOrGenerateKey(call.getHead()),
         ObjectType.PAYMENT_INTENT,

@@ -51,7 +51,7 @@ final class RefundEndpoints {
             .addAllMetadata(CommonParameters.parseMetadata(parameters))
             .build();
     submissions.submitWithAmount(
-        new Submission(call, key, ObjectType.REFUND, RefundWriter::writeRefund, paymentId),
+        new OperationRequest(call, key, ObjectType.REFUND, RefundWriter::writeRefund, paymentId),
         Operation.newBuilder()
             .setKind(OperationKind.REFUND)
             .setPaymentReference(store.parseReference(paymentId))

@@ -40,11 +40,12 @@ final class SubmissionService {
   }
 
   /** Submits an operation that sends no card to an acquirer, and answers its call. */
-  void submitOperation(Submission submission, Operation.Builder operation) {
+  void submitOperation(OperationRequest submission, Operation.Builder operation) {
     submitOperation(submission, operation, AuthorizeCall.getDefaultInstance());
   }
 
-  void submitOperation(Submission submission, Operation.Builder operation, AuthorizeCall card) {
+  void submitOperation(
+      OperationRequest submission, Operation.Builder operation, AuthorizeCall card) {
     ApiCall call = submission.call();
     operation
         .setMerchant(call.getMerchant().number())
@@ -77,7 +78,8 @@ final class SubmissionService {
   }
 
   /** Submits a capture or refund of the amount in the parameter {@code amountKey}. */
-  void submitWithAmount(Submission submission, Operation.Builder operation, String amountKey) {
+  void submitWithAmount(
+      OperationRequest submission, Operation.Builder operation, String amountKey) {
     long amount = Amounts.parsePartialAmount(submission.call().getParameters(), amountKey);
     if (amount == 0) {
       submitOperation(submission, operation);
@@ -99,7 +101,7 @@ final class SubmissionService {
    * if it does not repeat an earlier one: a card can expire between a payment and its retry, and an
    * error would then tell the merchant that a charged customer was not charged.
    */
-  void runOrReplay(Submission submission, Runnable task) {
+  void runOrReplay(OperationRequest submission, Runnable task) {
     try {
       task.run();
     } catch (ApiException refusal) {
@@ -128,7 +130,7 @@ final class SubmissionService {
   }
 
   /** A refused capture or cancellation shows the payment, whose status says what preceded it. */
-  private void respondWithResult(Submission submission, SubmissionResult result) {
+  private void respondWithResult(OperationRequest submission, SubmissionResult result) {
     if (submission.resultType() == ObjectType.PAYMENT_INTENT
         && result instanceof SubmissionResult.Rejected(Rejection rejection)
         && rejection == Rejection.UNEXPECTED_STATE) {
@@ -142,7 +144,7 @@ final class SubmissionService {
     }
   }
 
-  private ByteString computeFingerprint(Submission submission) {
+  private ByteString computeFingerprint(OperationRequest submission) {
     ApiCall call = submission.call();
     return fingerprinter.computeFingerprint(
         call.getMerchant().id(),

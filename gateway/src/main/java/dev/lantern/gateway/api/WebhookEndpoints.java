@@ -18,7 +18,7 @@ import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.webhook.proto.GetWebhooks;
 import dev.lantern.payments.webhook.proto.MerchantWebhooks;
 import dev.lantern.payments.webhook.proto.WebhookEndpoint;
-import dev.lantern.replication.shard.ShardClient;
+import dev.lantern.replication.gateway.ShardClient;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;

@@ -5,7 +5,7 @@ import dev.lantern.gateway.admission.RequestBudget;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
-import dev.lantern.replication.cluster.GatewayMode;
+import dev.lantern.replication.gateway.GatewayMode;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;

@@ -9,7 +9,7 @@ import dev.lantern.payments.proto.ExportOperations;
 import dev.lantern.payments.proto.ExportPage;
 import dev.lantern.payments.proto.GetShardStatistics;
 import dev.lantern.payments.proto.ShardStatistics;
-import dev.lantern.replication.shard.ShardClient;
+import dev.lantern.replication.gateway.ShardClient;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;

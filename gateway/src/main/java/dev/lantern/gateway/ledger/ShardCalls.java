@@ -7,7 +7,7 @@ import dev.lantern.common.admin.AdminException;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Topology;
-import dev.lantern.replication.shard.ShardClient;
+import dev.lantern.replication.gateway.ShardClient;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;

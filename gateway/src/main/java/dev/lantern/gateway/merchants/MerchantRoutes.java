@@ -29,7 +29,7 @@ import dev.lantern.payments.merchants.proto.CreateMerchants;
 import dev.lantern.payments.merchants.proto.MerchantCommand;
 import dev.lantern.payments.merchants.proto.MerchantRecord;
 import dev.lantern.payments.merchants.proto.UpdateMerchant;
-import dev.lantern.replication.shard.ShardClient;
+import dev.lantern.replication.gateway.ShardClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

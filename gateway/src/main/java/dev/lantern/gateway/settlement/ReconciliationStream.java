@@ -18,7 +18,7 @@ import dev.lantern.payments.settlement.proto.ExceptionPage;
 import dev.lantern.payments.settlement.proto.ListExceptions;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.Verdicts;
-import dev.lantern.replication.cluster.Lease;
+import dev.lantern.replication.gateway.Lease;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;

@@ -4,7 +4,7 @@ import dev.lantern.common.admin.AdminException;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.gateway.settlement.SettlementAdminApi.AcquirerStatus;
 import dev.lantern.payments.resolution.GatewayPorts;
-import dev.lantern.replication.cluster.Lease;
+import dev.lantern.replication.gateway.Lease;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.gateway.http.MerchantRequest;
-import dev.lantern.replication.cluster.GatewayMode;
+import dev.lantern.replication.gateway.GatewayMode;
 import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.ArrayList;

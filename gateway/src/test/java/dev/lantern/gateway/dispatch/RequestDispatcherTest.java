@@ -13,7 +13,7 @@ import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.OperationKind;
-import dev.lantern.replication.cluster.GatewayMode;
+import dev.lantern.replication.gateway.GatewayMode;
 import dev.lantern.testkit.SimulatedWorld;
 import java.time.Instant;
 import java.util.List;

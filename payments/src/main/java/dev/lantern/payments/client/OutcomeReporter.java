@@ -6,7 +6,7 @@ import dev.lantern.payments.proto.AbandonAttempt;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.OutcomeResponse;
 import dev.lantern.payments.proto.RecordOutcome;
-import dev.lantern.replication.shard.ShardClient;
+import dev.lantern.replication.gateway.ShardClient;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;

@@ -18,8 +18,8 @@ import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.OutcomeResponse;
 import dev.lantern.payments.proto.Rejection;
-import dev.lantern.replication.cluster.Lease;
-import dev.lantern.replication.shard.ShardClient;
+import dev.lantern.replication.gateway.Lease;
+import dev.lantern.replication.gateway.ShardClient;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -81,7 +81,7 @@ public final class PaymentClient implements OperationSubmitter {
       throw new IllegalArgumentException("kind=" + request.getKind() + " has no idempotency_key");
     }
     openSubmissionCount++;
-    new Submission(request, card, onIntent, onResult).beginAttempt();
+    new OpenSubmission(request, card, onIntent, onResult).beginAttempt();
   }
 
   @Override
@@ -107,7 +107,7 @@ public final class PaymentClient implements OperationSubmitter {
    * One merchant request. After a refusal it can begin another attempt, under a new attempt id, so
    * that a delayed copy of the refused BeginIntent can never be granted to it.
    */
-  private final class Submission {
+  private final class OpenSubmission {
     private final Runnable onIntent;
     private final Consumer<SubmissionResult> onResult;
     private final long hash;
@@ -120,7 +120,7 @@ public final class PaymentClient implements OperationSubmitter {
     private @Nullable String reservedAcquirer;
     private boolean isKeyClaimed;
 
-    private Submission(
+    private OpenSubmission(
         Operation request,
         AuthorizeCall card,
         Runnable onIntent,

@@ -17,7 +17,7 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.WatchOperation;
 import dev.lantern.payments.proto.WatchOperationResponse;
-import dev.lantern.replication.shard.ShardClient;
+import dev.lantern.replication.gateway.ShardClient;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -5,7 +5,7 @@ import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.merchants.proto.ChangeCursor;
 import dev.lantern.payments.merchants.proto.MerchantChanges;
 import dev.lantern.payments.merchants.proto.ReadMerchantChanges;
-import dev.lantern.replication.shard.ShardClient;
+import dev.lantern.replication.gateway.ShardClient;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -4,8 +4,8 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.AcquirerPort;
 import dev.lantern.payments.client.OperationSubmitter;
-import dev.lantern.replication.cluster.Lease;
-import dev.lantern.replication.shard.ShardClient;
+import dev.lantern.replication.gateway.Lease;
+import dev.lantern.replication.gateway.ShardClient;
 
 /** What recovery and settlement use of one gateway worker loop. */
 public record GatewayPorts(

@@ -5,7 +5,7 @@ import dev.lantern.payments.webhook.proto.MerchantWebhooks;
 import dev.lantern.payments.webhook.proto.ReadWebhookChanges;
 import dev.lantern.payments.webhook.proto.WebhookChanges;
 import dev.lantern.payments.webhook.proto.WebhookEndpoint;
-import dev.lantern.replication.shard.ShardClient;
+import dev.lantern.replication.gateway.ShardClient;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -14,7 +14,7 @@ import dev.lantern.payments.webhook.proto.PollWebhookWork;
 import dev.lantern.payments.webhook.proto.WebhookEndpoint;
 import dev.lantern.payments.webhook.proto.WebhookProgress;
 import dev.lantern.payments.webhook.proto.WebhookWork;
-import dev.lantern.replication.shard.ShardClient;
+import dev.lantern.replication.gateway.ShardClient;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

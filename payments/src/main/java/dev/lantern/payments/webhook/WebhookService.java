@@ -1,9 +1,9 @@
 package dev.lantern.payments.webhook;
 
 import dev.lantern.common.runtime.Scheduler;
-import dev.lantern.replication.cluster.Lease;
+import dev.lantern.replication.gateway.Lease;
+import dev.lantern.replication.gateway.ShardClient;
 import dev.lantern.replication.proto.ClusterView;
-import dev.lantern.replication.shard.ShardClient;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -9,7 +9,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Checks this node's settings against each view, and adds both to its reports. */
-final class SettingsMonitor {
+public final class SettingsMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SettingsMonitor.class);
 
   /** Unchanged settings are repeated, for a witness that restarted or missed them. */
@@ -27,12 +27,12 @@ final class SettingsMonitor {
   }
 
   /** A source that returns the default instance turns the check off. */
-  void setSource(Supplier<NodeSettings> settingsSource) {
+  public void setSource(Supplier<NodeSettings> settingsSource) {
     source = settingsSource;
     local = source.get();
   }
 
-  boolean hasConflict() {
+  public boolean hasConflict() {
     return !conflict.isEmpty();
   }
 

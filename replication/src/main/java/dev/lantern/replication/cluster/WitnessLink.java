@@ -21,8 +21,8 @@ import java.util.function.Consumer;
  * A node's link to the witness group. It addresses every witness, so it needs no knowledge of the
  * group's leader and loses no time when that leader changes.
  */
-final class WitnessLink {
-  static final long REPORT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+public final class WitnessLink {
+  public static final long REPORT_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_UNANSWERED_PERIODS = 5;
 
   /** The time in a slower response is too uncertain to judge the system clock by. */
@@ -38,7 +38,7 @@ final class WitnessLink {
   private ClusterView view = ClusterView.getDefaultInstance();
 
   /** {@code onResponse} receives (witness, response) for this incarnation's reports only. */
-  WitnessLink(
+  public WitnessLink(
       Scheduler scheduler,
       Network network,
       Topology topology,
@@ -65,24 +65,24 @@ final class WitnessLink {
   }
 
   /** Returns the newest committed view, or the default instance before the first one arrives. */
-  ClusterView getView() {
+  public ClusterView getView() {
     return view;
   }
 
-  SettingsMonitor getSettings() {
+  public SettingsMonitor getSettings() {
     return settings;
   }
 
-  int getMajorityCount() {
+  public int getMajorityCount() {
     return witnesses.size() / 2 + 1;
   }
 
-  boolean reachesMajority() {
+  public boolean reachesMajority() {
     return witnesses.size() - responses.getSilentNodes().size() >= getMajorityCount();
   }
 
   /** Adds the common fields to {@code report} and sends it. */
-  void sendReport(NodeReport.Builder report) {
+  public void sendReport(NodeReport.Builder report) {
     settings.completeReport(report);
     broadcastMessage(
         report
@@ -96,7 +96,7 @@ final class WitnessLink {
             .build());
   }
 
-  void broadcastMessage(Message message) {
+  public void broadcastMessage(Message message) {
     witnesses.forEach(witness -> network.send(Address.ofControlLoop(witness), message));
   }
 

@@ -3,6 +3,7 @@ package dev.lantern.replication.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.rpc.RequestHandler;
+import dev.lantern.replication.gateway.ShardClient;
 import dev.lantern.replication.proto.ClusterView;
 import java.util.function.Function;
 

@@ -13,7 +13,7 @@ import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.SnapshotFile;
 import dev.lantern.replication.proto.SnapshotMessage;
 import dev.lantern.replication.proto.SnapshotNeeded;
-import dev.lantern.replication.shard.SnapshotFiles.Refusal;
+import dev.lantern.replication.shard.SnapshotFiles.ImportRefusal;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -342,9 +342,10 @@ final class ReplicaRebuilder {
   private void handlePreparation(SnapshotFiles.Preparation preparation) {
     switch (preparation) {
       case SnapshotFiles.Import target -> startDownload(target);
-      case Refusal.UNSUPPORTED_MANIFEST -> abandonSource("this release cannot read its files");
-      case Refusal.NO_SPACE -> waitForSpace();
-      case Refusal.STATE_OCCUPIES_SPACE -> discardStateIfUnneeded();
+      case ImportRefusal.UNSUPPORTED_MANIFEST ->
+          abandonSource("this release cannot read its files");
+      case ImportRefusal.NO_SPACE -> waitForSpace();
+      case ImportRefusal.STATE_OCCUPIES_SPACE -> discardStateIfUnneeded();
     }
   }
 

@@ -23,10 +23,10 @@ public interface SnapshotFiles {
   }
 
   /** The outcome of {@link #prepareImport}. */
-  sealed interface Preparation permits Import, Refusal {}
+  sealed interface Preparation permits Import, ImportRefusal {}
 
   /** Why an import cannot start. */
-  enum Refusal implements Preparation {
+  enum ImportRefusal implements Preparation {
     NO_SPACE,
     /** The disk has room only after {@link #discardState}. */
     STATE_OCCUPIES_SPACE,

@@ -1,6 +1,7 @@
 package dev.lantern.replication.shard;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.replication.gateway.Lease;
 import dev.lantern.replication.proto.ManifestRequest;
 import dev.lantern.replication.proto.ManifestResponse;
 import dev.lantern.replication.proto.Member;

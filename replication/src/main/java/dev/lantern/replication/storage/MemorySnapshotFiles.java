@@ -56,7 +56,8 @@ final class MemorySnapshotFiles implements SnapshotFiles {
             onPrepared.accept(new MemoryImport(manifest));
           } else {
             boolean fitsAlone = byteCount <= disk.getCapacityBytes();
-            onPrepared.accept(fitsAlone ? Refusal.STATE_OCCUPIES_SPACE : Refusal.NO_SPACE);
+            onPrepared.accept(
+                fitsAlone ? ImportRefusal.STATE_OCCUPIES_SPACE : ImportRefusal.NO_SPACE);
           }
         });
   }

@@ -8,6 +8,7 @@ import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.gateway.ShardClient;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.Member;

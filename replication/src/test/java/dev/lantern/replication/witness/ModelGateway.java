@@ -1,8 +1,8 @@
 package dev.lantern.replication.witness;
 
-import dev.lantern.replication.cluster.GatewayHost;
-import dev.lantern.replication.cluster.GatewayMode;
-import dev.lantern.replication.cluster.GatewayWitnessClient;
+import dev.lantern.replication.gateway.GatewayHost;
+import dev.lantern.replication.gateway.GatewayMode;
+import dev.lantern.replication.gateway.GatewayWitnessClient;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.ResponseCounts;

@@ -13,7 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
-import dev.lantern.replication.cluster.GatewayMode;
+import dev.lantern.replication.gateway.GatewayMode;
 import dev.lantern.replication.proto.EpochPhase;
 import dev.lantern.replication.proto.OperatorAction;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.lantern.replication.witness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lantern.replication.cluster.Lease;
+import dev.lantern.replication.gateway.Lease;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.ShardConfiguration;
 import java.util.Map;

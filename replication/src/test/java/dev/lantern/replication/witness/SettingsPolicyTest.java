@@ -3,10 +3,10 @@ package dev.lantern.replication.witness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.security.CardKeyRing;
-import dev.lantern.replication.cluster.GatewayMode;
-import dev.lantern.replication.cluster.Lease;
 import dev.lantern.replication.cluster.LocalSettings;
 import dev.lantern.replication.cluster.SettingsRules;
+import dev.lantern.replication.gateway.GatewayMode;
+import dev.lantern.replication.gateway.Lease;
 import dev.lantern.replication.proto.AcquirerIdentity;
 import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.proto.NodeSettings;

@@ -3,8 +3,8 @@ package dev.lantern.replication.witness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.Location;
-import dev.lantern.replication.cluster.GatewayMode;
-import dev.lantern.replication.cluster.GatewayWitnessClient;
+import dev.lantern.replication.gateway.GatewayMode;
+import dev.lantern.replication.gateway.GatewayWitnessClient;
 import dev.lantern.replication.proto.EpochPhase;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

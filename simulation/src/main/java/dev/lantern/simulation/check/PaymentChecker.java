@@ -5,7 +5,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationView;
-import dev.lantern.replication.cluster.Lease;
+import dev.lantern.replication.gateway.Lease;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -5,7 +5,7 @@ import dev.lantern.common.runtime.Topology;
 import dev.lantern.gateway.edge.EdgeDispatcher;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
-import dev.lantern.replication.cluster.EdgeReporter;
+import dev.lantern.replication.gateway.EdgeReporter;
 import dev.lantern.replication.shard.ReplicaNode;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.lantern.store.storage;
 
-import dev.lantern.replication.shard.SnapshotFiles.Refusal;
+import dev.lantern.replication.shard.SnapshotFiles.ImportRefusal;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -42,7 +42,8 @@ final class DiskSpace {
    * @param stateBytes the size of the state that the import replaces
    * @return why there is no room, or nothing if the reservation was made
    */
-  synchronized Optional<Refusal> reserveBytes(Path directory, long byteCount, long stateBytes) {
+  synchronized Optional<ImportRefusal> reserveBytes(
+      Path directory, long byteCount, long stateBytes) {
     reservedBytesByImport.remove(directory);
     long reservedBytes = reservedBytesByImport.values().stream().mapToLong(Long::longValue).sum();
     long availableBytes = usableBytes.getAsLong() - headroomBytes - reservedBytes;
@@ -51,7 +52,7 @@ final class DiskSpace {
       return Optional.empty();
     }
     boolean needsDiscard = !hasReservations() && byteCount <= availableBytes + stateBytes;
-    return Optional.of(needsDiscard ? Refusal.STATE_OCCUPIES_SPACE : Refusal.NO_SPACE);
+    return Optional.of(needsDiscard ? ImportRefusal.STATE_OCCUPIES_SPACE : ImportRefusal.NO_SPACE);
   }
 
   synchronized boolean hasReservations() {

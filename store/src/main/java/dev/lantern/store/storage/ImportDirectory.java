@@ -7,7 +7,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.DurableFiles;
 import dev.lantern.replication.proto.SnapshotFile;
-import dev.lantern.replication.shard.SnapshotFiles.Refusal;
+import dev.lantern.replication.shard.SnapshotFiles.ImportRefusal;
 import dev.lantern.store.storage.index.CorruptFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -113,9 +113,9 @@ final class ImportDirectory {
   }
 
   /** See {@link DiskSpace#reserveBytes}. An import that cannot finish gives its space back. */
-  Optional<Refusal> reserveBytes(long byteCount, long stateBytes) throws IOException {
-    Optional<Refusal> refusal = space.reserveBytes(directory, byteCount, stateBytes);
-    if (refusal.equals(Optional.of(Refusal.NO_SPACE)) && !space.hasReservations()) {
+  Optional<ImportRefusal> reserveBytes(long byteCount, long stateBytes) throws IOException {
+    Optional<ImportRefusal> refusal = space.reserveBytes(directory, byteCount, stateBytes);
+    if (refusal.equals(Optional.of(ImportRefusal.NO_SPACE)) && !space.hasReservations()) {
       deleteFiles();
     }
     return refusal;

@@ -129,7 +129,7 @@ final class RocksSnapshotFiles implements SnapshotFiles {
     List<SnapshotFile> files = manifest.getFilesList();
     if (manifest.getFormatVersion() != Database.FORMAT_VERSION
         || !files.stream().map(SnapshotFile::getName).allMatch(ImportDirectory::isValidName)) {
-      return Refusal.UNSUPPORTED_MANIFEST;
+      return ImportRefusal.UNSUPPORTED_MANIFEST;
     }
     try {
       long[] resumeOffsets = importDirectory.retainFiles(source, files, database.getDirectory());
@@ -137,11 +137,11 @@ final class RocksSnapshotFiles implements SnapshotFiles {
           files.stream().mapToLong(SnapshotFile::getByteCount).sum()
               - Arrays.stream(resumeOffsets).sum();
       long stateBytes = database.getStoredBytes() + directory.getCorruptBytes();
-      Optional<Refusal> refusal = importDirectory.reserveBytes(missingBytes, stateBytes);
+      Optional<ImportRefusal> refusal = importDirectory.reserveBytes(missingBytes, stateBytes);
       return refusal.isPresent() ? refusal.get() : new FileImport(manifest, resumeOffsets);
     } catch (IOException e) {
       handleImportFailure(e);
-      return Refusal.NO_SPACE;
+      return ImportRefusal.NO_SPACE;
     }
   }
 

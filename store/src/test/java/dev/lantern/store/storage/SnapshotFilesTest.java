@@ -6,8 +6,8 @@ import com.google.protobuf.ByteString;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.SnapshotManifest;
 import dev.lantern.replication.shard.SnapshotFiles.Import;
+import dev.lantern.replication.shard.SnapshotFiles.ImportRefusal;
 import dev.lantern.replication.shard.SnapshotFiles.Preparation;
-import dev.lantern.replication.shard.SnapshotFiles.Refusal;
 import dev.lantern.replication.storage.ShardStorage;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -141,7 +141,7 @@ class SnapshotFilesTest {
     capacityBytes = measureTargetBytes() + HEADROOM_BYTES + transfer.getTotalBytes() * 3 / 2;
 
     assertThat(transfer.prepareImport(first)).isInstanceOf(Import.class);
-    assertThat(transfer.prepareImport(second)).isEqualTo(Refusal.NO_SPACE);
+    assertThat(transfer.prepareImport(second)).isEqualTo(ImportRefusal.NO_SPACE);
     transfer.installInto(first);
     waitForStorageThreads();
     transfer.installInto(second);
@@ -153,7 +153,7 @@ class SnapshotFilesTest {
     addCheckpoint(target);
     capacityBytes = measureTargetBytes() + HEADROOM_BYTES + transfer.getTotalBytes() / 2;
 
-    assertThat(transfer.prepareImport(target)).isEqualTo(Refusal.STATE_OCCUPIES_SPACE);
+    assertThat(transfer.prepareImport(target)).isEqualTo(ImportRefusal.STATE_OCCUPIES_SPACE);
     loop.awaitCompletion(target.getSnapshotFiles()::discardState);
 
     assertThat(target.getCheckpointPosition().getIndex()).isZero();
@@ -169,7 +169,7 @@ class SnapshotFilesTest {
     assertThat(transfer.copyBytes(running, Long.MAX_VALUE)).isPresent();
 
     assertThat(target.getStoredBytes()).isZero();
-    assertThat(transfer.prepareImport(target)).isEqualTo(Refusal.NO_SPACE);
+    assertThat(transfer.prepareImport(target)).isEqualTo(ImportRefusal.NO_SPACE);
   }
 
   @Test
@@ -194,7 +194,7 @@ class SnapshotFilesTest {
         loop.awaitResult(
             done -> target.getSnapshotFiles().prepareImport("store", manifest.build(), done));
 
-    assertThat(preparation).isEqualTo(Refusal.UNSUPPORTED_MANIFEST);
+    assertThat(preparation).isEqualTo(ImportRefusal.UNSUPPORTED_MANIFEST);
   }
 
   private RocksShardStorage openTarget(int shard) {

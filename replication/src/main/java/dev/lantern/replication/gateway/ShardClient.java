@@ -1,4 +1,4 @@
-package dev.lantern.replication.shard;
+package dev.lantern.replication.gateway;
 
 import com.google.protobuf.Message;
 import dev.lantern.common.collections.SequenceMap;

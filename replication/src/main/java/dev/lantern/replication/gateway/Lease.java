@@ -1,4 +1,4 @@
-package dev.lantern.replication.cluster;
+package dev.lantern.replication.gateway;
 
 import java.util.function.LongSupplier;
 

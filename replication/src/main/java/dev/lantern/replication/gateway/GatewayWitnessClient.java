@@ -1,4 +1,4 @@
-package dev.lantern.replication.cluster;
+package dev.lantern.replication.gateway;
 
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Location;
@@ -6,6 +6,8 @@ import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.ResponseTracker;
+import dev.lantern.replication.cluster.WitnessLink;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EpochPhase;
 import dev.lantern.replication.proto.GatewayReport;

@@ -1,4 +1,4 @@
-package dev.lantern.replication.cluster;
+package dev.lantern.replication.gateway;
 
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeSettings;

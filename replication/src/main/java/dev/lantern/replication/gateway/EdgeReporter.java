@@ -1,10 +1,12 @@
-package dev.lantern.replication.cluster;
+package dev.lantern.replication.gateway;
 
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.ClusterFormat;
+import dev.lantern.replication.cluster.WitnessLink;
 import dev.lantern.replication.proto.EdgeReport;
 import java.util.List;
 import java.util.function.Supplier;

@@ -1,4 +1,4 @@
-package dev.lantern.replication.cluster;
+package dev.lantern.replication.gateway;
 
 /** What a gateway does with a new merchant request. */
 public enum GatewayMode {

@@ -23,7 +23,7 @@ import tools.jackson.core.JsonGenerator;
  * @param resultType the type of the object that {@code writer} writes
  * @param target the payment that a capture, cancellation or refund applies to
  */
-record Submission(
+record OperationRequest(
     ApiCall call,
     String idempotencyKey,
     ObjectType resultType,

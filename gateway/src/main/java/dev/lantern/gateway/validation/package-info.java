@@ -1,0 +1,2 @@
+/** The rules for the parameters of payments and payment methods. */
+package dev.lantern.gateway.validation;
