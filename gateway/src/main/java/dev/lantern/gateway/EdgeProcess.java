@@ -9,6 +9,7 @@ import dev.lantern.common.warmup.ClassPreloader;
 import dev.lantern.gateway.admission.RequestBudget;
 import dev.lantern.gateway.edge.EdgeDispatcher;
 import dev.lantern.gateway.http.ConnectionGroup;
+import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.http.OverloadControl;
 import dev.lantern.replication.gateway.EdgeReporter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -39,9 +40,7 @@ public final class EdgeProcess {
     port = new MerchantPort(runtime);
     responses =
         new ResponseCounter(
-            runtime.getMetrics(),
-            "lantern_edge_responses_total",
-            "Responses to merchants, by HTTP status");
+            runtime.getMetrics(), Role.EDGE, "Responses to merchants, by HTTP status");
   }
 
   private void startServices(NodeRuntime runtime) {
@@ -146,8 +145,8 @@ public final class EdgeProcess {
     }
 
     @Override
-    public void recordResponse(int status) {
-      responses.countResponse(status);
+    public void recordResponse(MerchantResponse response) {
+      responses.countResponse(response);
     }
   }
 }

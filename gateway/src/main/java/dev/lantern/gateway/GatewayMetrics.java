@@ -70,7 +70,7 @@ final class GatewayMetrics {
   }
 
   void recordResponse(MerchantResponse response, long durationNanos) {
-    responses.countResponse(response.getStatus());
+    responses.countResponse(response);
     if (response.hasHeader(MerchantResponse.SERVER_TIMING)) {
       addedLatency.observe(durationNanos / 1e9 - response.getAcquirerMicros() / 1e6);
     } else if (response.hasHeader(MerchantResponse.IDEMPOTENT_REPLAYED)) {

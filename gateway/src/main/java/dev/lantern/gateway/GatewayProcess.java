@@ -5,6 +5,7 @@ import dev.lantern.acquirer.Acquirers;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
+import dev.lantern.common.runtime.Role;
 import dev.lantern.common.security.CardKeyRing;
 import dev.lantern.common.security.Sha256;
 import dev.lantern.common.warmup.ClassPreloader;
@@ -68,7 +69,7 @@ public final class GatewayProcess {
     responseCounter =
         new ResponseCounter(
             runtime.getMetrics(),
-            "lantern_gateway_responses_total",
+            Role.GATEWAY,
             "Responses that this gateway produced, by HTTP status");
     ClusterConfiguration configuration = runtime.getConfiguration();
     apiSettings =

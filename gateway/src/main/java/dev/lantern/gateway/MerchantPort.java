@@ -1,12 +1,12 @@
 package dev.lantern.gateway;
 
 import dev.lantern.common.config.NodeConfiguration;
+import dev.lantern.common.node.LoopLagMonitor;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.security.SharedTicketKeys;
 import dev.lantern.common.security.TlsContexts;
 import dev.lantern.common.security.TlsIdentity;
-import dev.lantern.gateway.admission.LoopLagMonitor;
 import dev.lantern.gateway.http.ConnectionGroup;
 import dev.lantern.gateway.http.HttpLimits;
 import dev.lantern.gateway.http.MerchantHandler;
@@ -45,7 +45,6 @@ public final class MerchantPort {
   private final NodeRuntime runtime;
   private final MerchantTls tls;
   private final Map<NodeLoop, ConnectionGroup> groupsByLoop = new ConcurrentHashMap<>();
-  private final Map<NodeLoop, LoopLagMonitor> monitorsByLoop = new ConcurrentHashMap<>();
   private final HttpLimits limits;
   private volatile boolean isStopping;
 
@@ -75,7 +74,7 @@ public final class MerchantPort {
     ConnectionGroup group =
         new ConnectionGroup(loop.getEventLoop(), limits, handler, overloadControl);
     groupsByLoop.put(loop, group);
-    monitorsByLoop.put(loop, new LoopLagMonitor(loop, overloadControl::recordLoopLag));
+    new LoopLagMonitor(loop, overloadControl::recordLoopLag);
     return group;
   }
 
@@ -104,16 +103,6 @@ public final class MerchantPort {
         .name(prefix + "_max_connections")
         .help("The limit on merchant connections, from the heap and the open-file limit")
         .callback(gauge -> gauge.call(limits.maxConnectionCount()))
-        .register(runtime.getMetrics());
-    GaugeWithCallback.builder()
-        .name(prefix + "_loop_lag_seconds")
-        .help("The longest time that input recently waited for a worker loop")
-        .labelNames("loop")
-        .callback(gauge ->
-            monitorsByLoop.forEach((loop, monitor) ->
-                gauge.call(
-                    monitor.getRecentMaxLagNanos() / 1e9,
-                    String.valueOf(runtime.getWorkerLoops().indexOf(loop) + 1))))
         .register(runtime.getMetrics());
   }
 

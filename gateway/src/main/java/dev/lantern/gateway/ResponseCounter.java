@@ -1,23 +1,32 @@
 package dev.lantern.gateway;
 
+import dev.lantern.common.runtime.Role;
+import dev.lantern.gateway.errors.RefusalReason;
+import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.replication.proto.ResponseCounts;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Counts responses by HTTP status. Safe to use from any thread. */
+/** Counts responses by HTTP status, and refusals by reason. Safe to use from any thread. */
 final class ResponseCounter {
+  /** A refusal that another node decided on, or one that has no {@link RefusalReason}. */
+  private static final String OTHER_REASON = "other";
+
   private final Counter responses;
+  private final Counter refusals;
   private final Map<Integer, CounterDataPoint> responsesByStatus;
 
-  ResponseCounter(PrometheusRegistry registry, String name, String help) {
+  ResponseCounter(PrometheusRegistry registry, Role role, String help) {
+    String prefix = "lantern_" + role.getLabel();
     responses =
         Counter.builder()
-            .name(name)
+            .name(prefix + "_responses_total")
             .help(help)
             .labelNames("status")
             .withoutExemplars()
@@ -27,10 +36,27 @@ final class ResponseCounter {
             .collect(
                 Collectors.toUnmodifiableMap(
                     status -> status, status -> responses.labelValues(status.toString())));
+    refusals =
+        Counter.builder()
+            .name(prefix + "_refusals_total")
+            .help("Responses with status 429 or 503, by reason")
+            .labelNames("reason")
+            .withoutExemplars()
+            .register(registry);
+    refusals.initLabelValues(OTHER_REASON);
+    for (RefusalReason reason : RefusalReason.values()) {
+      refusals.initLabelValues(reason.getLabel());
+    }
   }
 
-  void countResponse(int status) {
+  void countResponse(MerchantResponse response) {
+    int status = response.getStatus();
     getCounter(status).inc();
+    if (status == 429 || status == 503) {
+      refusals
+          .labelValues(Objects.requireNonNullElse(response.getRefusalLabel(), OTHER_REASON))
+          .inc();
+    }
   }
 
   /** Returns the counts that the gateway reports to the witnesses. */

@@ -89,6 +89,7 @@ public final class NodeRuntime implements AutoCloseable {
 
     JvmMetrics.builder().register(metrics);
     transport.registerMetrics(metrics);
+    LoopMetrics.registerMetrics(metrics, node.role(), getWorkerLoops());
     registerCertificateMetrics();
     GaugeWithCallback.builder()
         .name("lantern_clock_error_seconds")

@@ -1,7 +1,7 @@
 package dev.lantern.gateway.admission;
 
 import dev.lantern.common.runtime.Scheduler;
-import dev.lantern.gateway.admission.AdmissionRequest.Refusal;
+import dev.lantern.gateway.errors.RefusalReason;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -41,12 +41,12 @@ public final class AdmissionController {
   public void submitRequest(AdmissionRequest request, int shard) {
     double merchantRate = rateLimiter.recordRequest(request.getMerchantNumber());
     if (!rateLimiter.tryAdmit(merchantRate)) {
-      request.refuse(Refusal.ofOverload(merchantRate));
+      request.refuse(ShardQueue.describeOverload(merchantRate));
     } else if (budget.tryAcquire(request.getSizeBytes())) {
       ShardQueue queue = shard == ANY_SHARD ? findLeastLoadedQueue() : queues.get(shard - 1);
       queue.submitRequest(request, merchantRate);
     } else {
-      request.refuse(Refusal.OVERLOADED);
+      request.refuse(RefusalReason.MEMORY_BUDGET);
     }
   }
 

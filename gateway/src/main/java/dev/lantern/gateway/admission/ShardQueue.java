@@ -1,7 +1,7 @@
 package dev.lantern.gateway.admission;
 
 import dev.lantern.common.runtime.Scheduler;
-import dev.lantern.gateway.admission.AdmissionRequest.Refusal;
+import dev.lantern.gateway.errors.RefusalReason;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -23,6 +23,9 @@ final class ShardQueue {
 
   private static final double BYPASS_WINDOW_FACTOR = 1.5;
 
+  /** Below this many requests a second, a refusal no longer singles out a merchant. */
+  private static final double MIN_EXCESS_RATE = 2;
+
   private final Scheduler scheduler;
   private final RequestBudget budget;
   private final IntentWindow window;
@@ -40,6 +43,10 @@ final class ShardQueue {
     this.window = new IntentWindow(maxOpenCount, lastCommitNanos);
     this.waitingRequests = new FairQueue(scheduler.getRandom());
     this.maxWaitingCount = maxWaitingCount;
+  }
+
+  static RefusalReason describeOverload(double merchantRate) {
+    return merchantRate > MIN_EXCESS_RATE ? RefusalReason.MERCHANT_EXCESS : RefusalReason.OVERLOAD;
   }
 
   IntentWindow getWindow() {
@@ -83,7 +90,7 @@ final class ShardQueue {
 
   void refuseWaitingRequests() {
     while (getWaitingCount() > 0) {
-      refuseRequest(waitingRequests.removeLightest().request(), Refusal.UNAVAILABLE);
+      refuseRequest(waitingRequests.removeLightest().request(), RefusalReason.NOT_ACTIVE);
     }
   }
 
@@ -112,10 +119,10 @@ final class ShardQueue {
     boolean isStalled = scheduler.getMonotonicNanos() - lastCommitNanos >= STALL_NANOS;
     refuseRequest(
         entry.request(),
-        isStalled ? Refusal.UNAVAILABLE : Refusal.ofOverload(entry.merchantRate()));
+        isStalled ? RefusalReason.SHARD_STALLED : describeOverload(entry.merchantRate()));
   }
 
-  private void refuseRequest(AdmissionRequest request, Refusal refusal) {
+  private void refuseRequest(AdmissionRequest request, RefusalReason refusal) {
     budget.release(request.getSizeBytes());
     request.refuse(refusal);
   }

@@ -4,6 +4,7 @@ import dev.lantern.common.JsonDocuments;
 import dev.lantern.gateway.admission.AdmissionRequest.Permit;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
+import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.parameters.ParameterTree;
@@ -89,7 +90,7 @@ public final class ApiCall {
 
   /** Answers with a retryable error, for a shard that did not respond in time. */
   public void respondUnavailable() {
-    respond(ApiError.UNAVAILABLE.createResponse());
+    respond(RefusalReason.SHARD_TIMEOUT.createResponse());
   }
 
   public void respond(MerchantResponse response) {

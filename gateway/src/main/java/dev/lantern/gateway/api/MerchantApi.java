@@ -4,8 +4,8 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.admission.AdmissionRequest;
 import dev.lantern.gateway.card.CardCipher;
-import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
+import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.parameters.RequestDecoder;
@@ -18,20 +18,12 @@ import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * The merchant API on one event loop: authentication, admission, decoding and routing, in that
  * order, so that a refused request costs as little as possible.
  */
 public final class MerchantApi {
-  private static final Supplier<MerchantResponse> RATE_LIMITED =
-      ApiError.RATE_LIMITED.prerenderResponse();
-  private static final Supplier<MerchantResponse> OVERLOADED =
-      ApiError.OVERLOADED.prerenderResponse();
-  private static final Supplier<MerchantResponse> UNAVAILABLE =
-      ApiError.UNAVAILABLE.prerenderResponse();
-
   private final MerchantDirectory merchants;
   private final AdmissionController admission;
   private final int paymentShardCount;
@@ -139,13 +131,8 @@ public final class MerchantApi {
     }
 
     @Override
-    public void refuse(Refusal refusal) {
-      responder.accept(
-          switch (refusal) {
-            case MERCHANT_EXCESS -> RATE_LIMITED.get();
-            case OVERLOADED -> OVERLOADED.get();
-            case UNAVAILABLE -> UNAVAILABLE.get();
-          });
+    public void refuse(RefusalReason reason) {
+      responder.accept(reason.createResponse());
     }
   }
 }

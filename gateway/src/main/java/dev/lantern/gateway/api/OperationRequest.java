@@ -4,6 +4,7 @@ import dev.lantern.common.JsonDocuments;
 import dev.lantern.gateway.api.OperationStore.ObjectId;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
+import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.OperationErrors;
@@ -116,13 +117,14 @@ record OperationRequest(
     };
   }
 
-  private static ApiError describeReason(SubmissionResult.Reason reason) {
+  private static RefusalReason describeReason(SubmissionResult.Reason reason) {
     return switch (reason) {
-      case NO_LEASE -> ApiError.NOT_ACTIVE;
-      case NO_ACQUIRER -> ApiError.NO_ACQUIRER;
-      case AT_CAPACITY -> ApiError.OVERLOADED;
-      case PAYMENT_BUSY -> ApiError.PAYMENT_BUSY;
-      case SHARD_TIMEOUT, RECOVERY_HOLD -> ApiError.UNAVAILABLE;
+      case NO_LEASE -> RefusalReason.NOT_ACTIVE;
+      case NO_ACQUIRER -> RefusalReason.NO_ACQUIRER;
+      case AT_CAPACITY -> RefusalReason.JOURNAL_QUOTA;
+      case PAYMENT_BUSY -> RefusalReason.PAYMENT_BUSY;
+      case SHARD_TIMEOUT -> RefusalReason.SHARD_TIMEOUT;
+      case RECOVERY_HOLD -> RefusalReason.RECOVERY_HOLD;
     };
   }
 

@@ -2,8 +2,8 @@ package dev.lantern.gateway.api;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.gateway.admission.AdmissionController;
-import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
+import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PaymentUnits;
 import dev.lantern.gateway.parameters.RequestFingerprinter;
@@ -58,7 +58,7 @@ final class SubmissionService {
     int detailBytes = operation.getDetails().size();
     boolean hasLargeDetails = detailBytes > MAX_UNCOUNTED_DETAIL_BYTES;
     if (hasLargeDetails && !admission.tryAdmitStoredData(detailBytes)) {
-      call.respond(ApiError.OVERLOADED.createResponse());
+      call.respond(RefusalReason.MEMORY_BUDGET.createResponse());
       return;
     }
     submitter.submitOperation(

@@ -2,7 +2,7 @@ package dev.lantern.gateway.dispatch;
 
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.admission.RequestBudget;
-import dev.lantern.gateway.errors.ApiError;
+import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.replication.gateway.GatewayMode;
@@ -87,7 +87,7 @@ final class HeldRequests {
       }
       if (nowNanos - entries.element().deadlineNanos() >= 0) {
         expiredCount++;
-        removeEntry().responder().accept(ApiError.NOT_ACTIVE.createResponse());
+        removeEntry().responder().accept(RefusalReason.NOT_ACTIVE.createResponse());
       } else if (dispatcher.test(entries.element())) {
         releasedCount++;
         removeEntry();

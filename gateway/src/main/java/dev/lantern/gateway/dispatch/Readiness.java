@@ -1,6 +1,6 @@
 package dev.lantern.gateway.dispatch;
 
-import dev.lantern.gateway.errors.ApiError;
+import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
 import java.nio.charset.StandardCharsets;
@@ -16,6 +16,8 @@ public final class Readiness {
   }
 
   public static MerchantResponse createResponse(boolean isReady) {
-    return isReady ? new MerchantResponse(200, READY_BODY) : ApiError.NOT_ACTIVE.createResponse();
+    return isReady
+        ? new MerchantResponse(200, READY_BODY)
+        : RefusalReason.NOT_ACTIVE.createResponse();
   }
 }

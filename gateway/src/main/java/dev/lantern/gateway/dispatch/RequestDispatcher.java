@@ -5,6 +5,7 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.api.MerchantApi;
 import dev.lantern.gateway.errors.ApiError;
+import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.http.MerchantHandler;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
@@ -172,7 +173,7 @@ public final class RequestDispatcher implements MerchantHandler {
     if (canServe(epoch)) {
       serveRequest(request, finisher, epoch);
     } else {
-      finisher.accept(ApiError.NOT_ACTIVE.createResponse());
+      finisher.accept(RefusalReason.NOT_ACTIVE.createResponse());
     }
   }
 
@@ -228,7 +229,7 @@ public final class RequestDispatcher implements MerchantHandler {
             arrivalMode,
             scheduler.getMonotonicNanos() + timeoutNanos);
     if (!dispatchRequest(entry) && !heldRequests.holdRequest(entry)) {
-      finisher.accept(ApiError.NOT_ACTIVE.createResponse());
+      finisher.accept(RefusalReason.NOT_ACTIVE.createResponse());
     }
   }
 
@@ -250,7 +251,7 @@ public final class RequestDispatcher implements MerchantHandler {
       api.recordEarlyRequest();
     }
     if (!mayWait) {
-      entry.responder().accept(ApiError.NOT_ACTIVE.createResponse());
+      entry.responder().accept(RefusalReason.NOT_ACTIVE.createResponse());
     }
     return !mayWait;
   }
@@ -282,7 +283,7 @@ public final class RequestDispatcher implements MerchantHandler {
    */
   private void refuseServedRequests() {
     for (ServedRequest request : List.copyOf(servedRequests.values())) {
-      request.accept(ApiError.NOT_ACTIVE.createResponse());
+      request.accept(RefusalReason.NOT_ACTIVE.createResponse());
     }
   }
 
@@ -321,7 +322,8 @@ public final class RequestDispatcher implements MerchantHandler {
     @Override
     public void accept(MerchantResponse response) {
       if (servedRequests.remove(number) != null) {
-        responder.accept(lease.isValid(epoch) ? response : ApiError.NOT_ACTIVE.createResponse());
+        responder.accept(
+            lease.isValid(epoch) ? response : RefusalReason.NOT_ACTIVE.createResponse());
       }
     }
   }

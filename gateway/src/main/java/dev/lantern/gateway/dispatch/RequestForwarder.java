@@ -9,7 +9,7 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.gateway.admission.RequestBudget;
 import dev.lantern.gateway.card.CardCipher;
-import dev.lantern.gateway.errors.ApiError;
+import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.proto.ForwardRequest;
@@ -93,7 +93,7 @@ public final class RequestForwarder {
         ForwardResponse.getDefaultInstance(),
         FORWARD_TIMEOUT_NANOS,
         response -> finisher.accept(ForwardingCodec.decodeResponse(response)),
-        () -> finisher.accept(ApiError.UNAVAILABLE.createResponse()));
+        () -> finisher.accept(RefusalReason.GATEWAY_FAILURE.createResponse()));
     return true;
   }
 
@@ -126,7 +126,8 @@ public final class RequestForwarder {
       content = ForwardedContent.parseFrom(cipher.decryptBytes(message.getEncryptedContent()));
     } catch (GeneralSecurityException | InvalidProtocolBufferException e) {
       // A new card key has not reached this gateway yet.
-      responder.accept(ForwardingCodec.encodeResponse(ApiError.UNAVAILABLE.createResponse()));
+      responder.accept(
+          ForwardingCodec.encodeResponse(RefusalReason.GATEWAY_FAILURE.createResponse()));
       return;
     }
     receiver.accept(

@@ -9,6 +9,7 @@ import dev.lantern.gateway.dispatch.ForwardingCodec;
 import dev.lantern.gateway.dispatch.Readiness;
 import dev.lantern.gateway.dispatch.ResponseHeaders;
 import dev.lantern.gateway.errors.ApiError;
+import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.http.MerchantHandler;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
@@ -38,7 +39,7 @@ public final class EdgeDispatcher implements MerchantHandler {
     /** Closes this loop's merchant connections once their open requests are answered. */
     void closeConnections();
 
-    void recordResponse(int status);
+    void recordResponse(MerchantResponse response);
   }
 
   /**
@@ -100,7 +101,7 @@ public final class EdgeDispatcher implements MerchantHandler {
           headers.addHeaders(
               Readiness.createResponse(gateways.reachesActiveSite() && !host.isStopping()), null));
     } else if (gateways.isCutOff()) {
-      responder.accept(completeResponse(ApiError.NOT_ACTIVE.createResponse(), request));
+      responder.accept(completeResponse(RefusalReason.NOT_ACTIVE.createResponse(), request));
     } else {
       startCall(request, responder);
     }
@@ -127,10 +128,10 @@ public final class EdgeDispatcher implements MerchantHandler {
     while (!budget.tryAddCall(call)) {
       MerchantCall displacedCall = budget.findDisplacedCall(request);
       if (displacedCall == null) {
-        responder.accept(completeResponse(ApiError.OVERLOADED.createResponse(), request));
+        responder.accept(completeResponse(RefusalReason.MEMORY_BUDGET.createResponse(), request));
         return;
       }
-      expireCall(displacedCall, ApiError.OVERLOADED);
+      expireCall(displacedCall, RefusalReason.MEMORY_BUDGET);
     }
     openCalls.add(call.number, call);
     if (gateways.selectSession() instanceof GatewaySession session) {
@@ -190,7 +191,7 @@ public final class EdgeDispatcher implements MerchantHandler {
           Math.clamp(2 * call.retryDelayNanos, FIRST_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
       scheduler.schedule(call.retryDelayNanos, () -> heldCalls.add(call));
     } else {
-      expireCall(call, ApiError.UNAVAILABLE);
+      expireCall(call, RefusalReason.GATEWAY_FAILURE);
     }
   }
 
@@ -215,7 +216,9 @@ public final class EdgeDispatcher implements MerchantHandler {
       if (call.request.isAbandoned()) {
         dropCall(call);
       } else {
-        expireCall(call, call.attemptNumber == 0 ? ApiError.NOT_ACTIVE : ApiError.UNAVAILABLE);
+        expireCall(
+            call,
+            call.attemptNumber == 0 ? RefusalReason.NOT_ACTIVE : RefusalReason.GATEWAY_FAILURE);
       }
     }
     // A finished call holds a card number (I5).
@@ -239,11 +242,11 @@ public final class EdgeDispatcher implements MerchantHandler {
     return scheduler.getMonotonicNanos() - call.arrivalNanos;
   }
 
-  /** Ends {@code call} with its latest 202 or 503, or with {@code error} if it has neither. */
-  private void expireCall(MerchantCall call, ApiError error) {
+  /** Ends {@code call} with its latest 202 or 503, or with {@code reason} if it has neither. */
+  private void expireCall(MerchantCall call, RefusalReason reason) {
     ForwardResponse latest = call.pendingResponse != null ? call.pendingResponse : call.refusal;
     finishCall(
-        call, latest == null ? error.createResponse() : ForwardingCodec.decodeResponse(latest));
+        call, latest == null ? reason.createResponse() : ForwardingCodec.decodeResponse(latest));
   }
 
   private void finishCall(MerchantCall call, MerchantResponse response) {
@@ -264,7 +267,7 @@ public final class EdgeDispatcher implements MerchantHandler {
 
   private MerchantResponse completeResponse(
       MerchantResponse response, @Nullable MerchantRequest request) {
-    host.recordResponse(response.getStatus());
+    host.recordResponse(response);
     return headers.addHeaders(
         response, request == null ? null : request.getHead().idempotencyKey());
   }

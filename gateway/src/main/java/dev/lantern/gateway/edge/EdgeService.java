@@ -4,7 +4,7 @@ import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.dispatch.ForwardingCodec;
-import dev.lantern.gateway.errors.ApiError;
+import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.proto.EdgeMessage;
@@ -170,7 +170,7 @@ public final class EdgeService {
       MerchantResponse response =
           unreadBytes > MAX_UNREAD_BYTES
                   && offeredResponse.getBody().length > MAX_SMALL_RESPONSE_BYTES
-              ? ApiError.OVERLOADED.createResponse()
+              ? RefusalReason.MEMORY_BUDGET.createResponse()
               : offeredResponse;
       unreadBytes += response.getBody().length;
       if (response.getStatus() == 503) {

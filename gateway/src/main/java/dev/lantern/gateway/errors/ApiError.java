@@ -30,7 +30,7 @@ public record ApiError(
           null,
           null,
           "This Idempotency-Key was already used with different parameters or another endpoint.");
-  public static final ApiError RATE_LIMITED =
+  static final ApiError RATE_LIMITED =
       new ApiError(
           429,
           INVALID_REQUEST_ERROR,
@@ -38,15 +38,14 @@ public record ApiError(
           null,
           null,
           "The service is overloaded, and this account exceeds its share." + RETRY_ADVICE);
-  public static final ApiError OVERLOADED =
-      ofUnavailable("overloaded", "The service is overloaded.");
-  public static final ApiError NOT_ACTIVE =
+  static final ApiError OVERLOADED = ofUnavailable("overloaded", "The service is overloaded.");
+  static final ApiError NOT_ACTIVE =
       ofUnavailable("site_not_active", "This site is not serving payments.");
-  public static final ApiError NO_ACQUIRER =
+  static final ApiError NO_ACQUIRER =
       ofUnavailable("acquirer_unavailable", "No acquirer can take the payment now.");
   public static final ApiError UNAVAILABLE =
       ofUnavailable("service_unavailable", "The result of the request is not available yet.");
-  public static final ApiError PAYMENT_BUSY =
+  static final ApiError PAYMENT_BUSY =
       ofUnavailable(
           "service_unavailable",
           "The answer depends on a pending capture or refund of this payment.");
@@ -81,7 +80,7 @@ public record ApiError(
   }
 
   /** Returns a source of responses that share one body, for an error that overload repeats. */
-  public Supplier<MerchantResponse> prerenderResponse() {
+  Supplier<MerchantResponse> prerenderResponse() {
     byte[] body = renderBody(json -> {});
     return () -> wrapBody(body);
   }

@@ -30,6 +30,7 @@ public final class MerchantResponse {
   private final List<AsciiString> headerNamesAndValues;
   private long acquirerMicros;
   private @Nullable PendingOperation pendingOperation;
+  private @Nullable String refusalLabel;
 
   /** Creates a response that has only a Content-Type header. */
   public MerchantResponse(int status, byte[] body) {
@@ -64,6 +65,16 @@ public final class MerchantResponse {
 
   public @Nullable PendingOperation getPendingOperation() {
     return pendingOperation;
+  }
+
+  /** Names the cause of a 429 or 503 that this node decided on, for its metrics. */
+  public MerchantResponse setRefusalLabel(String label) {
+    refusalLabel = label;
+    return this;
+  }
+
+  public @Nullable String getRefusalLabel() {
+    return refusalLabel;
   }
 
   public long getAcquirerMicros() {

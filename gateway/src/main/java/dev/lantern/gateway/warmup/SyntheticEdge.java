@@ -51,7 +51,7 @@ final class SyntheticEdge implements MerchantHandler, EdgeDispatcher.Host {
   }
 
   @Override
-  public void recordResponse(int status) {
+  public void recordResponse(MerchantResponse response) {
     // The client counts the responses.
   }
 }

@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lantern.gateway.admission.AdmissionRequest.Refusal;
 import dev.lantern.gateway.admission.SimulatedTraffic.Figures;
+import dev.lantern.gateway.errors.RefusalReason;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,7 +59,7 @@ final class AdmissionControllerTest {
     assertThat(figures.goodput).isGreaterThan(0.97 * CAPACITY);
     assertThat(figures.smallLatencyMillis.getValueAtPercentile(99)).isLessThan(maxLatencyMillis);
     assertThat(figures.smallRefusedCount).isZero();
-    assertThat(figures.refusals).contains(Refusal.MERCHANT_EXCESS);
+    assertThat(figures.refusals).contains(RefusalReason.MERCHANT_EXCESS);
   }
 
   @Test
@@ -78,7 +78,7 @@ final class AdmissionControllerTest {
     Figures figures = traffic.offerTraffic(4, 0, 10);
 
     assertThat(figures.goodput).isGreaterThan(0.97 * CAPACITY);
-    assertThat(figures.refusals).contains(Refusal.OVERLOADED);
+    assertThat(figures.refusals).contains(RefusalReason.OVERLOAD);
   }
 
   @Test
@@ -86,7 +86,7 @@ final class AdmissionControllerTest {
     Figures figures = traffic.offerTraffic(0.5, 1.5, 30);
 
     assertThat(figures.zipfRefusedCount).isZero();
-    assertThat(figures.refusals).containsExactly(Refusal.MERCHANT_EXCESS);
+    assertThat(figures.refusals).containsExactly(RefusalReason.MERCHANT_EXCESS);
   }
 
   @Test
@@ -193,7 +193,7 @@ final class AdmissionControllerTest {
     Figures figures = traffic.offerTraffic(0.6, 0.2, 30);
     assertThat(figures.goodput).isGreaterThan(0.99 * 0.75 * 0.8 * CAPACITY);
     assertThat(figures.smallLatencyMillis.getMaxValue()).isLessThan(70);
-    assertThat(figures.refusals).containsExactly(Refusal.UNAVAILABLE);
+    assertThat(figures.refusals).containsExactly(RefusalReason.SHARD_STALLED);
 
     traffic.deadShard = -1;
     traffic.offerTraffic(0.6, 0.2, 10);

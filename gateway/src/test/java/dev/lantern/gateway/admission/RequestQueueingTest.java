@@ -4,6 +4,7 @@ import static dev.lantern.gateway.admission.AdmissionController.ANY_SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.gateway.admission.AdmissionRequest.Permit;
+import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -67,7 +68,7 @@ final class RequestQueueingTest {
     world.runFor(ShardQueue.WAIT_TIMEOUT_NANOS * 3 / 4);
     commitIntents(2);
 
-    assertThat(refusals).containsExactly("1 UNAVAILABLE");
+    assertThat(refusals).containsExactly("1 SHARD_STALLED");
     assertThat(startedMerchants).containsExactly(2);
   }
 
@@ -104,7 +105,7 @@ final class RequestQueueingTest {
     admission.refuseWaitingRequests();
     permits.forEach(Permit::release);
 
-    assertThat(refusals).containsExactly("1 UNAVAILABLE", "1 UNAVAILABLE");
+    assertThat(refusals).containsExactly("1 NOT_ACTIVE", "1 NOT_ACTIVE");
     assertThat(admission.getOpenRequestCount()).isZero();
   }
 
@@ -119,7 +120,7 @@ final class RequestQueueingTest {
     permits.remove().release();
     submitRequests(3, 1);
 
-    assertThat(refusals).containsExactly("2 OVERLOADED");
+    assertThat(refusals).containsExactly("2 MEMORY_BUDGET");
   }
 
   @Test
@@ -128,7 +129,7 @@ final class RequestQueueingTest {
     admission.submitRequest(new Request(2, 10_000), 2);
     admission.submitRequest(new Request(3, 400), 2);
 
-    assertThat(refusals).containsExactly("2 OVERLOADED");
+    assertThat(refusals).containsExactly("2 MEMORY_BUDGET");
   }
 
   private void submitRequests(int merchant, int count) {
@@ -173,7 +174,7 @@ final class RequestQueueingTest {
     }
 
     @Override
-    public void refuse(Refusal refusal) {
+    public void refuse(RefusalReason refusal) {
       refusals.add(merchant + " " + refusal);
     }
   }

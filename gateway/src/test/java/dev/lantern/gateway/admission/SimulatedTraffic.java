@@ -3,7 +3,7 @@ package dev.lantern.gateway.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.lantern.gateway.admission.AdmissionRequest.Refusal;
+import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.EnumSet;
@@ -27,7 +27,7 @@ final class SimulatedTraffic {
   /** What happened during one call of {@link #offerTraffic}. */
   static final class Figures {
     final Histogram smallLatencyMillis = new Histogram(3);
-    final Set<Refusal> refusals = EnumSet.noneOf(Refusal.class);
+    final Set<RefusalReason> refusals = EnumSet.noneOf(RefusalReason.class);
     double goodput;
     int refusedCount;
     int smallRefusedCount;
@@ -110,7 +110,7 @@ final class SimulatedTraffic {
       } else if (acquirerCallCount >= acquirerSlotCount) {
         loop.getRateLimiter().recordFullAcquirers();
         permit.release();
-        refuse(Refusal.UNAVAILABLE);
+        refuse(RefusalReason.NO_ACQUIRER);
       } else {
         acquirerCallCount++;
         long acquirerMillis = world.getRandom().nextLong(200, 1_800);
@@ -120,7 +120,7 @@ final class SimulatedTraffic {
     }
 
     @Override
-    public void refuse(Refusal refusal) {
+    public void refuse(RefusalReason refusal) {
       figures.refusals.add(refusal);
       figures.refusedCount++;
       figures.smallRefusedCount += merchant >= FIRST_SMALL_MERCHANT ? 1 : 0;

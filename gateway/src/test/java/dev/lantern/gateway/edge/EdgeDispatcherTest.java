@@ -7,6 +7,7 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.gateway.errors.ApiError;
+import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.testkit.SimulatedProcess;
@@ -192,7 +193,7 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
 
   @Test
   void passesOnALastingRefusalOfAServingGatewayAfterAFewAttempts() {
-    active.script = _ -> ApiError.NO_ACQUIRER.createResponse();
+    active.script = _ -> RefusalReason.NO_ACQUIRER.createResponse();
     sendRequests(1);
     runFor(10_000);
 
@@ -205,7 +206,7 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
 
   @Test
   void passesOnARateLimitAtOnce() {
-    active.script = _ -> ApiError.RATE_LIMITED.createResponse();
+    active.script = _ -> RefusalReason.MERCHANT_EXCESS.createResponse();
     sendRequests(1);
     runFor(600);
 
@@ -405,7 +406,7 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
   }
 
   @Override
-  public void recordResponse(int status) {
+  public void recordResponse(MerchantResponse response) {
     // The responses are recorded where the merchant receives them.
   }
 

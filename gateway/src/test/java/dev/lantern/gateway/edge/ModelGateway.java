@@ -1,6 +1,6 @@
 package dev.lantern.gateway.edge;
 
-import dev.lantern.gateway.errors.ApiError;
+import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.replication.proto.ClusterView;
@@ -64,7 +64,7 @@ final class ModelGateway implements EdgeService.Host {
         TimeUnit.MILLISECONDS.toNanos(LATENCY_MILLIS),
         () ->
             responder.accept(
-                isServing ? script.apply(request) : ApiError.NOT_ACTIVE.createResponse()));
+                isServing ? script.apply(request) : RefusalReason.NOT_ACTIVE.createResponse()));
   }
 
   @Override

@@ -67,7 +67,7 @@ public final class EdgeMachine extends Machine {
     }
 
     @Override
-    public void recordResponse(int status) {
+    public void recordResponse(MerchantResponse response) {
       // The merchants check each response.
     }
   }

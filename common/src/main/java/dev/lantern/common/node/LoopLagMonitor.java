@@ -1,4 +1,4 @@
-package dev.lantern.gateway.admission;
+package dev.lantern.common.node;
 
 import dev.lantern.common.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;

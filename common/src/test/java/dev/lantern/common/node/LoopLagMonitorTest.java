@@ -1,20 +1,16 @@
-package dev.lantern.gateway.admission;
+package dev.lantern.common.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.lantern.common.node.NodeLoop;
-import dev.lantern.common.runtime.Network;
-import dev.lantern.testkit.SimulatedWorld;
+import dev.lantern.common.warmup.WarmUpLoop;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -31,35 +27,35 @@ final class LoopLagMonitorTest {
 
   @Test
   void everySampleIncludesTheReadsOfASaturatedLoop() throws Exception {
-    EventLoopGroup group = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
-    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      new Bootstrap()
-          .group(group)
-          .channel(EpollSocketChannel.class)
-          .option(
-              ChannelOption.RECVBUF_ALLOCATOR,
-              new FixedRecvByteBufAllocator(1).maxMessagesPerRead(1))
-          .handler(
-              new SimpleChannelInboundHandler<ByteBuf>() {
-                @Override
-                protected void channelRead0(ChannelHandlerContext context, ByteBuf input)
-                    throws InterruptedException {
-                  Thread.sleep(Duration.ofNanos(READ_NANOS));
-                }
-              })
-          .connect(server.getLocalSocketAddress())
-          .sync();
+    try (WarmUpLoop owner = new WarmUpLoop();
+        ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      NodeLoop loop = owner.getLoop();
+      ChannelFuture connection =
+          new Bootstrap()
+              .group(loop.getEventLoop())
+              .channel(EpollSocketChannel.class)
+              .option(
+                  ChannelOption.RECVBUF_ALLOCATOR,
+                  new FixedRecvByteBufAllocator(1).maxMessagesPerRead(1))
+              .handler(
+                  new SimpleChannelInboundHandler<ByteBuf>() {
+                    @Override
+                    protected void channelRead0(ChannelHandlerContext context, ByteBuf input)
+                        throws InterruptedException {
+                      Thread.sleep(Duration.ofNanos(READ_NANOS));
+                    }
+                  })
+              .connect(server.getLocalSocketAddress())
+              .sync();
       try (Socket client = server.accept()) {
         client.getOutputStream().write(new byte[1_000]);
         List<Long> samples = new CopyOnWriteArrayList<>();
-        Network network = new SimulatedWorld(1).startProcess("unused").getNetwork(0);
-        NodeLoop loop = new NodeLoop(group.next(), network, NodeLoop.createWallClock());
         LoopLagMonitor monitor = loop.callAndWait(() -> new LoopLagMonitor(loop, samples::add));
 
         await().until(() -> samples.size() >= 5);
         assertThat(List.copyOf(samples).subList(1, 5)).allMatch(lagNanos -> lagNanos >= READ_NANOS);
         assertThat(monitor.getRecentMaxLagNanos()).isGreaterThanOrEqualTo(READ_NANOS);
-        group.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        connection.channel().close().sync();
       }
     }
   }
