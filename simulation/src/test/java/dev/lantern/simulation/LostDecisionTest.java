@@ -23,6 +23,7 @@ import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.replication.proto.OperatorAction;
@@ -35,6 +36,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The ledger has an open intent that a lost history decided and then acted on. */
@@ -113,12 +115,7 @@ class LostDecisionTest {
     fixture.waitUntilResolved(Duration.ofMinutes(1));
     Runnable acceptBatchInquiries = rejectCalls(fixture, AcquirerCall.KindCase.INQUIRE_BATCH);
     Runnable acceptInquiries = rejectInquiries(fixture);
-    sendWithoutResponse(
-        fixture,
-        Operation.newBuilder()
-            .setKind(OperationKind.REFUND)
-            .setPaymentReference(sale.getReference())
-            .setAmount(40));
+    sendRefund(fixture, sale);
     closeUnrecordedBatch(fixture, 1, true);
     // The report lacks this sale, so the batch is recovered.
     fixture.startPayments(1);
@@ -135,6 +132,41 @@ class LostDecisionTest {
     assertThat(readBalance(fixture).getPending()).isZero();
     assertThat(readBalance(fixture).getAvailable()).isEqualTo(sumSettledAmounts(fixture));
     auditLedger(fixture);
+    fixture.checkSettlement();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"A,true", "A,false", "B,true", "B,false"})
+  void paysARefundOnceThatALostHistorySettledAndWhoseVoidIsHidden(
+      AcquirerContract contract, boolean servesInquiries) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1);
+    fixture.acquirer.hideReversalResults();
+    ModelTransaction sale = sendPayment(fixture, OperationKind.SALE);
+    fixture.waitUntilResolved(Duration.ofMinutes(1));
+    Runnable acceptInquiries = rejectInquiries(fixture);
+    sendRefund(fixture, sale);
+    closeUnrecordedBatch(fixture, 1, true);
+    LostHistoryTest.setHold(fixture);
+    SettlementScenarios.restartGateways(fixture);
+    fixture.runFor(Duration.ofSeconds(20));
+    releaseHold(fixture);
+    fixture.waitUntilResolved(Duration.ofMinutes(10));
+    if (servesInquiries) {
+      acceptInquiries.run();
+    }
+    fixture.runFor(Duration.ofMinutes(2));
+    assertThat(findOpenExceptions(fixture))
+        .extracting(exception -> exception.getKey().getKind())
+        .containsExactly(ExceptionKind.STRAY_REFUND);
+
+    SettlementScenarios.closeException(fixture, findOpenExceptions(fixture).getFirst());
+    fixture.runFor(Duration.ofMinutes(2));
+    fixture.closeBatch();
+
+    assertThat(findRefundedIds(fixture)).containsExactly(sale.getId());
+    assertThat(fixture.readOutcomes()).containsOnly(Outcome.APPROVED);
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    LostHistoryTest.assertBalanceIsSettled(fixture);
     fixture.checkSettlement();
   }
 
@@ -190,6 +222,15 @@ class LostDecisionTest {
   private static ModelTransaction sendPayment(SettlementFixture fixture, OperationKind kind) {
     return sendWithoutResponse(
         fixture, Operation.newBuilder().setKind(kind).setAmount(900).setCurrency("usd"));
+  }
+
+  private static void sendRefund(SettlementFixture fixture, ModelTransaction sale) {
+    sendWithoutResponse(
+        fixture,
+        Operation.newBuilder()
+            .setKind(OperationKind.REFUND)
+            .setPaymentReference(sale.getReference())
+            .setAmount(40));
   }
 
   private static ModelTransaction sendWithoutResponse(

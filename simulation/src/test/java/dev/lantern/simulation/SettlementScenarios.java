@@ -3,6 +3,7 @@ package dev.lantern.simulation;
 import static dev.lantern.simulation.AcquirerContract.ACQUIRER_NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Empty;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
@@ -27,6 +28,7 @@ import dev.lantern.payments.settlement.RunningTotals;
 import dev.lantern.payments.settlement.proto.ExceptionResolution;
 import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
+import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import dev.lantern.simulation.machine.GatewayMachine;
@@ -133,6 +135,13 @@ final class SettlementScenarios {
             command.setKey(exception.getKey()).build(),
             ExceptionResolution.getDefaultInstance())
         .getRefusal();
+  }
+
+  static void closeException(SettlementFixture fixture, SettlementException exception) {
+    fixture.callShard(
+        References.getShard(exception.getTransaction().getReference()),
+        SettlementCommand.newBuilder().setCloseException(exception.getKey()).build(),
+        Empty.getDefaultInstance());
   }
 
   /** Returns merchant 1's balance in its only currency. */

@@ -103,9 +103,11 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
     if (kind == ExceptionKind.UNEXPECTED_IN_REPORT && adoptQueuedCapture(exception, batches)) {
       return Remedy.ADOPTED;
     }
+    if (kind == ExceptionKind.STRAY_REFUND) {
+      adoptQueuedRefund(exception.getTransaction());
+    }
     boolean isMissing = kind == ExceptionKind.MISSING_FROM_REPORT;
-    if ((isMissing && closeCounterpart(exception, ExceptionKind.UNEXPECTED_IN_REPORT))
-        || (isMissing && closeCounterpart(exception, ExceptionKind.STRAY_REFUND))
+    if ((isMissing && closeEarlierListings(exception))
         || (kind == ExceptionKind.UNEXPECTED_IN_REPORT
             && closeCounterpart(exception, ExceptionKind.MISSING_FROM_REPORT))) {
       return Remedy.SETTLED_IN_OTHER_BATCH;
@@ -133,6 +135,25 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
     }
     Operation.Builder attempt = Attempts.createRequest(capture).toBuilder();
     return batches.adoptApproval(attempt, exception.getBatchId(), line.getTransactionId());
+  }
+
+  /**
+   * The report proves that an attempt was paid, whatever the acquirer answered to its void, so a
+   * refund that waits for another attempt is approved. The open batch then lacks its line, which
+   * closes the exception.
+   */
+  private void adoptQueuedRefund(AcquirerTransaction line) {
+    ShardState shard = settlement.getShardState();
+    Operation attempt = shard.findOperation(line.getReference());
+    if (attempt != null && attempt.getAmount() == line.getAmount()) {
+      shard.adoptRefund(line.getReference(), line.getTransactionId());
+    }
+  }
+
+  /** A match that is repeated after the adoption of a refund raises both kinds for its line. */
+  private boolean closeEarlierListings(SettlementException missing) {
+    boolean wasUnexpected = closeCounterpart(missing, ExceptionKind.UNEXPECTED_IN_REPORT);
+    return closeCounterpart(missing, ExceptionKind.STRAY_REFUND) || wasUnexpected;
   }
 
   /**
