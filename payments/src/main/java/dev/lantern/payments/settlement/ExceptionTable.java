@@ -9,6 +9,7 @@ import dev.lantern.payments.settlement.proto.ListExceptions;
 import dev.lantern.payments.settlement.proto.ListPendingRefunds;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.settlement.proto.SettlementImage;
 import dev.lantern.payments.shard.ShardState;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,13 +21,12 @@ final class ExceptionTable {
 
   private final ShardState shard;
   private final Map<String, Long> openCounts;
-  private final Map<String, Long> openLostRefundCounts;
+  private final LostRefunds lostRefunds;
 
-  ExceptionTable(
-      ShardState shard, Map<String, Long> openCounts, Map<String, Long> openLostRefundCounts) {
-    this.openLostRefundCounts = new TreeMap<>(openLostRefundCounts);
+  ExceptionTable(ShardState shard, SettlementImage image) {
     this.shard = shard;
-    this.openCounts = new TreeMap<>(openCounts);
+    this.openCounts = new TreeMap<>(image.getOpenExceptionCountsMap());
+    this.lostRefunds = new LostRefunds(image.getOpenLostRefundsList());
   }
 
   /** Returns the number of open exceptions for each acquirer. */
@@ -34,27 +34,8 @@ final class ExceptionTable {
     return openCounts;
   }
 
-  /** Returns, by amount and acquirer, how many refunds that the ledger lacks await an operator. */
-  Map<String, Long> getOpenLostRefundCounts() {
-    return openLostRefundCounts;
-  }
-
-  boolean hasOpenLostRefund(String acquirer, long amount) {
-    return openLostRefundCounts.containsKey(formatRefundKey(acquirer, amount));
-  }
-
-  long sumOpenLostRefunds(String acquirer) {
-    long sum = 0;
-    for (Map.Entry<String, Long> entry : openLostRefundCounts.entrySet()) {
-      String key = entry.getKey();
-      long amount = Long.parseLong(key, 0, key.indexOf('@'), 10);
-      sum += key.equals(formatRefundKey(acquirer, amount)) ? amount * entry.getValue() : 0;
-    }
-    return sum;
-  }
-
-  private static String formatRefundKey(String acquirer, long amount) {
-    return amount + "@" + acquirer;
+  LostRefunds getLostRefunds() {
+    return lostRefunds;
   }
 
   /** Creates {@code exception} or, if it exists and has no remedy yet, adopts its remedy. */
@@ -153,9 +134,7 @@ final class ExceptionTable {
     if (key.getKind() == ExceptionKind.STRAY_REFUND
         || (key.getKind() == ExceptionKind.UNRECORDED_TRANSACTION
             && Transactions.isRefund(exception.getTransaction()))) {
-      String refundKey = formatRefundKey(key.getAcquirer(), exception.getTransaction().getAmount());
-      openLostRefundCounts.merge(refundKey, change, Long::sum);
-      openLostRefundCounts.remove(refundKey, 0L);
+      lostRefunds.addCount(key.getAcquirer(), exception.getTransaction().getAmount(), change);
     }
     byte[] value = exception.toByteArray();
     shard.getStorage().putEntry(SettlementKeys.createExceptionKey(key), value);

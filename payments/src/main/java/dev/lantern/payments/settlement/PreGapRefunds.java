@@ -15,12 +15,12 @@ import java.util.Objects;
 final class PreGapRefunds {
   private final ShardSettlement settlement;
   private final ShardState shard;
-  private final ExceptionTable exceptions;
+  private final LostRefunds lostRefunds;
 
-  PreGapRefunds(ShardSettlement settlement, ShardState shard, ExceptionTable exceptions) {
+  PreGapRefunds(ShardSettlement settlement, ShardState shard, LostRefunds lostRefunds) {
     this.settlement = settlement;
     this.shard = shard;
-    this.exceptions = exceptions;
+    this.lostRefunds = lostRefunds;
   }
 
   /**
@@ -36,8 +36,8 @@ final class PreGapRefunds {
     String acquirer = request.getAcquirer();
     Operation payment = Objects.requireNonNull(shard.findOperation(request.getPaymentReference()));
     return settlement.hasUnsearchedGap(acquirer)
-        || exceptions.hasOpenLostRefund(acquirer, request.getAmount())
-        || exceptions.sumOpenLostRefunds(acquirer) > shard.getUnreservedAmount(payment);
+        || lostRefunds.containsAmount(acquirer, request.getAmount())
+        || lostRefunds.sumAmounts(acquirer) > shard.getUnreservedAmount(payment);
   }
 
   /**
@@ -65,6 +65,6 @@ final class PreGapRefunds {
         && settlement.precedesGap(queued.getReference())
         && !settlement.hasUnsearchedGap(queued.getAcquirer())
         && !settlement.getVoids().hasUnconfirmedVoid(queued)
-        && !exceptions.hasOpenLostRefund(queued.getAcquirer(), queued.getAmount());
+        && !lostRefunds.containsAmount(queued.getAcquirer(), queued.getAmount());
   }
 }

@@ -62,16 +62,14 @@ public final class ShardSettlement implements SettlementState {
     this.profiles = profiles;
     this.shard = shard;
     this.voids = new VoidQueue(shard, image.getVoidsList());
-    this.exceptions =
-        new ExceptionTable(
-            shard, image.getOpenExceptionCountsMap(), image.getOpenLostRefundCountsMap());
+    this.exceptions = new ExceptionTable(shard, image);
     this.intentTimes = new IntentTimes(scheduler);
     this.gaps = new JournalGaps(image);
     this.stuckItems = new StuckItems(shard, voids, exceptions);
     this.withheldVoids = new WithheldVoids(this, exceptions);
     this.automaticRemedies = new AutomaticRemedies(this, exceptions);
     this.operatorRemedies = new OperatorRemedies(this, shard, exceptions);
-    this.preGapRefunds = new PreGapRefunds(this, shard, exceptions);
+    this.preGapRefunds = new PreGapRefunds(this, shard, exceptions.getLostRefunds());
     for (BatchState state : image.getBatchesList()) {
       batchesByAcquirer.put(state.getAcquirer(), new ShardBatches(shard, voids, state));
       intentTimes.recordIntent(state.getAcquirer(), state.getBatchId());
@@ -95,7 +93,7 @@ public final class ShardSettlement implements SettlementState {
         SettlementImage.newBuilder()
             .addAllVoids(voids.getEntries())
             .addAllGaps(gaps.getGaps())
-            .putAllOpenLostRefundCounts(exceptions.getOpenLostRefundCounts())
+            .addAllOpenLostRefunds(exceptions.getLostRefunds().captureImage())
             .putAllOpenExceptionCounts(exceptions.getOpenCounts());
     batchesByAcquirer.values().forEach(batches -> image.addBatches(batches.captureState()));
     return image.build();

@@ -1,0 +1,47 @@
+package dev.lantern.payments.settlement;
+
+import dev.lantern.payments.settlement.proto.LostRefundCount;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Counts, by acquirer and amount, the refunds that the ledger lacks and that await an operator. */
+final class LostRefunds {
+  private record Key(String acquirer, long amount) {}
+
+  private final Map<Key, Long> counts =
+      new TreeMap<>(Comparator.comparing(Key::acquirer).thenComparingLong(Key::amount));
+
+  LostRefunds(List<LostRefundCount> image) {
+    image.forEach(entry -> addCount(entry.getAcquirer(), entry.getAmount(), entry.getCount()));
+  }
+
+  List<LostRefundCount> captureImage() {
+    return counts.entrySet().stream()
+        .map(entry ->
+            LostRefundCount.newBuilder()
+                .setAcquirer(entry.getKey().acquirer())
+                .setAmount(entry.getKey().amount())
+                .setCount(entry.getValue())
+                .build())
+        .toList();
+  }
+
+  void addCount(String acquirer, long amount, long change) {
+    Key key = new Key(acquirer, amount);
+    counts.merge(key, change, Long::sum);
+    counts.remove(key, 0L);
+  }
+
+  boolean containsAmount(String acquirer, long amount) {
+    return counts.containsKey(new Key(acquirer, amount));
+  }
+
+  long sumAmounts(String acquirer) {
+    return counts.entrySet().stream()
+        .filter(entry -> entry.getKey().acquirer().equals(acquirer))
+        .mapToLong(entry -> entry.getKey().amount() * entry.getValue())
+        .sum();
+  }
+}
