@@ -25,7 +25,9 @@ public final class PaymentUnits {
           "The view of reference=" + operation.getReference() + " has no payment");
     }
     Operation payment = view.hasPayment() ? view.getPayment() : operation;
-    return ObjectFields.parseDetails(payment.getDetails()).getIsAmountConverted()
+    // Only an adopted payment has no details, and release 0.1.0 could adopt none (S5).
+    return payment.getDetails().isEmpty()
+            || ObjectFields.parseDetails(payment.getDetails()).getIsAmountConverted()
         ? currency
         : new CurrencyDefinition(
             currency.code(),

@@ -97,6 +97,23 @@ final class PreviousReleaseTest {
     assertThat(gateway.submissions).map(Operation::getAmount).containsExactly(1234L);
   }
 
+  /** An adopted payment has no details, and so lacks the mark of converted amounts. */
+  @ParameterizedTest
+  @CsvSource({"isk, 500000, 1000, 10", "ugx, 500000, 1000, 10", "mga, 50, 10, 1000"})
+  void countsAnAdoptedPaymentInTheCurrentUnits(
+      String currency, long expectedAmount, long refundAmount, long expectedMinorUnits) {
+    storePayment("", currency);
+    FindOperationResponse.Builder found = gateway.findResponse.toBuilder();
+    found.getViewBuilder().getOperationBuilder().clearDetails().clearFingerprint();
+    gateway.findResponse = found.build();
+    String id = References.formatId("pi_", REFERENCE);
+
+    assertThat(sendRequest("GET", PAYMENTS + "/" + id, "").path("amount").asLong())
+        .isEqualTo(expectedAmount);
+    sendRequest("POST", "/v1/refunds", "amount=" + refundAmount + "&payment_intent=" + id);
+    assertThat(gateway.submissions).map(Operation::getAmount).containsExactly(expectedMinorUnits);
+  }
+
   @Test
   void aDeclinedCaptureHasAnEventWithItsErrorOnlyInTheCurrentFormat() {
     storePayment("", "usd");
