@@ -45,7 +45,10 @@ final class FaultIntervals {
                 .orElse(new Interval(fault, Long.MAX_VALUE, Long.MAX_VALUE)));
       }
     }
-    acquirerFaults = getIntervals("acquirer", "cut-acquirers");
+    acquirerFaults =
+        getIntervals("acquirer", "cut-acquirers").stream()
+            .filter(interval -> !getArgument(interval.fault(), 1).equals("duplicate-requests"))
+            .toList();
   }
 
   List<Interval> getIntervals(String... faultNames) {
@@ -77,9 +80,20 @@ final class FaultIntervals {
                 && interval.overlaps(timeMs, timeMs));
   }
 
-  /** Returns whether a fault of an acquirer or of its links overlaps this period. */
-  boolean hasAcquirerFault(long fromMs, long toMs) {
-    return acquirerFaults.stream().anyMatch(interval -> interval.overlaps(fromMs, toMs));
+  /**
+   * Returns the end of the last fault of {@code acquirer} or of its links that overlaps this
+   * period, or {@code fromMs} if there is none. A fault that was never repaired ends at {@code
+   * Long.MAX_VALUE}.
+   */
+  long getAcquirerRecoveryMs(String acquirer, long fromMs, long toMs) {
+    return acquirerFaults.stream()
+        .filter(interval ->
+            interval.overlaps(fromMs, toMs)
+                && (interval.fault().fault().equals("cut-acquirers")
+                    || List.of(acquirer, "all").contains(interval.getTarget())))
+        .mapToLong(Interval::repairEndMs)
+        .max()
+        .orElse(fromMs);
   }
 
   /** Returns whether the nodes' wall clocks were left alone, so that ledger times compare. */

@@ -71,24 +71,14 @@ final class KeyChecker {
     checkRetries(key, exchanges);
     checkAgainstLedger(key, exchanges, payment);
     checkPendingTime(key, exchanges, payment);
-    // A capture or refund waits for as long as its acquirer cannot take it.
+    String acquirer = payment == null ? "" : payment.getAcquirer();
     followUpsByKey.forEach((followUpKey, followUp) -> {
       String description = "key " + followUpKey + ", a follow-up to " + key + ",";
       checkRetries(description, followUp);
-      if (followUp.stream()
-          .noneMatch(exchange ->
-              faults.hasAcquirerFault(
-                  exchange.getSubmittedAtUs() / 1000, exchange.getReceivedAtUs() / 1000))) {
-        checkPendingTime(description, followUp, null);
-      }
+      checkFollowUpTime(description, followUp, acquirer);
     });
     if (payment != null) {
-      payment.getRefundsList().stream()
-          .filter(refund ->
-              !faults.hasAcquirerFault(
-                  refund.getCreatedAtMs(),
-                  refund.getOutcome().equals("pending") ? Long.MAX_VALUE : refund.getDecidedAtMs()))
-          .forEach(refund -> checkPendingTime(refund.getId(), List.of(), refund));
+      payment.getRefundsList().forEach(refund -> checkRefundTime(refund, acquirer));
       lifecycle.checkPayment(payment, followUpsByKey.values());
     }
   }
@@ -184,6 +174,33 @@ final class KeyChecker {
             || payment.getOutcome().equalsIgnoreCase(exchange.getResult().name()));
   }
 
+  /** The 10 minutes of a capture or refund start when its acquirer can take it. */
+  private void checkFollowUpTime(String key, List<Exchange> exchanges, String acquirer) {
+    exchanges.stream()
+        .filter(exchange -> exchange.getResult() == Result.PENDING)
+        .mapToLong(exchange -> {
+          long startMs = exchange.getSubmittedAtUs() / 1000;
+          long endMs = exchange.getSentAtUs() / 1000;
+          return exchange.getOperation() == Operation.CANCEL
+              ? endMs - startMs
+              : endMs - faults.getAcquirerRecoveryMs(acquirer, startMs, endMs);
+        })
+        .max()
+        .ifPresent(pendingMs -> recordPendingTime(key, /* wasPending= */ true, pendingMs));
+  }
+
+  private void checkRefundTime(LedgerPayment refund, String acquirer) {
+    long createdAtMs = refund.getCreatedAtMs();
+    boolean isPending = refund.getOutcome().equals("pending");
+    long endMs = isPending ? Long.MAX_VALUE : refund.getDecidedAtMs();
+    long startMs = faults.getAcquirerRecoveryMs(acquirer, createdAtMs, endMs);
+    // The records do not show when the ledger was read, so a deferred refund has no deadline.
+    if (!isPending || startMs == createdAtMs) {
+      checkPendingTime(
+          refund.getId(), List.of(), refund.toBuilder().setCreatedAtMs(startMs).build());
+    }
+  }
+
   private void checkPendingTime(
       String key, List<Exchange> exchanges, @Nullable LedgerPayment payment) {
     boolean wasPending = false;
@@ -206,6 +223,10 @@ final class KeyChecker {
         pendingMs = Math.max(pendingMs, payment.getDecidedAtMs() - payment.getCreatedAtMs());
       }
     }
+    recordPendingTime(key, wasPending, pendingMs);
+  }
+
+  private void recordPendingTime(String key, boolean wasPending, long pendingMs) {
     if (wasPending) {
       findings.addCases(PENDING_AT_MOST_10_MINUTES, 1);
       longestPendingMs.accumulate(pendingMs);

@@ -22,6 +22,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lantern.sandbox.history.proto.Cause;
+import dev.lantern.sandbox.history.proto.Operation;
 import dev.lantern.sandbox.history.proto.Result;
 import dev.lantern.sandbox.verify.CheckResult.Status;
 import java.util.List;
@@ -119,8 +120,34 @@ class VerifierTest {
         .setReference("ref_pending")
         .setCreatedAtMs(30_000);
     assertFailures(PENDING_AT_MOST_10_MINUTES);
+    records.addFault(27_000, "acquirer", "d", "down");
+    records.addFault(28_000, "acquirer", "e", "duplicate-requests");
+    assertFailures(PENDING_AT_MOST_10_MINUTES);
     records.addFault(29_000, "acquirer", "e", "down");
     assertFailures();
+  }
+
+  @Test
+  void limitsARefundTo10MinutesAfterItsAcquirerRecovers() throws Exception {
+    records.addFault(15_000, "acquirer", "e", "down");
+    records.addFault(700_000, "acquirer", "e", "normal");
+    var refund = records.findLedgerPayment("manual").getRefundsBuilder(0).setCreatedAtMs(16_000);
+    refund.setDecidedAtMs(1_300_000);
+    assertFailures();
+    refund.setDecidedAtMs(1_301_000);
+    assertFailures(PENDING_AT_MOST_10_MINUTES);
+  }
+
+  @Test
+  void limitsACaptureTo10MinutesAfterItsAcquirerRecovers() throws Exception {
+    records.addFault(15_000, "cut-acquirers", "b");
+    records.addFault(700_000, "heal");
+    records.findExchange("capture").setReceivedAtUs(1_400_000_000);
+    var pending = records.addFollowUp("capture", Operation.CAPTURE, 700, Result.PENDING);
+    pending.setSentAtUs(1_300_000_000);
+    assertFailures();
+    pending.setSentAtUs(1_301_000_000);
+    assertFailures(PENDING_AT_MOST_10_MINUTES);
   }
 
   @Test
