@@ -26,6 +26,21 @@ final class ArrivalProcess {
     return new ArrivalProcess(startUs, endUs, _ -> MICROS_PER_SECOND / rate);
   }
 
+  /** Returns evenly spaced arrivals in the first {@code durationUs} of each {@code periodUs}. */
+  static ArrivalProcess createIntermittent(
+      double rate, long startUs, long durationUs, long periodUs, long endUs) {
+    double intervalUs = MICROS_PER_SECOND / rate;
+    return new ArrivalProcess(
+        startUs,
+        durationUs == 0 ? startUs : endUs,
+        nowUs -> {
+          double activeUs = (nowUs - startUs) % periodUs + intervalUs;
+          return rate == 0 || activeUs < durationUs
+              ? intervalUs
+              : intervalUs + Math.floor(activeUs / durationUs) * (periodUs - durationUs);
+        });
+  }
+
   /**
    * Returns Poisson arrivals with periodic bursts, whose mean is {@code meanRate} once a linear
    * ramp of {@code rampUs} has passed.

@@ -47,7 +47,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<FullHttpResponse
         Http1Connection connection, Request request, Http2Headers headers, byte[] body);
 
     /** Called once; {@code request} is the one that was waiting for its response. */
-    void handleClose(@Nullable Request request, String reason);
+    void handleClose(Http1Connection connection, @Nullable Request request, String reason);
   }
 
   private final Channel channel;
@@ -105,7 +105,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<FullHttpResponse
       Connector.closeSocket(channel);
       Request request = openRequest;
       openRequest = null;
-      owner.handleClose(request, reason);
+      owner.handleClose(this, request, reason);
     }
   }
 

@@ -130,6 +130,18 @@ public final class LoadProfile {
   long stormDurationSeconds = 30;
 
   @Option(
+      names = "--storm-period",
+      paramLabel = "SECONDS",
+      description = "Time from the start of one storm to the next; 0 for a single storm.")
+  long stormPeriodSeconds = 0;
+
+  @Option(
+      names = "--idle-timeout",
+      paramLabel = "SECONDS",
+      description = "Pooled clients: close a connection that is idle for this long; 0 never does.")
+  long idleTimeoutSeconds = 0;
+
+  @Option(
       names = "--storm-connection-rate",
       paramLabel = "N",
       description = "Multiplexed clients: storm retries a second that open a new TLS connection.")
@@ -335,6 +347,10 @@ public final class LoadProfile {
     checkRange("--storm-rate", stormRate, 0, 2_000_000);
     checkRange("--storm-start", stormStartSeconds, 0, 86_400);
     checkRange("--storm-duration", stormDurationSeconds, 0, 86_400);
+    if (stormPeriodSeconds != 0) {
+      checkRange("--storm-period", stormPeriodSeconds, stormDurationSeconds + 1, 86_400);
+    }
+    checkRange("--idle-timeout", idleTimeoutSeconds, 0, 86_400);
     checkRange("--storm-connection-rate", stormConnectionRate, 0, 5_000);
     checkRange("--silence-timeout-ms", silenceTimeoutMs, 100, 600_000);
     checkRange("--max-unresolved", maxUnresolvedCount, 1_000, 100_000_000);

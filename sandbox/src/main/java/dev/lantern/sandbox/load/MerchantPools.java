@@ -16,22 +16,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The HTTP/1.1 keep-alive pools of one worker's merchants, which behave as those of Stripe's SDKs:
- * a request takes its merchant's most recently used idle connection or else opens one, and only the
- * server closes an idle connection. Used on one event loop.
+ * a request takes its merchant's most recently used idle connection or else opens one. Used on one
+ * event loop.
  */
 final class MerchantPools implements Http1Connection.Owner {
+  private record IdleState(Deque<Http1Connection> pool, long startUs) {}
+
   private final Handshakes handshakes;
   private final EventLoop loop;
   private final Request.Listener listener;
   private final int maxConnectionCount;
 
-  /** May hold closed connections, which are dropped when they reach the top. */
+  /** Most recently used first. */
   private final IdentityHashMap<Merchant, Deque<Http1Connection>> idleConnections =
       new IdentityHashMap<>();
 
   /** Oldest first. The value is null until the request's connection is established. */
   private final SequencedMap<Request, @Nullable Http1Connection> openRequests =
       new LinkedHashMap<>();
+
+  /** When each idle connection had its last response, oldest first. */
+  private final SequencedMap<Http1Connection, IdleState> idleStates = new LinkedHashMap<>();
 
   private int establishedCount;
   private int connectingCount;
@@ -49,15 +54,11 @@ final class MerchantPools implements Http1Connection.Owner {
   }
 
   void send(Request request) {
-    Deque<Http1Connection> pool = getPool(request);
-    while (pool.poll() instanceof Http1Connection connection) {
-      if (connection.isOpen()) {
-        openRequests.put(request, connection);
-        connection.send(request);
-        return;
-      }
-    }
-    if (establishedCount + connectingCount < maxConnectionCount) {
+    if (getPool(request).poll() instanceof Http1Connection connection) {
+      idleStates.remove(connection);
+      openRequests.put(request, connection);
+      connection.send(request);
+    } else if (establishedCount + connectingCount < maxConnectionCount) {
       connectingCount++;
       openRequests.put(request, null);
       handshakes.connect(loop, new PendingConnection(request));
@@ -78,17 +79,31 @@ final class MerchantPools implements Http1Connection.Owner {
     }
   }
 
+  /** Closes the connections that have been idle since before {@code cutoffUs}. */
+  void closeIdleConnections(long cutoffUs) {
+    while (!idleStates.isEmpty() && idleStates.firstEntry().getValue().startUs() < cutoffUs) {
+      idleStates.firstEntry().getKey().close("Idle timeout");
+    }
+  }
+
   @Override
   public void handleResponse(
       Http1Connection connection, Request request, Http2Headers headers, byte[] body) {
     openRequests.remove(request);
-    getPool(request).push(connection);
+    if (connection.isOpen()) {
+      Deque<Http1Connection> pool = getPool(request);
+      pool.push(connection);
+      idleStates.put(connection, new IdleState(pool, handshakes.clock().getNowUs()));
+    }
     listener.handleResponse(request, headers, body);
   }
 
   @Override
-  public void handleClose(@Nullable Request request, String reason) {
+  public void handleClose(Http1Connection connection, @Nullable Request request, String reason) {
     establishedCount--;
+    if (idleStates.remove(connection) instanceof IdleState state) {
+      state.pool().removeLastOccurrence(connection);
+    }
     if (request != null) {
       failRequest(request, Failure.RESET, reason);
     }

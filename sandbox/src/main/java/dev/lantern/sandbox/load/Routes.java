@@ -30,9 +30,11 @@ final class Routes {
   final List<ConnectionPool> gatewayPools;
   private final MerchantPools merchantPools;
   private final boolean isPooled;
+  private final long idleTimeoutUs;
 
   Routes(RunContext run, Connectors connectors, EventLoop loop, Request.Listener listener) {
     isPooled = run.profile().isPooled();
+    idleTimeoutUs = run.profile().idleTimeoutSeconds * RunClock.MICROS_PER_SECOND;
     Function<Connector, Supplier<Connection>> factories =
         connector -> () -> new Connection(connector, loop, run.clock(), listener);
     Supplier<Connection> factory = factories.apply(connectors.multiplexed());
@@ -66,6 +68,9 @@ final class Routes {
 
   void finishTick(long nowUs) {
     merchantPools.cancelRequests(nowUs - Request.TIMEOUT_US, "Request timeout");
+    if (idleTimeoutUs > 0) {
+      merchantPools.closeIdleConnections(nowUs - idleTimeoutUs);
+    }
     multiplexedPool.finishTick(nowUs);
     singleUseConnections.finishTick(nowUs);
     gatewayPools.forEach(pool -> pool.finishTick(nowUs));

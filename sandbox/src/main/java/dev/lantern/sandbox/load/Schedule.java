@@ -3,6 +3,7 @@ package dev.lantern.sandbox.load;
 import static dev.lantern.sandbox.load.RunClock.MICROS_PER_SECOND;
 
 import java.util.List;
+import java.util.function.DoubleFunction;
 import java.util.random.RandomGenerator;
 
 /**
@@ -23,8 +24,15 @@ record Schedule(
     long warmUpUs = profile.warmUpSeconds * MICROS_PER_SECOND;
     long endUs = startUs + warmUpUs + profile.durationSeconds * MICROS_PER_SECOND;
     long stormStartUs = startUs + warmUpUs + profile.stormStartSeconds * MICROS_PER_SECOND;
-    long stormEndUs =
-        Math.min(endUs, stormStartUs + profile.stormDurationSeconds * MICROS_PER_SECOND);
+    long stormDurationUs = profile.stormDurationSeconds * MICROS_PER_SECOND;
+    long stormPeriodUs =
+        profile.stormPeriodSeconds == 0
+            ? endUs - startUs + stormDurationUs
+            : profile.stormPeriodSeconds * MICROS_PER_SECOND;
+    DoubleFunction<ArrivalProcess> storms =
+        rate ->
+            ArrivalProcess.createIntermittent(
+                rate * trafficShare, stormStartUs, stormDurationUs, stormPeriodUs, endUs);
     int stormConnectionRate = profile.getStormConnectionRate();
     return new Schedule(
         ArrivalProcess.createBursty(
@@ -36,9 +44,8 @@ record Schedule(
             random),
         ArrivalProcess.createUniform(
             (double) profile.probeRate / run.partition().count(), startUs, endUs),
-        ArrivalProcess.createUniform(
-            (profile.stormRate - stormConnectionRate) * trafficShare, stormStartUs, stormEndUs),
-        ArrivalProcess.createUniform(stormConnectionRate * trafficShare, stormStartUs, stormEndUs));
+        storms.apply(profile.stormRate - stormConnectionRate),
+        storms.apply(stormConnectionRate));
   }
 
   void stopAt(long stopUs) {

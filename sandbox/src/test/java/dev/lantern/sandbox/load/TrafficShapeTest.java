@@ -47,6 +47,21 @@ class TrafficShapeTest {
   }
 
   @Test
+  void repeatsTheStormInEachPeriod() {
+    ArrivalProcess arrivals =
+        ArrivalProcess.createIntermittent(700, 1_000_000, 2_000_000, 5_000_000, 12_000_000);
+    int[] countsBySecond = new int[12];
+    while (arrivals.isDue(Long.MAX_VALUE)) {
+      countsBySecond[(int) (arrivals.takeDueTimeUs() / 1_000_000)]++;
+    }
+
+    for (int second = 0; second < countsBySecond.length; second++) {
+      boolean isStorm = second % 5 == 1 || second % 5 == 2;
+      assertThat(countsBySecond[second]).isCloseTo(isStorm ? 700 : 0, within(1));
+    }
+  }
+
+  @Test
   void dividesTheTrafficAndGivesEachSmallMerchantToOnePartition() {
     Merchants merchants =
         new Merchants(
