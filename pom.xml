@@ -105,6 +105,12 @@
         <version>11.14.0</version>
         <classifier>linux64</classifier>
       </dependency>
+      <dependency>
+        <groupId>software.amazon.cryptools</groupId>
+        <artifactId>AmazonCorrettoCryptoProvider</artifactId>
+        <version>2.5.0</version>
+        <classifier>linux-x86_64</classifier>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

@@ -3,6 +3,8 @@ package dev.lantern.common.security;
 import dev.lantern.common.OperationException;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.OpenSslX509KeyManagerFactory;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -10,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,8 +134,16 @@ public final class TlsContexts {
   }
 
   private static SslContextBuilder createServerBuilder(TlsIdentity identity) {
-    return SslContextBuilder.forServer(
-        Pem.readPrivateKey(identity), Pem.readCertificates(identity.certificateFile()));
+    PrivateKey key = Pem.readPrivateKey(identity);
+    X509Certificate[] chain = Pem.readCertificates(identity.certificateFile());
+    try {
+      return key.getAlgorithm().equals("RSA")
+          ? SslContextBuilder.forServer(OpenSslX509KeyManagerFactory.newKeyless(chain))
+              .option(OpenSslContextOption.PRIVATE_KEY_METHOD, new RsaSigner(key, chain[0]))
+          : SslContextBuilder.forServer(key, chain);
+    } catch (GeneralSecurityException | IOException e) {
+      throw new OperationException("Cannot use " + identity.privateKeyFile(), e);
+    }
   }
 
   private static SslContext buildPeerContext(SslContextBuilder builder, Secrets secrets) {

@@ -6,12 +6,15 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,6 +23,10 @@ public final class ConnectionGroup {
   static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionGroup.class);
+
+  /** A sweep of all connections at once would stop the loop for milliseconds. */
+  private static final int SWEEP_SLICE_COUNT = 32;
+
   private static final long CLOSE_GRACE_MILLIS = 1_000;
 
   private static final long REBALANCE_PERIOD_MILLIS = 1_000;
@@ -37,12 +44,17 @@ public final class ConnectionGroup {
   private final HttpLimits limits;
   private final MerchantHandler handler;
   private final BufferLimiter buffers;
-  private final Map<MerchantConnection, ConnectionMeter> connections = new HashMap<>();
+  private final List<Map<MerchantConnection, ConnectionMeter>> slices =
+      Stream.<Map<MerchantConnection, ConnectionMeter>>generate(HashMap::new)
+          .limit(SWEEP_SLICE_COUNT)
+          .toList();
+  private final Set<MerchantConnection> http2Connections = new HashSet<>();
   private final AtomicInteger channelCount = new AtomicInteger();
   private final AdaptiveRecvByteBufAllocator readAllocator =
       new AdaptiveRecvByteBufAllocator(MAX_READ_BYTES / 16, MAX_READ_BYTES / 4, MAX_READ_BYTES);
   private final ReadScheduler readScheduler;
   private final AtomicLong retiredRequestCount = new AtomicLong();
+  private int nextSliceIndex;
   private volatile int maxConnectionCount = Integer.MAX_VALUE;
 
   /** Creates a group that is served by {@code handler}. Callable from any thread. */
@@ -56,8 +68,9 @@ public final class ConnectionGroup {
     this.readScheduler = new ReadScheduler(loop, overloadControl);
 
     readAllocator.maxMessagesPerRead(MAX_READS_PER_ITERATION);
-    loop.scheduleWithFixedDelay(
-        this::enforceTimeouts, SWEEP_PERIOD_NANOS, SWEEP_PERIOD_NANOS, TimeUnit.NANOSECONDS);
+    long slicePeriodNanos = SWEEP_PERIOD_NANOS / SWEEP_SLICE_COUNT;
+    loop.scheduleAtFixedRate(
+        this::sweepNextSlice, slicePeriodNanos, slicePeriodNanos, TimeUnit.NANOSECONDS);
     loop.scheduleWithFixedDelay(
         this::rebalanceConnection,
         REBALANCE_PERIOD_MILLIS,
@@ -80,7 +93,7 @@ public final class ConnectionGroup {
    * open until it has served one more or times out, since its close could cross a request.
    */
   public void retireConnections() {
-    for (MerchantConnection connection : List.copyOf(connections.keySet())) {
+    for (MerchantConnection connection : listConnections()) {
       if (!connection.retire()) {
         startClosing(connection, CLOSE_GRACE_MILLIS);
       }
@@ -90,7 +103,7 @@ public final class ConnectionGroup {
   /** Closes the idle retired connections now, and retires the rest. */
   public void closeRetiredConnections() {
     retireConnections();
-    List.copyOf(connections.keySet()).stream()
+    listConnections().stream()
         .filter(MerchantConnection::retire)
         .forEach(MerchantConnection::closeWhenIdle);
   }
@@ -100,8 +113,7 @@ public final class ConnectionGroup {
    * after a second.
    */
   public void closeConnections() {
-    List.copyOf(connections.keySet())
-        .forEach(connection -> startClosing(connection, CLOSE_GRACE_MILLIS));
+    listConnections().forEach(connection -> startClosing(connection, CLOSE_GRACE_MILLIS));
   }
 
   /** Sets this group's share of the process's connections, on any thread. */
@@ -173,13 +185,28 @@ public final class ConnectionGroup {
               .createConnection();
       channel.pipeline().addLast(codec);
       connection = codec;
+      http2Connections.add(codec);
     } else {
       connection = Http1MerchantConnection.install(this, channel, meter.getBudget());
     }
     channel.pipeline().addLast(new ErrorHandler());
     meter.attachCodec(connection::getRetainedBytes);
-    connections.put(connection, meter);
-    channel.closeFuture().addListener(unused -> connections.remove(connection));
+    getSlice(connection).put(connection, meter);
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          getSlice(connection).remove(connection);
+          http2Connections.remove(connection);
+        });
+  }
+
+  private Map<MerchantConnection, ConnectionMeter> getSlice(MerchantConnection connection) {
+    // The low bits select a bucket within the slice.
+    return slices.get((connection.hashCode() >>> 24) % SWEEP_SLICE_COUNT);
+  }
+
+  private List<MerchantConnection> listConnections() {
+    return slices.stream().flatMap(slice -> slice.keySet().stream()).toList();
   }
 
   /**
@@ -187,7 +214,7 @@ public final class ConnectionGroup {
    * spare capacity, such as one that has restarted; HTTP/2 connections would otherwise never move.
    */
   private void rebalanceConnection() {
-    for (MerchantConnection connection : connections.keySet()) {
+    for (MerchantConnection connection : http2Connections) {
       if (connection.isThrottled() && startClosing(connection, REBALANCE_GRACE_MILLIS)) {
         return;
       }
@@ -201,7 +228,7 @@ public final class ConnectionGroup {
     }
     loop.schedule(
         () -> {
-          if (connections.containsKey(connection)) {
+          if (getSlice(connection).containsKey(connection)) {
             connection.closeWhenIdle();
           }
         },
@@ -210,12 +237,14 @@ public final class ConnectionGroup {
     return true;
   }
 
-  private void enforceTimeouts() {
+  private void sweepNextSlice() {
+    Map<MerchantConnection, ConnectionMeter> slice = slices.get(nextSliceIndex);
+    nextSliceIndex = (nextSliceIndex + 1) % SWEEP_SLICE_COUNT;
     long nowNanos = System.nanoTime();
-    connections.values().forEach(ConnectionMeter::updateCharge);
+    slice.values().forEach(ConnectionMeter::updateCharge);
     buffers.enforceLimit();
     long idleTimeoutNanos = computeIdleTimeoutNanos();
-    for (MerchantConnection connection : List.copyOf(connections.keySet())) {
+    for (MerchantConnection connection : List.copyOf(slice.keySet())) {
       connection.enforceTimeouts(nowNanos, idleTimeoutNanos);
     }
   }

@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.AttributeKey;
 import io.netty.util.ReferenceCountUtil;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,9 +19,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the TLS handshakes of one {@link ConnectionGroup} on a loop of their own, and then moves
- * each connection to the group's loop. A handshake costs as much CPU as ten payments, and a
- * takeover brings thousands a second, which must not delay the requests on established connections.
+ * Runs TLS handshakes on a loop of their own, and then moves each connection to the loop of its
+ * {@link ConnectionGroup}. A handshake costs as much CPU as ten payments, and a takeover brings
+ * thousands a second, which must not delay the requests on established connections.
  */
 final class Handshaker {
   /** Faster than a core can finish them, so that only the queue's burst limits an iteration. */
@@ -29,27 +30,24 @@ final class Handshaker {
   /** An SDK's request waits on the connection that it opened, and fails if that is closed. */
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final AttributeKey<ConnectionGroup> GROUP = AttributeKey.valueOf("group");
+
   private final EventLoop loop;
   private final MerchantTls tls;
-  private final ConnectionGroup group;
   private final BufferLimiter buffers;
   private final HandshakeQueue queue;
 
-  Handshaker(EventLoop loop, MerchantTls tls, ConnectionGroup group) {
+  Handshaker(EventLoop loop, MerchantTls tls, long maxBufferedBytes) {
     this.loop = loop;
     this.tls = tls;
-    this.group = group;
-    this.buffers = new BufferLimiter(group.getLimits().maxBufferedBytesPerLoop());
+    this.buffers = new BufferLimiter(maxBufferedBytes);
     this.queue = new HandshakeQueue(loop, START_INTERVAL, QUEUE_TIMEOUT, this::startHandshake);
   }
 
-  ConnectionGroup getGroup() {
-    return group;
-  }
-
   /** Takes ownership of an accepted, unregistered {@code channel}, on any thread. */
-  void adoptChannel(Channel channel) {
+  void adoptChannel(Channel channel, ConnectionGroup group) {
     group.prepareChannel(channel);
+    channel.attr(GROUP).set(group);
     loop.register(channel)
         .addListener(registration -> {
           if (registration.isSuccess()) {
@@ -61,7 +59,7 @@ final class Handshaker {
   private void startHandshake(Channel channel) {
     ConnectionMeter meter = new ConnectionMeter(channel);
     meter.attachLimiter(buffers);
-    channel.pipeline().addLast(meter, new Handover(meter));
+    channel.pipeline().addLast(meter, new Handover(meter, channel.attr(GROUP).get()));
     channel.config().setAutoRead(true);
   }
 
@@ -71,12 +69,14 @@ final class Handshaker {
    */
   private final class Handover extends ChannelInboundHandlerAdapter {
     private final ConnectionMeter meter;
+    private final ConnectionGroup group;
     private final List<Object> earlyInput = new ArrayList<>();
     private @Nullable SslHandler sslHandler;
     private @Nullable ScheduledFuture<?> timeout;
 
-    private Handover(ConnectionMeter meter) {
+    private Handover(ConnectionMeter meter, ConnectionGroup group) {
       this.meter = meter;
+      this.group = group;
     }
 
     @Override

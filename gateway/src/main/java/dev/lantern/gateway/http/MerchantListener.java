@@ -12,9 +12,11 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,10 @@ public final class MerchantListener implements AutoCloseable {
   private static final int ACCEPT_BACKLOG = 16_384;
   private static final long ACCEPT_RETRY_MILLIS = 1_000;
 
+  /** A worker loop serves more requests than this many threads can open connections for. */
+  private static final int MAX_HANDSHAKE_THREADS_PER_GROUP = 4;
+
+  private final List<ConnectionGroup> groups;
   private final List<Handshaker> handshakers;
   private final EventLoopGroup handshakeLoops;
   private final EventLoopGroup acceptorLoop =
@@ -37,13 +43,22 @@ public final class MerchantListener implements AutoCloseable {
   /** Starts to listen on {@code address}. */
   public MerchantListener(
       InetSocketAddress address, MerchantTls tls, List<ConnectionGroup> groups) {
+    this.groups = groups;
+    // The cores that the worker loops leave.
+    int threadCount =
+        Math.clamp(
+            Runtime.getRuntime().availableProcessors() - (long) groups.size(),
+            groups.size(),
+            MAX_HANDSHAKE_THREADS_PER_GROUP * groups.size());
+    long bytesPerThread =
+        groups.getFirst().getLimits().maxBufferedBytesPerLoop() * groups.size() / threadCount;
     handshakeLoops =
         new MultiThreadIoEventLoopGroup(
-            groups.size(),
-            new DefaultThreadFactory("handshake", true),
-            EpollIoHandler.newFactory());
+            threadCount, new DefaultThreadFactory("handshake", true), EpollIoHandler.newFactory());
     handshakers =
-        groups.stream().map(group -> new Handshaker(handshakeLoops.next(), tls, group)).toList();
+        Stream.generate(() -> new Handshaker(handshakeLoops.next(), tls, bytesPerThread))
+            .limit(threadCount)
+            .toList();
     groups.forEach(group ->
         group.setMaxConnectionCount(
             Math.ceilDiv(group.getLimits().maxConnectionCount(), groups.size())));
@@ -85,25 +100,30 @@ public final class MerchantListener implements AutoCloseable {
   }
 
   private final class Acceptor extends ChannelInboundHandlerAdapter {
-    private int nextGroupIndex;
+    private final AddressLimiter addresses = new AddressLimiter();
+    private int acceptedCount;
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       Channel channel = (Channel) accepted;
-      Handshaker selected = handshakers.get(nextGroupIndex);
-      nextGroupIndex = (nextGroupIndex + 1) % handshakers.size();
-      int totalCount = 0;
-      for (Handshaker handshaker : handshakers) {
-        int count = handshaker.getGroup().getConnectionCount();
-        totalCount += count;
-        if (count < selected.getGroup().getConnectionCount()) {
-          selected = handshaker;
+      acceptedCount++;
+      ConnectionGroup selected = groups.get(Math.floorMod(acceptedCount, groups.size()));
+      int freeCount = selected.getLimits().maxConnectionCount();
+      for (ConnectionGroup group : groups) {
+        int count = group.getConnectionCount();
+        freeCount -= count;
+        if (count < selected.getConnectionCount()) {
+          selected = group;
         }
       }
-      if (totalCount >= selected.getGroup().getLimits().maxConnectionCount()) {
-        channel.unsafe().closeForcibly();
+      InetAddress address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+      if (addresses.tryAddConnection(address, freeCount)) {
+        channel.closeFuture().addListener(_ -> addresses.removeConnection(address));
+        handshakers
+            .get(Math.floorMod(acceptedCount, handshakers.size()))
+            .adoptChannel(channel, selected);
       } else {
-        selected.adoptChannel(channel);
+        channel.unsafe().closeForcibly();
       }
     }
 
