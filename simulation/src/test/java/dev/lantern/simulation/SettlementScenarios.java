@@ -131,7 +131,7 @@ final class SettlementScenarios {
     int shard = References.getShard(exception.getTransaction().getReference());
     return fixture
         .callShard(
-            shard <= fixture.cluster.getTopology().getPaymentShardCount() ? shard : 1,
+            shard >= 1 && shard <= fixture.cluster.getTopology().getPaymentShardCount() ? shard : 1,
             command.setKey(exception.getKey()).build(),
             ExceptionResolution.getDefaultInstance())
         .getRefusal();

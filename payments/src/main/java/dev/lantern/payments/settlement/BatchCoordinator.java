@@ -51,16 +51,28 @@ final class BatchCoordinator {
   private void inspectOldestBatch() {
     shards.readStatuses(earlier ->
         BatchInquiry.inquireBatch(
-            session,
-            earlier.getBatchId(),
-            inquiry ->
-                shards.readStatuses(progress -> {
-                  if (progress.getBatchId() == earlier.getBatchId()) {
-                    runNextStep(progress, inquiry);
-                  } else {
-                    inspectOldestBatch();
-                  }
-                })));
+            session, earlier.getBatchId(), inquiry -> inspectSuccessors(earlier, inquiry)));
+  }
+
+  /** A lost history may have skipped the batch, and settled its lines under a later id. */
+  private void inspectSuccessors(BatchProgress earlier, BatchInquiry inquiry) {
+    boolean mayBeSkipped = earlier.hasGap() && !inquiry.isClosed() && !schedule.isHostCapture();
+    BatchInquiry.findClosedSuccessor(
+        session,
+        earlier.getBatchId(),
+        mayBeSkipped ? BatchRefusals.MAX_SKIPPED_COUNT : 0,
+        hasClosedSuccessor ->
+            shards.readStatuses(progress -> {
+              if (progress.getBatchId() != earlier.getBatchId()
+                  || progress.hasGap() != earlier.hasGap()) {
+                inspectOldestBatch();
+              } else if ((hasClosedSuccessor || progress.isSkipped())
+                  && !progress.isSkippedEverywhere()) {
+                shards.markSkipped(progress.getBatchId(), this::inspectOldestBatch);
+              } else {
+                runNextStep(progress, inquiry);
+              }
+            }));
   }
 
   private void runNextStep(BatchProgress progress, BatchInquiry inquiry) {
@@ -68,7 +80,8 @@ final class BatchCoordinator {
       refunds.startPolling();
     }
     BatchState state = progress.getState();
-    boolean isClosed = inquiry.isClosed() || progress.findSettledShard().isPresent();
+    boolean isKnownClosed = progress.findSettledShard().isPresent() || progress.isSkipped();
+    boolean isClosed = inquiry.isClosed() || isKnownClosed;
     if (!isClosed && progress.hasGap()) {
       gapSearch.startSearch();
     }
@@ -91,14 +104,33 @@ final class BatchCoordinator {
         state.getStage());
     if (isClosedByLostHistory) {
       shards.markRecovered(state.getBatchId(), () -> submitBatch(state, true));
-    } else if (isClosed && !progress.isAnyShardAt(BatchStage.DRAINING)) {
-      matchFinalReport(state.getBatchId());
+    } else if (!isClosed || progress.isAnyShardAt(BatchStage.DRAINING)) {
+      submitBatch(state, isKnownClosed);
+    } else if (progress.isSkipped()) {
+      matchSkippedBatch(state.getBatchId());
     } else {
-      submitBatch(state, progress.findSettledShard().isPresent());
+      matchFinalReport(
+          state.getBatchId(), ReportReader.ofSettledBatch(session, state.getBatchId()));
     }
   }
 
-  private void matchFinalReport(long batchId) {
+  /** No close is sent after a batch is skipped, but an earlier one may still be in flight. */
+  private void matchSkippedBatch(long batchId) {
+    session.schedule(
+        TimeUnit.MILLISECONDS.toNanos(2 * session.getProfile().getCallTimeoutMs()),
+        () ->
+            BatchInquiry.inquireBatch(
+                session,
+                batchId,
+                inquiry ->
+                    matchFinalReport(
+                        batchId,
+                        inquiry.isClosed()
+                            ? ReportReader.ofSettledBatch(session, batchId)
+                            : ReportReader.ofSkippedBatch())));
+  }
+
+  private void matchFinalReport(long batchId, ReportReader report) {
     matchingBatchId = batchId;
     if (schedule.isHostCapture() && schedule.hasList()) {
       scheduleSweep(batchId);
@@ -108,7 +140,7 @@ final class BatchCoordinator {
           matchingBatchId = 0;
           inspectOldestBatch();
         };
-    new FinalMatch(session, clock, refunds, batchId, onEnd).start();
+    new FinalMatch(session, clock, refunds, batchId, report, onEnd).start();
   }
 
   /** A final report that is a day late delays the next drain, but not the voids of its strays. */

@@ -29,6 +29,25 @@ record BatchInquiry(boolean isClosed, List<BatchTotal> totals, long acquirerTime
                     result.getAcquirerTimeMs())));
   }
 
+  /** Reports whether the acquirer has closed any of the {@code count} ids after {@code batchId}. */
+  static void findClosedSuccessor(
+      AcquirerSession session, long batchId, int count, Consumer<Boolean> onAnswer) {
+    if (count == 0) {
+      onAnswer.accept(false);
+      return;
+    }
+    inquireBatch(
+        session,
+        batchId + 1,
+        inquiry -> {
+          if (inquiry.isClosed()) {
+            onAnswer.accept(true);
+          } else {
+            findClosedSuccessor(session, batchId + 1, count - 1, onAnswer);
+          }
+        });
+  }
+
   /** Runs {@code onAnswer} when the acquirer serves calls. */
   static void awaitAcquirer(AcquirerSession session, Runnable onAnswer) {
     inquireBatch(session, 1, inquiry -> onAnswer.run());

@@ -62,6 +62,20 @@ public record BatchProgress(List<BatchStatus> statuses) {
     return streamUnsettled().anyMatch(status -> status.getState().getIsRecovered());
   }
 
+  /** Returns whether any shard, even one that is ahead, has skipped the oldest batch. */
+  boolean isSkipped() {
+    long batchId = getBatchId();
+    return streamStates()
+        .anyMatch(state ->
+            state.getBatchId() == batchId
+                ? state.getIsSkipped()
+                : state.getBatchId() - state.getSkippedCount() <= batchId);
+  }
+
+  boolean isSkippedEverywhere() {
+    return streamUnsettled().allMatch(status -> status.getState().getIsSkipped());
+  }
+
   boolean isFormatCurrent() {
     return statuses.stream().allMatch(BatchStatus::getIsFormatCurrent);
   }

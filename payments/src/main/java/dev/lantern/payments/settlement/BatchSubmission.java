@@ -1,5 +1,8 @@
 package dev.lantern.payments.settlement;
 
+import com.google.protobuf.TextFormat;
+import java.time.Duration;
+import dev.lantern.payments.resolution.Backoff;
 import dev.lantern.common.config.AcquirerProfile.ReversalKey;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
@@ -30,7 +33,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Upload the batch, when no operation is open (terminal capture).
  *   <li>Reconcile, when the acquirer lists every request that can still arrive.
  *   <li>Wait for open operations and voids, for the time that {@link CloseDeadlines} allows.
- *   <li>Close with totals. A mismatch repeats the upload and the reconciliation.
+ *   <li>Close with totals. A mismatch repeats the upload and the reconciliation, and {@link BatchRefusals} ends the repetitions.
  * </ol>
  */
 final class BatchSubmission {
@@ -38,14 +41,21 @@ final class BatchSubmission {
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long REPEAT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  /** Enough to replace 8 million lines of each shard. */
-  private static final int MAX_EMPTY_PART_COUNT = 16_384;
+  private static final long REFUSED_REPEAT_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final Backoff CLOSE_BACKOFF =
+      new Backoff(Duration.ofMillis(250), Duration.ofSeconds(8));
+
+  /** Enough to replace 8 million lines that a lost history uploaded for each shard. */
+  private static final int MAX_EMPTY_PART_COUNT_AFTER_GAP = 16_384;
+
+  private static final int MAX_EMPTY_PART_COUNT = 16;
 
   private final AcquirerSession session;
   private final ShardRequests shards;
   private final AcquirerClock clock;
   private final CutoffSchedule schedule;
   private final CloseDeadlines deadlines;
+  private final BatchRefusals refusals;
   private final BatchState state;
   private final Runnable onEnd;
   private final CloseBatchCall.Builder closeCall;
@@ -66,6 +76,7 @@ final class BatchSubmission {
     this.clock = clock;
     this.schedule = new CutoffSchedule(session.getProfile());
     this.deadlines = new CloseDeadlines(session, clock, state.getCutoffAtMs());
+    this.refusals = new BatchRefusals(session, clock, state.getBatchId());
     this.state = state;
     this.onEnd = onEnd;
     this.closeCall = CloseBatchCall.newBuilder().setBatchId(state.getBatchId());
@@ -112,7 +123,7 @@ final class BatchSubmission {
       deadlines.measureWait();
       pollProgress(this::runNextStep);
     } else if (deadlines.getChargeVoidCount() > 0) {
-      raiseException(ExceptionKind.VOIDS_OVERDUE, progress, () -> closeBatch(progress));
+      shards.recordBatchException(ExceptionKind.VOIDS_OVERDUE, progress, () -> closeBatch(progress));
     } else {
       closeBatch(progress);
     }
@@ -123,11 +134,19 @@ final class BatchSubmission {
   }
 
   private void uploadBatch(BatchProgress progress) {
+    // The first failure may be transient, and a batch with differences needs the current format.
+    boolean omitsRejectedLines = refusals.getFailureCount() > 0 && progress.isFormatCurrent();
+    PartSender sender = new PartSender(session, state.getBatchId(), omitsRejectedLines);
     BatchUpload.uploadBatch(
         session,
         progress,
+        sender,
         emptyPartCount,
         uploaded -> {
+          if (sender.hasFailed()) {
+            repeatSubmission(progress);
+            return;
+          }
           isUploaded = true;
           closeCall.clearTotals().mergeFrom(uploaded).setPartCount(uploaded.getPartCount());
           readProgress(this::runNextStep);
@@ -219,38 +238,97 @@ final class BatchSubmission {
     }
     session.callAcquirer(
         AcquirerCall.newBuilder().setCloseBatch(closeCall),
-        Set.of(Status.OK, Status.DUPLICATE, Status.TOTALS_MISMATCH),
+        Set.of(Status.OK, Status.DUPLICATE, Status.TOTALS_MISMATCH, Status.REJECTED, Status.UNKNOWN),
         result -> {
           if (result.getStatus() == Status.TOTALS_MISMATCH) {
             handleMismatch(result.getTotalsList(), progress);
           } else if (result.getStatus() == Status.DUPLICATE) {
             acceptEarlierClose(result.getTotalsList());
-          } else {
+          } else if (result.getStatus() == Status.OK) {
             markSubmitted();
+          } else {
+            retryStep(
+                progress,
+                CLOSE_BACKOFF.getDelayNanos(refusals.getFailureCount()),
+                this::closeBatch);
           }
         });
   }
 
   private void handleMismatch(List<BatchTotal> acquirerTotals, BatchProgress progress) {
     LOG.warn(
-        "The acquirer's totals differ: acquirer={} batch={} count={} expectedCount={}",
+        "The acquirer's totals differ: acquirer={} batch={} totals={} expectedTotals={}",
         state.getAcquirer(),
         state.getBatchId(),
-        countTransactions(acquirerTotals),
-        countTransactions(closeCall.getTotalsList()));
+        formatTotals(acquirerTotals),
+        formatTotals(closeCall.getTotalsList()));
     // Voids that completed after the last pass explain one mismatch.
     boolean isRepeated = deadlines.recordMismatch();
-    if (schedule.isHostCapture() && isRepeated && !closeCall.getIgnoreTotals()) {
-      // The host settles the batch by itself. The final match finds every difference.
+    // The final match finds every difference.
+    Runnable forceClose =
+        () ->
+            shards.recordBatchException(
+                ExceptionKind.TOTALS_MISMATCH, progress, () -> readProgress(this::closeBatch));
+    if (schedule.isHostCapture() && closeCall.getIgnoreTotals()) {
+      repeatSubmission(progress);
+    } else if (schedule.isHostCapture() && isRepeated) {
+      // The host settles the batch by itself.
       closeCall.setIgnoreTotals(true);
-      raiseException(ExceptionKind.TOTALS_MISMATCH, progress, () -> closeBatch(progress));
-    } else {
-      emptyPartCount = Math.clamp(4L * emptyPartCount, 1, MAX_EMPTY_PART_COUNT);
-      isUploaded = schedule.isHostCapture();
-      isListClean = !schedule.hasList();
-      hasReconciled = false;
-      deadlines.measureWait();
+      forceClose.run();
+    } else if (schedule.isHostCapture()) {
+      resetSubmission();
       session.schedule(REPEAT_DELAY_NANOS, () -> readProgress(this::runNextStep));
+    } else {
+      refusals.checkTotals(
+          acquirerTotals,
+          closeCall.getTotalsList(),
+          isAcceptable -> {
+            if (isAcceptable && progress.isFormatCurrent()) {
+              closeCall.clearTotals().addAllTotals(acquirerTotals);
+              forceClose.run();
+            } else {
+              int maxCount = progress.hasGap() ? MAX_EMPTY_PART_COUNT_AFTER_GAP : MAX_EMPTY_PART_COUNT;
+              emptyPartCount = Math.clamp(4L * emptyPartCount, 1, maxCount);
+              repeatSubmission(progress);
+            }
+          });
+    }
+  }
+
+  private void resetSubmission() {
+    isUploaded = schedule.isHostCapture();
+    isListClean = !schedule.hasList();
+    hasReconciled = false;
+    deadlines.measureWait();
+  }
+
+  private void repeatSubmission(BatchProgress progress) {
+    resetSubmission();
+    retryStep(
+        progress,
+        refusals.isRefused() ? REFUSED_REPEAT_DELAY_NANOS : REPEAT_DELAY_NANOS,
+        this::runNextStep);
+  }
+
+  private void retryStep(BatchProgress progress, long delayNanos, Consumer<BatchProgress> step) {
+    refusals.recordFailure(
+        progress, () -> awaitRetry(progress, session.getNowNanos() + delayNanos, step));
+  }
+
+  /** A refused batch gives way to the next close. */
+  private void awaitRetry(BatchProgress progress, long retryNanos, Consumer<BatchProgress> step) {
+    long delayNanos = retryNanos - session.getNowNanos();
+    if (delayNanos <= 0) {
+      step.accept(progress);
+    } else if (refusals.mustSkip(progress)) {
+      BatchUpload.withdrawBatch(
+          session,
+          progress,
+          () -> readProgress(_ -> shards.markSkipped(state.getBatchId(), onEnd)));
+    } else {
+      session.schedule(
+          Math.min(delayNanos, REPEAT_DELAY_NANOS),
+          () -> readProgress(current -> awaitRetry(current, retryNanos, step)));
     }
   }
 
@@ -297,20 +375,6 @@ final class BatchSubmission {
     }
   }
 
-  private void raiseException(ExceptionKind kind, BatchProgress progress, Runnable onCommitted) {
-    LOG.error(
-        "The deadline forces a close: acquirer={} batch={} exception={}",
-        state.getAcquirer(),
-        state.getBatchId(),
-        kind);
-    shards.recordException(
-        SettlementException.newBuilder()
-            .setKey(ExceptionKey.newBuilder().setKind(kind).setSubject(state.getBatchId()))
-            .setBatchId(state.getBatchId())
-            .addAllBatchTotals(progress.isFormatCurrent() ? progress.getTotals() : List.of()),
-        onCommitted);
-  }
-
   private void pollProgress(Consumer<BatchProgress> nextStep) {
     session.schedule(POLL_PERIOD_NANOS, () -> readProgress(nextStep));
   }
@@ -320,7 +384,7 @@ final class BatchSubmission {
     shards.readStatuses(progress -> {
       if (progress.getBatchId() != state.getBatchId()
           || progress.isAnyShardAt(BatchStage.OPEN)
-          || (!isClosed && (progress.isHeld() || progress.findSettledShard().isPresent()))) {
+          || (!isClosed && (progress.isHeld() || progress.isSkipped() || progress.findSettledShard().isPresent()))) {
         onEnd.run();
       } else {
         nextStep.accept(progress);
@@ -330,6 +394,10 @@ final class BatchSubmission {
 
   private BatchCommand.Builder createStep() {
     return BatchCommand.newBuilder().setBatchId(state.getBatchId());
+  }
+
+  private static List<String> formatTotals(List<BatchTotal> totals) {
+    return totals.stream().map(TextFormat.printer().emittingSingleLine(true)::printToString).toList();
   }
 
   private static long countTransactions(List<BatchTotal> totals) {

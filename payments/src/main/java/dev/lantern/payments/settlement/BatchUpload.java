@@ -32,20 +32,30 @@ final class BatchUpload {
   private final ShardRequests shards;
   private final BatchProgress batch;
   private final long batchId;
+  private final PartSender sender;
   private final int emptyPartCount;
+  private final boolean isWithdrawal;
   private final CloseBatchCall.Builder closeCall = CloseBatchCall.newBuilder();
   private final RunningTotals totals = new RunningTotals();
 
-  private BatchUpload(AcquirerSession session, BatchProgress batch, int emptyPartCount) {
+  private BatchUpload(
+      AcquirerSession session,
+      BatchProgress batch,
+      PartSender sender,
+      int emptyPartCount,
+      boolean isWithdrawal) {
     this.session = session;
     this.shards = new ShardRequests(session);
     this.batch = batch;
     this.batchId = batch.getBatchId();
+    this.sender = sender;
     this.emptyPartCount = emptyPartCount;
+    this.isWithdrawal = isWithdrawal;
   }
 
   /**
-   * Uploads {@code batch}, which has no open operation, and reports the call that closes it.
+   * Uploads {@code batch}, which has no open operation, and reports the call that closes it. That
+   * call is valid unless {@code sender} has failed.
    *
    * @param emptyPartCount the empty parts that follow each shard's own, to replace the parts that a
    *     lost history uploaded
@@ -53,13 +63,23 @@ final class BatchUpload {
   static void uploadBatch(
       AcquirerSession session,
       BatchProgress batch,
+      PartSender sender,
       int emptyPartCount,
       Consumer<CloseBatchCall> onUploaded) {
-    BatchUpload upload = new BatchUpload(session, batch, emptyPartCount);
-    upload.shards.runScans(
-        upload.shards.getShards(),
-        (shard, onDone) -> upload.new ShardStream(shard).start(onDone),
-        () -> onUploaded.accept(upload.closeCall.addAllTotals(upload.totals.toList()).build()));
+    new BatchUpload(session, batch, sender, emptyPartCount, false).start(onUploaded);
+  }
+
+  /** Empties the parts, if the acquirer takes that, so that a late close settles nothing. */
+  static void withdrawBatch(AcquirerSession session, BatchProgress batch, Runnable onWithdrawn) {
+    PartSender sender = new PartSender(session, batch.getBatchId(), false);
+    new BatchUpload(session, batch, sender, 0, true).start(_ -> onWithdrawn.run());
+  }
+
+  private void start(Consumer<CloseBatchCall> onUploaded) {
+    shards.runScans(
+        shards.getShards(),
+        (shard, onDone) -> new ShardStream(shard).start(onDone),
+        () -> onUploaded.accept(closeCall.addAllTotals(totals.toList()).build()));
   }
 
   private final class ShardStream {
@@ -74,7 +94,7 @@ final class BatchUpload {
     }
 
     private void start(Runnable onDone) {
-      if (batch.getStatus(shard).getState().getDigest().getCount() == 0) {
+      if (sender.hasFailed() || batch.getStatus(shard).getState().getDigest().getCount() == 0) {
         uploadLastParts(emptyPartCount, onDone);
         return;
       }
@@ -86,7 +106,6 @@ final class BatchUpload {
         digest.addTransaction(item);
         if (!page.getSettledTransactionIdsList().contains(item.getTransactionId())) {
           items.add(item);
-          streamTotals.addTransaction(item);
         }
       }
       if (items.size() >= MIN_PART_SIZE) {
@@ -119,7 +138,7 @@ final class BatchUpload {
 
     /** The first of these parts takes the remaining items. */
     private void uploadLastParts(int count, Runnable onDone) {
-      if (count > 0) {
+      if (count > 0 && !sender.hasFailed()) {
         uploadPart(() -> uploadLastParts(count - 1, onDone));
         return;
       }
@@ -129,16 +148,15 @@ final class BatchUpload {
     }
 
     private void uploadPart(Runnable onUploaded) {
-      UploadBatchPartCall.Builder part =
-          UploadBatchPartCall.newBuilder()
-              .setBatchId(batchId)
-              .setPartId((long) partIndex++ * session.getShardCount() + shard)
-              .addAllItems(items);
+      List<AcquirerTransaction> lines = isWithdrawal ? List.of() : List.copyOf(items);
       items.clear();
-      session.callAcquirer(
-          AcquirerCall.newBuilder().setUploadBatchPart(part),
-          Set.of(Status.OK, Status.DUPLICATE),
-          result -> onUploaded.run());
+      sender.sendPart(
+          (long) partIndex++ * session.getShardCount() + shard,
+          lines,
+          sentLines -> {
+            sentLines.forEach(streamTotals::addTransaction);
+            onUploaded.run();
+          });
     }
   }
 }

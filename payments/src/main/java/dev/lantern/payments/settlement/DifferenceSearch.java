@@ -34,13 +34,15 @@ final class DifferenceSearch {
   private final AcquirerSession session;
   private final ShardRequests shards;
   private final long batchId;
+  private final ReportReader report;
 
   /** The transaction ids that are in both the ledger and the report, with different amounts. */
   private final Set<Long> mismatchedIds = new HashSet<>();
 
   private long differenceCount;
 
-  DifferenceSearch(AcquirerSession session, long batchId) {
+  DifferenceSearch(AcquirerSession session, long batchId, ReportReader report) {
+    this.report = report;
     this.session = session;
     this.shards = new ShardRequests(session);
     this.batchId = batchId;
@@ -106,7 +108,7 @@ final class DifferenceSearch {
   }
 
   private void scanReport(Predicate<AcquirerTransaction> isUnexpected, Runnable onEnd) {
-    ReportReader.ofSettledBatch(session, batchId)
+    report
         .readPages(
             (page, onHandled) ->
                 classifyLines(page.stream().filter(isUnexpected).toList(), onHandled),

@@ -31,6 +31,7 @@ final class FinalMatch {
   private final AcquirerClock clock;
   private final StrayRefunds refunds;
   private final long batchId;
+  private final ReportReader report;
   private final Runnable onEnd;
   private final RunningTotals reportedTotals = new RunningTotals();
   private final Map<String, Long> feesByCurrency = new TreeMap<>();
@@ -41,12 +42,14 @@ final class FinalMatch {
       AcquirerClock clock,
       StrayRefunds refunds,
       long batchId,
+      ReportReader report,
       Runnable onEnd) {
     this.session = session;
     this.shards = new ShardRequests(session);
     this.clock = clock;
     this.refunds = refunds;
     this.batchId = batchId;
+    this.report = report;
     this.onEnd = onEnd;
   }
 
@@ -62,7 +65,7 @@ final class FinalMatch {
         return;
       }
       ShardDigests digests = new ShardDigests(progress);
-      ReportReader.ofSettledBatch(session, batchId)
+      report
           .readPages(
               (page, onHandled) -> {
                 page.forEach(digests::addTransaction);
@@ -124,7 +127,7 @@ final class FinalMatch {
     for (int shard : differingShards) {
       differingShardSizes.put(shard, progress.getStatus(shard).getState().getDigest().getCount());
     }
-    new DifferenceSearch(session, batchId)
+    new DifferenceSearch(session, batchId, report)
         .handleDifferences(
             differingShardSizes,
             differenceCount -> refunds.runRound(() -> finishMatch(progress, differenceCount)));

@@ -59,6 +59,9 @@ public final class OperatorRemedies {
     if (kind == ExceptionKind.MISSING_FROM_REPORT) {
       return List.of(Action.RESUBMIT);
     }
+    if (kind == ExceptionKind.BATCH_REFUSED) {
+      return List.of(Action.RESUBMIT, Action.MARK_APPROVED);
+    }
     if (kind == ExceptionKind.VOID_REFUSED || kind == ExceptionKind.CAPTURE_UNRESOLVED) {
       return List.of(Action.MARK_APPROVED, Action.MARK_FAILED);
     }
@@ -99,6 +102,8 @@ public final class OperatorRemedies {
       lastRefusal = NO_REFUSAL;
     } else if (!listActions(exception).contains(command.getAction())) {
       lastRefusal = describeInvalidAction(exception);
+    } else if (command.getKey().getKind() == ExceptionKind.BATCH_REFUSED) {
+      lastRefusal = decideRefusedBatch(exception, command.getAction());
     } else {
       lastRefusal =
           switch (command.getAction()) {
@@ -130,6 +135,22 @@ public final class OperatorRemedies {
             exception.getRemedy(),
             listActions(exception))
         .toLowerCase(Locale.ROOT);
+  }
+
+  /** The batch's coordinator acts on the decision, and its submission closes the exception. */
+  private String decideRefusedBatch(SettlementException exception, Action action) {
+    if (action == Action.MARK_APPROVED) {
+      exceptions.putException(exception.toBuilder().setRemedy(Remedy.MARKED_APPROVED));
+      return NO_REFUSAL;
+    }
+    ShardBatches batches = settlement.openBatches(exception.getKey().getAcquirer());
+    if (!BatchRefusals.canSkip(batches.captureState())) {
+      return "the acquirer has also refused the %d previous batches: have it accept this one"
+          .formatted(BatchRefusals.MAX_SKIPPED_COUNT);
+    }
+    batches.requestClose(exception.getBatchId() + 1);
+    exceptions.putException(exception.toBuilder().setRemedy(Remedy.RESUBMITTED));
+    return NO_REFUSAL;
   }
 
   /** Ends a void, a refund or a capture as if the acquirer had answered. */

@@ -20,12 +20,21 @@ final class ReportReader {
   /** Decoding and checking a page holds loops that also serve payments. */
   private static final int PAGE_SIZE = 2_000;
 
-  private final AcquirerSession session;
-  private final LongFunction<AcquirerCall.Builder> callFactory;
+  /** Takes a cursor and the receiver of its page. */
+  private final BiConsumer<Long, Consumer<AcquirerResult>> pageFetcher;
+
+  private ReportReader(BiConsumer<Long, Consumer<AcquirerResult>> pageFetcher) {
+    this.pageFetcher = pageFetcher;
+  }
 
   private ReportReader(AcquirerSession session, LongFunction<AcquirerCall.Builder> callFactory) {
-    this.session = session;
-    this.callFactory = callFactory;
+    this((cursor, onPage) ->
+        session.callAcquirer(callFactory.apply(cursor), Set.of(AcquirerResult.Status.OK), onPage));
+  }
+
+  /** Returns a reader without lines, for a batch id that the acquirer never closed. */
+  static ReportReader ofSkippedBatch() {
+    return new ReportReader((_, onPage) -> onPage.accept(AcquirerResult.getDefaultInstance()));
   }
 
   /** Returns a reader of the approvals that no closed batch holds. */
@@ -71,6 +80,6 @@ final class ReportReader {
   }
 
   private void fetchPage(long cursor, Consumer<AcquirerResult> onPage) {
-    session.callAcquirer(callFactory.apply(cursor), Set.of(AcquirerResult.Status.OK), onPage);
+    pageFetcher.accept(cursor, onPage);
   }
 }

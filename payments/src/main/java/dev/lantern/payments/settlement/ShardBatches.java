@@ -157,9 +157,13 @@ final class ShardBatches {
         .toList();
   }
 
+  void requestClose(long batchId) {
+    state.setRequestedBatchId(Math.max(state.getRequestedBatchId(), batchId));
+  }
+
   void applyCommand(BatchCommand command, Consumer<Operation> voider) {
     if (command.hasRequestClose()) {
-      state.setRequestedBatchId(Math.max(state.getRequestedBatchId(), command.getBatchId()));
+      requestClose(command.getBatchId());
       return;
     }
     if (command.hasSearchedGap()) {
@@ -172,6 +176,8 @@ final class ShardBatches {
     BatchStage stage = state.getStage();
     if (command.hasMarkRecovered()) {
       state.setIsRecovered(true);
+    } else if (command.hasMarkSkipped()) {
+      state.setIsRecovered(true).setIsSkipped(true);
     } else if (command.hasDrain() && stage == BatchStage.OPEN) {
       startDrain(command.getDrain());
     } else if (command.hasVoidOpenOperations() && stage == BatchStage.DRAINING) {
@@ -263,6 +269,8 @@ final class ShardBatches {
         .setFirstSequence(state.getEndSequence())
         .clearEndSequence()
         .clearIsRecovered()
+        .setSkippedCount(state.getIsSkipped() ? state.getSkippedCount() + 1 : 0)
+        .clearIsSkipped()
         .clearAutomaticRefundCount();
     digest = nextDigest;
     nextDigest = new RunningDigest();

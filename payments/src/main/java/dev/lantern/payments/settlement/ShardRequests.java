@@ -118,6 +118,13 @@ final class ShardRequests {
         BatchCommand.newBuilder().setBatchId(batchId).setMarkRecovered(true), onCommitted);
   }
 
+  void markSkipped(long batchId, Runnable onCommitted) {
+    LOG.warn(
+        "The lines of a refused batch move to the next: acquirer={} batch={}", acquirer, batchId);
+    commitEverywhere(
+        BatchCommand.newBuilder().setBatchId(batchId).setMarkSkipped(true), onCommitted);
+  }
+
   /** Returns an exception about {@code line} in {@code batchId}, which is 0 for an open line. */
   SettlementException createException(ExceptionKind kind, long batchId, AcquirerTransaction line) {
     return SettlementException.newBuilder()
@@ -157,10 +164,21 @@ final class ShardRequests {
         onCommitted);
   }
 
-  void recordException(SettlementException.Builder exception, Runnable onCommitted) {
-    exception.getKeyBuilder().setAcquirer(acquirer);
+  /** Raises an exception of {@code kind} about the oldest batch of {@code progress}. */
+  void recordBatchException(ExceptionKind kind, BatchProgress progress, Runnable onCommitted) {
+    long batchId = progress.getBatchId();
+    LOG.error(
+        "A batch cannot close normally: acquirer={} batch={} exception={}",
+        acquirer,
+        batchId,
+        kind);
+    SettlementException.Builder exception =
+        SettlementException.newBuilder()
+            .setKey(Transactions.createKey(acquirer, kind, batchId))
+            .setBatchId(batchId)
+            .addAllBatchTotals(progress.isFormatCurrent() ? progress.getTotals() : List.of());
     commitCommand(
-        getShard(exception.getTransaction()),
+        Transactions.HOME_SHARD,
         SettlementCommand.newBuilder().setRecordException(exception),
         onCommitted);
   }

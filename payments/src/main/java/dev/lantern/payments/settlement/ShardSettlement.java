@@ -1,5 +1,6 @@
 package dev.lantern.payments.settlement;
 
+import dev.lantern.payments.settlement.proto.BatchCommand;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
@@ -105,9 +106,7 @@ public final class ShardSettlement implements SettlementState {
         MessageTypes.parseMessage(SettlementCommand.getDefaultInstance(), bytes);
     switch (command.getKindCase()) {
       case RESOLUTION -> applyResolution(command.getResolution());
-      case BATCH ->
-          openBatches(command.getBatch().getAcquirer())
-              .applyCommand(command.getBatch(), this::voidWithoutProof);
+      case BATCH -> applyBatchStep(command.getBatch());
       case VOID_STRAYS -> voidStrays(command.getVoidStrays());
       case RECORD_EXCEPTION -> exceptions.recordException(command.getRecordException());
       case CLOSE_EXCEPTION ->
@@ -362,6 +361,16 @@ public final class ShardSettlement implements SettlementState {
     long batchId = openBatches(operation.getAcquirer()).getBatchId(operation.getReference());
     intentTimes.recordIntent(operation.getAcquirer(), batchId);
     return batchId;
+  }
+
+  private void applyBatchStep(BatchCommand step) {
+    ShardBatches batches = openBatches(step.getAcquirer());
+    batches.applyCommand(step, this::voidWithoutProof);
+    if (step.hasMarkSubmitted() || step.hasSettle()) {
+      exceptions.closeException(
+          BatchRefusals.createKey(step.getAcquirer(), step.getBatchId()),
+          batches.captureState().getIsSkipped() ? Remedy.RESUBMITTED : Remedy.RESOLVED);
+    }
   }
 
   private void applyResolution(ResolutionCommand command) {

@@ -27,14 +27,19 @@ final class ModelBatches {
 
   final Set<Long> omittedIds = new HashSet<>();
 
+  final ModelRefusals refusals = new ModelRefusals();
+
   /** Set when the processor has lost its history, and so cannot know what it uploaded. */
   boolean allowsReplacedParts;
+
+  private boolean hasFailedUpload;
 
   private final Function<ModelTransaction, String> callDescriber;
   private final boolean isHostCapture;
   private final boolean comparesTotals;
   private final List<ModelTransaction> transactions;
   private final Map<Long, Map<Long, List<AcquirerTransaction>>> partsByBatch = new HashMap<>();
+  private final Map<List<Long>, List<AcquirerTransaction>> firstItemsByPart = new HashMap<>();
   private final Map<Long, List<BatchTotal>> totalsByClosedBatch = new HashMap<>();
 
   ModelBatches(
@@ -67,6 +72,19 @@ final class ModelBatches {
     };
   }
 
+  /** Notes a call that a fault kept from this class, or whose result it replaced. */
+  void recordFailedCall(AcquirerCall call) {
+    hasFailedUpload = true;
+    if (call.hasUploadBatchPart()) {
+      recordFirstItems(call.getUploadBatchPart());
+    }
+  }
+
+  private List<AcquirerTransaction> recordFirstItems(UploadBatchPartCall call) {
+    return firstItemsByPart.computeIfAbsent(
+        List.of(call.getBatchId(), call.getPartId()), _ -> call.getItemsList());
+  }
+
   /** Settles what a host holds. The next closed batch reports it. */
   void runCutoff(long nowMs) {
     if (isHostCapture) {
@@ -88,13 +106,17 @@ final class ModelBatches {
     if (totalsByClosedBatch.containsKey(call.getBatchId())) {
       return createResult(Status.DUPLICATE);
     }
-    List<AcquirerTransaction> previousItems =
-        getParts(call.getBatchId()).put(call.getPartId(), call.getItemsList());
-    if (previousItems != null
-        && !allowsReplacedParts
-        && !previousItems.equals(call.getItemsList())) {
+    // The first upload fixes a part's lines. A later one may only leave some out.
+    List<AcquirerTransaction> firstItems = recordFirstItems(call);
+    if (!allowsReplacedParts
+        && !(hasFailedUpload ? firstItems.containsAll(call.getItemsList()) : firstItems.equals(call.getItemsList()))) {
       throw new InvariantViolation("a batch has one content", "batch=" + call.getBatchId());
     }
+    if (refusals.rejectsPart(call)) {
+      hasFailedUpload = true;
+      return createResult(Status.REJECTED);
+    }
+    getParts(call.getBatchId()).put(call.getPartId(), call.getItemsList());
     return createResult(Status.OK);
   }
 
@@ -103,11 +125,15 @@ final class ModelBatches {
     if (totalsByClosedBatch.containsKey(batchId)) {
       return describeBatch(batchId, Status.DUPLICATE);
     }
-    List<ModelTransaction> items = findBatchItems(batchId);
-    List<BatchTotal> totals = computeTotals(items);
-    boolean isComplete = isHostCapture || getParts(batchId).size() == call.getPartCount();
+    List<ModelTransaction> items =
+        findBatchItems(batchId).stream().filter(item -> !refusals.ignoresLine(item.id)).toList();
+    List<BatchTotal> totals = refusals.adjustTotals(batchId, computeTotals(items));
+    boolean isComplete =
+        (isHostCapture || getParts(batchId).size() == call.getPartCount())
+            && !refusals.refusesBatch(batchId);
     boolean hasEqualTotals = Set.copyOf(totals).equals(Set.copyOf(call.getTotalsList()));
     if (!isComplete || (comparesTotals && !call.getIgnoreTotals() && !hasEqualTotals)) {
+      hasFailedUpload |= !isHostCapture;
       return createResult(Status.TOTALS_MISMATCH).addAllTotals(totals);
     }
     items = items.stream().filter(item -> !omittedIds.contains(item.id)).toList();

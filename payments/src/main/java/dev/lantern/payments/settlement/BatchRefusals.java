@@ -1,0 +1,121 @@
+package dev.lantern.payments.settlement;
+
+import dev.lantern.payments.acquirer.proto.BatchTotal;
+import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.proto.BatchState;
+import dev.lantern.payments.settlement.proto.ExceptionKey;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.ExceptionPage;
+import dev.lantern.payments.settlement.proto.Remedy;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Decides what one close does about an acquirer that does not accept the batch (S6). The close is
+ * repeated, with an exception, until the next one is due. The batch's id is then skipped.
+ */
+final class BatchRefusals {
+  /** After a restore, this many ids beyond an unclosed batch are searched for a closed one. */
+  static final int MAX_SKIPPED_COUNT = 3;
+
+  private static final int MIN_FAILURE_COUNT = 5;
+  private static final long MIN_FAILURE_TIME_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private final AcquirerSession session;
+  private final AcquirerClock clock;
+  private final CutoffSchedule schedule;
+  private final ExceptionKey key;
+  private int failureCount;
+  private long firstFailureNanos;
+  private boolean isRefused;
+  private List<BatchTotal> lastAcquirerTotals = List.of();
+
+  BatchRefusals(AcquirerSession session, AcquirerClock clock, long batchId) {
+    this.session = session;
+    this.clock = clock;
+    this.schedule = new CutoffSchedule(session.getProfile());
+    this.key = createKey(session.getProfile().name(), batchId);
+  }
+
+  static ExceptionKey createKey(String acquirer, long batchId) {
+    return Transactions.createKey(acquirer, ExceptionKind.BATCH_REFUSED, batchId);
+  }
+
+  static boolean canSkip(BatchState state) {
+    return state.getSkippedCount() < MAX_SKIPPED_COUNT;
+  }
+
+  int getFailureCount() {
+    return failureCount;
+  }
+
+  boolean isRefused() {
+    return isRefused;
+  }
+
+  /** Counts a failed upload or close, and raises the exception once they have lasted. */
+  void recordFailure(BatchProgress progress, Runnable onRecorded) {
+    if (failureCount++ == 0) {
+      firstFailureNanos = session.getNowNanos();
+    }
+    if (isRefused
+        || failureCount < MIN_FAILURE_COUNT
+        || session.getNowNanos() - firstFailureNanos < MIN_FAILURE_TIME_NANOS
+        || !progress.isFormatCurrent()) {
+      onRecorded.run();
+      return;
+    }
+    isRefused = true;
+    new ShardRequests(session).recordBatchException(key.getKind(), progress, onRecorded);
+  }
+
+  /** A host settles by its own cutoff whatever it holds, so no line of its batch can move. */
+  boolean mustSkip(BatchProgress progress) {
+    BatchState state = progress.getStatus(Transactions.HOME_SHARD).getState();
+    return isRefused
+        && !schedule.isHostCapture()
+        && canSkip(state)
+        && (state.getRequestedBatchId() > state.getBatchId()
+            || schedule.isCloseDue(state.getDrainedAtMs(), clock.getNowMs()));
+  }
+
+  /**
+   * Reports whether to close with a terminal-capture acquirer's own totals. It has left lines out
+   * if they are twice the same and nowhere above the upload's. Higher ones need an operator. The
+   * close still names the number of parts, so it settles nothing that this upload lacks.
+   */
+  void checkTotals(
+      List<BatchTotal> acquirerTotals, List<BatchTotal> uploadedTotals, Consumer<Boolean> onAnswer) {
+    boolean isRepeated = failureCount > 0 && acquirerTotals.equals(lastAcquirerTotals);
+    lastAcquirerTotals = acquirerTotals;
+    boolean isCovered = covers(uploadedTotals, acquirerTotals);
+    if (isCovered || !isRefused) {
+      onAnswer.accept(isCovered && isRepeated && !covers(acquirerTotals, uploadedTotals));
+      return;
+    }
+    session.callShard(
+        Transactions.HOME_SHARD,
+        key,
+        ExceptionPage.getDefaultInstance(),
+        page ->
+            onAnswer.accept(
+                page.getExceptionsList().stream()
+                    .anyMatch(exception -> exception.getRemedy() == Remedy.MARKED_APPROVED)));
+  }
+
+  private static boolean covers(List<BatchTotal> limits, List<BatchTotal> totals) {
+    return totals.stream()
+        .allMatch(total -> {
+          BatchTotal limit =
+              limits.stream()
+                  .filter(other -> other.getCurrency().equals(total.getCurrency()))
+                  .findFirst()
+                  .orElse(BatchTotal.getDefaultInstance());
+          return total.getChargeCount() <= limit.getChargeCount()
+              && total.getChargeAmount() <= limit.getChargeAmount()
+              && total.getRefundCount() <= limit.getRefundCount()
+              && total.getRefundAmount() <= limit.getRefundAmount();
+        });
+  }
+}

@@ -1,0 +1,64 @@
+package dev.lantern.simulation.acquirer;
+
+import dev.lantern.payments.acquirer.proto.BatchTotal;
+import dev.lantern.payments.acquirer.proto.UploadBatchPartCall;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** What a terminal-capture {@link ModelAcquirer} never accepts in a batch. */
+public final class ModelRefusals {
+  private final Set<Long> refusedBatchIds = new HashSet<>();
+  private final Set<Long> miscountedBatchIds = new HashSet<>();
+  private final Set<Long> rejectedIds = new HashSet<>();
+  private final Set<Long> ignoredIds = new HashSet<>();
+
+  /** Answers every close of {@code batchId} with a mismatch, even one with equal totals. */
+  public void refuseBatch(long batchId) {
+    refusedBatchIds.add(batchId);
+  }
+
+  /** Makes the acquirer's totals of {@code batchId} higher than those of its lines. */
+  public void miscountBatch(long batchId) {
+    miscountedBatchIds.add(batchId);
+  }
+
+  /** Rejects every part that lists {@code transactionId}. */
+  public void rejectLine(long transactionId) {
+    rejectedIds.add(transactionId);
+  }
+
+  /** Accepts the line of {@code transactionId}, but neither counts nor settles it. */
+  public void ignoreLine(long transactionId) {
+    ignoredIds.add(transactionId);
+  }
+
+  public void clear() {
+    List.of(refusedBatchIds, miscountedBatchIds, rejectedIds, ignoredIds).forEach(Set::clear);
+  }
+
+  /** Returns whether no batch can settle {@code transactionId}. */
+  public boolean refusesLine(long transactionId) {
+    return rejectedIds.contains(transactionId) || ignoresLine(transactionId);
+  }
+
+  boolean refusesBatch(long batchId) {
+    return refusedBatchIds.contains(batchId);
+  }
+
+  boolean rejectsPart(UploadBatchPartCall part) {
+    return part.getItemsList().stream()
+        .anyMatch(line -> rejectedIds.contains(line.getTransactionId()));
+  }
+
+  boolean ignoresLine(long transactionId) {
+    return ignoredIds.contains(transactionId);
+  }
+
+  List<BatchTotal> adjustTotals(long batchId, List<BatchTotal> totals) {
+    long error = miscountedBatchIds.contains(batchId) ? 1 : 0;
+    return totals.stream()
+        .map(total -> total.toBuilder().setChargeAmount(total.getChargeAmount() + error).build())
+        .toList();
+  }
+}

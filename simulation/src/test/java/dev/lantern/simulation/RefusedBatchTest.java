@@ -1,0 +1,208 @@
+package dev.lantern.simulation;
+
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CLOSE_BATCH;
+import static dev.lantern.simulation.LostHistoryTest.assertBalanceIsSettled;
+import static dev.lantern.simulation.LostHistoryTest.rejectCalls;
+import static dev.lantern.simulation.LostHistoryTest.releaseHold;
+import static dev.lantern.simulation.LostHistoryTest.searchGap;
+import static dev.lantern.simulation.SettlementScenarios.closeUnrecordedBatch;
+import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
+import static dev.lantern.simulation.SettlementScenarios.findUnsettled;
+import static dev.lantern.simulation.SettlementScenarios.readBalance;
+import static dev.lantern.simulation.SettlementScenarios.resolveException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.ResolveException.Action;
+import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.simulation.acquirer.ModelTransaction;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A terminal-capture acquirer never accepts a batch, or one of its lines. */
+class RefusedBatchTest {
+  @ParameterizedTest
+  @EnumSource(names = {"A", "B"})
+  void movesARefusedBatchIntoTheNextScheduledClose(AcquirerContract contract) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1, Duration.ofMinutes(9));
+    fixture.acquirer.getRefusals().refuseBatch(1);
+    sendPayments(fixture);
+    awaitRefusal(fixture);
+    sendPayments(fixture);
+    assertThat(readBalance(fixture).getAvailable()).isZero();
+
+    fixture.runUntilMs(fixture.cutoffMs);
+
+    assertThat(fixture.readProgress().getBatchId()).isEqualTo(3);
+    assertEverythingSettled(fixture);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"UPLOAD_BATCH_PART", "CLOSE_BATCH"})
+  void movesARejectedBatchOnTheOperatorsCommand(AcquirerCall.KindCase kind) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    Runnable acceptCalls = rejectCalls(fixture, kind);
+    sendPayments(fixture);
+
+    assertThat(resolveException(fixture, awaitRefusal(fixture), Action.RESUBMIT)).isEmpty();
+    awaitBatch(fixture, 2);
+    assertThat(readBalance(fixture).getAvailable()).isZero();
+    acceptCalls.run();
+
+    awaitBatch(fixture, 3);
+    assertEverythingSettled(fixture);
+  }
+
+  @Test
+  void settlesNothingIfTheAcquirerClosesASkippedBatchLater() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.acquirer.getRefusals().refuseBatch(1);
+    sendPayments(fixture);
+    assertThat(resolveException(fixture, awaitRefusal(fixture), Action.RESUBMIT)).isEmpty();
+    awaitBatch(fixture, 3);
+    fixture.acquirer.getRefusals().clear();
+    AcquirerCall lastClose =
+        fixture.getSentCalls(CLOSE_BATCH).stream()
+            .map(SettlementFixture.SentCall::call)
+            .filter(call -> call.getCloseBatch().getBatchId() == 1)
+            .toList()
+            .getLast();
+
+    var result = SettlementScenarios.sendUnrecordedCall(fixture, lastClose.toBuilder());
+
+    assertThat(result.getTotalsList()).isEmpty();
+    assertEverythingSettled(fixture);
+  }
+
+  @Test
+  void closesTheExceptionWhenTheAcquirerAcceptsTheBatch() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.acquirer.getRefusals().refuseBatch(1);
+    sendPayments(fixture);
+    awaitRefusal(fixture);
+
+    fixture.acquirer.getRefusals().clear();
+
+    awaitBatch(fixture, 2);
+    assertEverythingSettled(fixture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void settlesEveryLineButTheOneThatIsRefused(boolean isRejected) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    sendPayments(fixture);
+    ModelTransaction refused = findUnsettled(fixture).get(3);
+    if (isRejected) {
+      fixture.acquirer.getRefusals().rejectLine(refused.getId());
+    } else {
+      fixture.acquirer.getRefusals().ignoreLine(refused.getId());
+    }
+
+    fixture.closeBatch();
+
+    assertThat(findUnsettled(fixture)).containsExactly(refused);
+    SettlementException missing =
+        findException(fixture, ExceptionKind.MISSING_FROM_REPORT).orElseThrow();
+    fixture.acquirer.getRefusals().clear();
+    assertThat(resolveException(fixture, missing, Action.RESUBMIT)).isEmpty();
+    fixture.closeBatch();
+    fixture.checkSettlement();
+    assertBalanceIsSettled(fixture);
+  }
+
+  @Test
+  void closesWithHigherTotalsOnlyOnTheOperatorsCommand() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.acquirer.getRefusals().miscountBatch(1);
+    sendPayments(fixture);
+    SettlementException refusal = awaitRefusal(fixture);
+    fixture.runFor(Duration.ofMinutes(3));
+    assertThat(fixture.acquirer.getTransactions()).noneMatch(ModelTransaction::isSettled);
+
+    assertThat(resolveException(fixture, refusal, Action.MARK_APPROVED)).isEmpty();
+
+    awaitBatch(fixture, 2);
+    fixture.checkSettlement();
+    assertThat(findOpenExceptions(fixture))
+        .extracting(exception -> exception.getKey().getKind())
+        .containsExactly(ExceptionKind.TOTALS_MISMATCH);
+  }
+
+  @Test
+  void skipsNoMoreBatchesThanARestoreSearches() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    List.of(1L, 2L, 3L, 4L).forEach(fixture.acquirer.getRefusals()::refuseBatch);
+    sendPayments(fixture);
+    for (int batchId = 1; batchId <= 3; batchId++) {
+      assertThat(resolveException(fixture, awaitRefusal(fixture), Action.RESUBMIT)).isEmpty();
+      awaitBatch(fixture, batchId + 1);
+    }
+
+    assertThat(resolveException(fixture, awaitRefusal(fixture), Action.RESUBMIT))
+        .contains("3 previous batches");
+
+    fixture.acquirer.getRefusals().clear();
+    awaitBatch(fixture, 5);
+    assertEverythingSettled(fixture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void submitsNoBatchThatALostHistorySkipped(int closedBatchId) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    sendPayments(fixture);
+    closeUnrecordedBatch(fixture, closedBatchId, true);
+
+    assertThat(searchGap(fixture)).isEmpty();
+    releaseHold(fixture);
+    sendPayments(fixture);
+    fixture.closeBatch();
+
+    assertThat(fixture.getSentCalls(CLOSE_BATCH))
+        .extracting(sent -> sent.call().getCloseBatch().getBatchId())
+        .containsExactly(closedBatchId + 1L);
+    assertEverythingSettled(fixture);
+  }
+
+  private static void sendPayments(SettlementFixture fixture) {
+    fixture.startPayments(20);
+    fixture.runFor(Duration.ofSeconds(3));
+  }
+
+  /** Closes the oldest batch, and returns the exception of its refusal. */
+  private static SettlementException awaitRefusal(SettlementFixture fixture) {
+    fixture.startClose();
+    fixture.waitUntil(
+        "the refusal is reported",
+        () -> findException(fixture, ExceptionKind.BATCH_REFUSED).isPresent(),
+        Duration.ofMinutes(2));
+    return findException(fixture, ExceptionKind.BATCH_REFUSED).orElseThrow();
+  }
+
+  private static void awaitBatch(SettlementFixture fixture, long batchId) {
+    fixture.waitUntil(
+        "batch " + batchId + " is the oldest",
+        () -> fixture.readProgress().getBatchId() == batchId,
+        Duration.ofSeconds(90));
+  }
+
+  private static Optional<SettlementException> findException(
+      SettlementFixture fixture, ExceptionKind kind) {
+    return findOpenExceptions(fixture).stream()
+        .filter(exception -> exception.getKey().getKind() == kind)
+        .findFirst();
+  }
+
+  private static void assertEverythingSettled(SettlementFixture fixture) {
+    fixture.checkSettlement();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    assertBalanceIsSettled(fixture);
+  }
+}
