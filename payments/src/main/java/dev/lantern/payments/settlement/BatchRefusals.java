@@ -86,7 +86,9 @@ final class BatchRefusals {
    * close still names the number of parts, so it settles nothing that this upload lacks.
    */
   void checkTotals(
-      List<BatchTotal> acquirerTotals, List<BatchTotal> uploadedTotals, Consumer<Boolean> onAnswer) {
+      List<BatchTotal> acquirerTotals,
+      List<BatchTotal> uploadedTotals,
+      Consumer<Boolean> onAnswer) {
     boolean isRepeated = failureCount > 0 && acquirerTotals.equals(lastAcquirerTotals);
     lastAcquirerTotals = acquirerTotals;
     boolean isCovered = covers(uploadedTotals, acquirerTotals);

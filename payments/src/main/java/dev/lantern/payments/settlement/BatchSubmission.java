@@ -1,21 +1,19 @@
 package dev.lantern.payments.settlement;
 
 import com.google.protobuf.TextFormat;
-import java.time.Duration;
-import dev.lantern.payments.resolution.Backoff;
 import dev.lantern.common.config.AcquirerProfile.ReversalKey;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.acquirer.proto.CloseBatchCall;
 import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.resolution.Backoff;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
-import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
-import dev.lantern.payments.settlement.proto.SettlementException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +31,8 @@ import org.slf4j.LoggerFactory;
  *   <li>Upload the batch, when no operation is open (terminal capture).
  *   <li>Reconcile, when the acquirer lists every request that can still arrive.
  *   <li>Wait for open operations and voids, for the time that {@link CloseDeadlines} allows.
- *   <li>Close with totals. A mismatch repeats the upload and the reconciliation, and {@link BatchRefusals} ends the repetitions.
+ *   <li>Close with totals. A mismatch repeats the upload and the reconciliation, and {@link
+ *       BatchRefusals} ends the repetitions.
  * </ol>
  */
 final class BatchSubmission {
@@ -123,7 +122,8 @@ final class BatchSubmission {
       deadlines.measureWait();
       pollProgress(this::runNextStep);
     } else if (deadlines.getChargeVoidCount() > 0) {
-      shards.recordBatchException(ExceptionKind.VOIDS_OVERDUE, progress, () -> closeBatch(progress));
+      shards.recordBatchException(
+          ExceptionKind.VOIDS_OVERDUE, progress, () -> closeBatch(progress));
     } else {
       closeBatch(progress);
     }
@@ -238,7 +238,8 @@ final class BatchSubmission {
     }
     session.callAcquirer(
         AcquirerCall.newBuilder().setCloseBatch(closeCall),
-        Set.of(Status.OK, Status.DUPLICATE, Status.TOTALS_MISMATCH, Status.REJECTED, Status.UNKNOWN),
+        Set.of(
+            Status.OK, Status.DUPLICATE, Status.TOTALS_MISMATCH, Status.REJECTED, Status.UNKNOWN),
         result -> {
           if (result.getStatus() == Status.TOTALS_MISMATCH) {
             handleMismatch(result.getTotalsList(), progress);
@@ -287,7 +288,8 @@ final class BatchSubmission {
               closeCall.clearTotals().addAllTotals(acquirerTotals);
               forceClose.run();
             } else {
-              int maxCount = progress.hasGap() ? MAX_EMPTY_PART_COUNT_AFTER_GAP : MAX_EMPTY_PART_COUNT;
+              int maxCount =
+                  progress.hasGap() ? MAX_EMPTY_PART_COUNT_AFTER_GAP : MAX_EMPTY_PART_COUNT;
               emptyPartCount = Math.clamp(4L * emptyPartCount, 1, maxCount);
               repeatSubmission(progress);
             }
@@ -384,7 +386,10 @@ final class BatchSubmission {
     shards.readStatuses(progress -> {
       if (progress.getBatchId() != state.getBatchId()
           || progress.isAnyShardAt(BatchStage.OPEN)
-          || (!isClosed && (progress.isHeld() || progress.isSkipped() || progress.findSettledShard().isPresent()))) {
+          || (!isClosed
+              && (progress.isHeld()
+                  || progress.isSkipped()
+                  || progress.findSettledShard().isPresent()))) {
         onEnd.run();
       } else {
         nextStep.accept(progress);
@@ -397,7 +402,9 @@ final class BatchSubmission {
   }
 
   private static List<String> formatTotals(List<BatchTotal> totals) {
-    return totals.stream().map(TextFormat.printer().emittingSingleLine(true)::printToString).toList();
+    return totals.stream()
+        .map(TextFormat.printer().emittingSingleLine(true)::printToString)
+        .toList();
   }
 
   private static long countTransactions(List<BatchTotal> totals) {

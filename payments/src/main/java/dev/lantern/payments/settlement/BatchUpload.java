@@ -1,16 +1,12 @@
 package dev.lantern.payments.settlement;
 
-import dev.lantern.payments.acquirer.proto.AcquirerCall;
-import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.CloseBatchCall;
-import dev.lantern.payments.acquirer.proto.UploadBatchPartCall;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.settlement.proto.BatchPage;
 import dev.lantern.payments.settlement.proto.Digest;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;

@@ -108,11 +108,9 @@ final class DifferenceSearch {
   }
 
   private void scanReport(Predicate<AcquirerTransaction> isUnexpected, Runnable onEnd) {
-    report
-        .readPages(
-            (page, onHandled) ->
-                classifyLines(page.stream().filter(isUnexpected).toList(), onHandled),
-            onEnd);
+    report.readPages(
+        (page, onHandled) -> classifyLines(page.stream().filter(isUnexpected).toList(), onHandled),
+        onEnd);
   }
 
   /** Only the shard can tell a stray from an approval that the ledger holds in another batch. */

@@ -131,17 +131,36 @@ final class ExceptionTable {
     boolean wasOpen = previous != null && !previous.getIsClosed();
     long change = (exception.getIsClosed() ? 0L : 1L) - (wasOpen ? 1 : 0);
     openCounts.merge(key.getAcquirer(), change, Long::sum);
-    if (key.getKind() == ExceptionKind.STRAY_REFUND
-        || (key.getKind() == ExceptionKind.UNRECORDED_TRANSACTION
-            && Transactions.isRefund(exception.getTransaction()))) {
-      lostRefunds.addCount(key.getAcquirer(), exception.getTransaction().getAmount(), change);
-    }
+    countLostRefund(exception, change);
     byte[] value = exception.toByteArray();
     shard.getStorage().putEntry(SettlementKeys.createExceptionKey(key), value);
     if (isRefundPending(exception)) {
       shard.getStorage().putEntry(SettlementKeys.createPendingRefundKey(key), value);
     } else if (previous != null && isRefundPending(previous)) {
       shard.getStorage().deleteEntry(SettlementKeys.createPendingRefundKey(key));
+    }
+  }
+
+  /**
+   * Derives the counts from the stored exceptions. Release 0.1.0 kept none, so they are wrong, and
+   * differ between replicas, until the first gap makes use of them.
+   */
+  void recountLostRefunds() {
+    lostRefunds.clearCounts();
+    ListExceptions.Builder request = ListExceptions.newBuilder();
+    do {
+      ExceptionPage page = readPage(request.build());
+      page.getExceptionsList().forEach(exception -> countLostRefund(exception, 1));
+      request.setCursor(page.getNextCursor());
+    } while (!request.getCursor().isEmpty());
+  }
+
+  private void countLostRefund(SettlementException exception, long change) {
+    ExceptionKey key = exception.getKey();
+    if (key.getKind() == ExceptionKind.STRAY_REFUND
+        || (key.getKind() == ExceptionKind.UNRECORDED_TRANSACTION
+            && Transactions.isRefund(exception.getTransaction()))) {
+      lostRefunds.addCount(key.getAcquirer(), exception.getTransaction().getAmount(), change);
     }
   }
 

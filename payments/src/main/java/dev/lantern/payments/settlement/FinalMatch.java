@@ -65,14 +65,13 @@ final class FinalMatch {
         return;
       }
       ShardDigests digests = new ShardDigests(progress);
-      report
-          .readPages(
-              (page, onHandled) -> {
-                page.forEach(digests::addTransaction);
-                page.forEach(this::addToTotals);
-                onHandled.run();
-              },
-              () -> handleDifferences(progress, digests.findDifferingShards()));
+      report.readPages(
+          (page, onHandled) -> {
+            page.forEach(digests::addTransaction);
+            page.forEach(this::addToTotals);
+            onHandled.run();
+          },
+          () -> handleDifferences(progress, digests.findDifferingShards()));
     });
   }
 

@@ -34,6 +34,10 @@ final class LostRefunds {
     counts.remove(key, 0L);
   }
 
+  void clearCounts() {
+    counts.clear();
+  }
+
   boolean containsAmount(String acquirer, long amount) {
     return counts.containsKey(new Key(acquirer, amount));
   }

@@ -1,6 +1,5 @@
 package dev.lantern.payments.settlement;
 
-import dev.lantern.payments.settlement.proto.BatchCommand;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
@@ -19,6 +18,7 @@ import dev.lantern.payments.resolution.VoidQueue;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.resolution.proto.VoidResult;
+import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.CheckTransactions;
@@ -168,6 +168,7 @@ public final class ShardSettlement implements SettlementState {
   @Override
   public void recordJournalGap() {
     gaps.addGap(shard.getNextSequence());
+    exceptions.recountLostRefunds();
     batchesByAcquirer.values().forEach(ShardBatches::recordJournalGap);
     batchesByAcquirer.keySet().forEach(automaticRemedies::withholdPendingRefunds);
   }

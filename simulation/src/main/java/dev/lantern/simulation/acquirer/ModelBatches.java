@@ -109,7 +109,9 @@ final class ModelBatches {
     // The first upload fixes a part's lines. A later one may only leave some out.
     List<AcquirerTransaction> firstItems = recordFirstItems(call);
     if (!allowsReplacedParts
-        && !(hasFailedUpload ? firstItems.containsAll(call.getItemsList()) : firstItems.equals(call.getItemsList()))) {
+        && !(hasFailedUpload
+            ? firstItems.containsAll(call.getItemsList())
+            : firstItems.equals(call.getItemsList()))) {
       throw new InvariantViolation("a batch has one content", "batch=" + call.getBatchId());
     }
     if (refusals.rejectsPart(call)) {

@@ -1,0 +1,57 @@
+package dev.lantern.payments.settlement;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.settlement.proto.ExceptionKey;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.Remedy;
+import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.settlement.proto.SettlementImage;
+import dev.lantern.payments.shard.ShardState;
+import dev.lantern.replication.storage.MemoryShardStorage;
+import dev.lantern.testkit.SimulatedProcess;
+import dev.lantern.testkit.SimulatedWorld;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Release 0.1.0 stored {@code stray_refund} exceptions, and did not count them. */
+final class LostRefundsTest {
+  private static final ExceptionKey KEY =
+      Transactions.createKey("e", ExceptionKind.STRAY_REFUND, 7);
+
+  private final SimulatedProcess process = new SimulatedWorld(1).startProcess("store");
+  private final MemoryShardStorage storage = new MemoryShardStorage(process);
+  private final ShardState shard =
+      (ShardState)
+          Proxy.newProxyInstance(
+              ShardState.class.getClassLoader(),
+              new Class<?>[] {ShardState.class},
+              (_, method, _) -> method.getName().equals("getStorage") ? storage : (Object) 1L);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsAnExceptionOfThePreviousReleaseOnlyWhileItIsOpen(boolean isClosed) {
+    SettlementException.Builder exception = SettlementException.newBuilder().setKey(KEY);
+    exception
+        .getTransactionBuilder()
+        .setKind(TransactionKind.TRANSACTION_KIND_REFUND)
+        .setAmount(500);
+    storage.putEntry(SettlementKeys.createExceptionKey(KEY), exception.build().toByteArray());
+    SettlementImage image = SettlementImage.newBuilder().putOpenExceptionCounts("e", 1).build();
+    ShardSettlement settlement =
+        (ShardSettlement)
+            ShardSettlement.createLoader(process, List.of()).loadState(shard, image.toByteString());
+    if (isClosed) {
+      settlement.getExceptions().closeException(KEY, Remedy.NO_REMEDY);
+    }
+
+    settlement.recordJournalGap();
+
+    LostRefunds lostRefunds = settlement.getExceptions().getLostRefunds();
+    assertThat(lostRefunds.containsAmount("e", 500)).isEqualTo(!isClosed);
+    assertThat(lostRefunds.sumAmounts("e")).isEqualTo(isClosed ? 0 : 500);
+  }
+}
