@@ -27,6 +27,9 @@ final class FollowerStream {
    */
   private static final int SNAPSHOT_TIMEOUT_TICKS = 2400;
 
+  /** A store that is busy with its own elections is silent for longer than a member may be. */
+  private static final int BACKLOG_RETENTION_TICKS = 200;
+
   private record InFlightRange(long previousIndex, long lastIndex, long byteCount) {}
 
   private final ShardContext context;
@@ -36,6 +39,7 @@ final class FollowerStream {
   private final Deque<InFlightRange> inFlightRanges = new ArrayDeque<>();
 
   private final boolean isLocal;
+  private final long initialNextIndex;
   private long nextIndex;
 
   /** The end of the log at the last round. Later entries wait for the next one. */
@@ -72,6 +76,7 @@ final class FollowerStream {
     this.context = context;
     this.node = node;
     this.isLocal = context.getLocation(node) == context.getLocation(context.getSelf().getNode());
+    this.initialNextIndex = nextIndex;
     this.nextIndex = nextIndex;
     this.stateMachine = stateMachine;
     this.appendFactory = appendFactory;
@@ -123,6 +128,9 @@ final class FollowerStream {
     if (snapshot != null) {
       return snapshot.getPosition().getIndex();
     }
+    if (mayNeedBacklog()) {
+      return durableIndex;
+    }
     if (isSilent()) {
       return Long.MAX_VALUE;
     }
@@ -164,9 +172,9 @@ final class FollowerStream {
       // Probe with the end of the log; the rejection tells where the follower is.
       moveTo(context.log().getLastIndex() + 1);
     }
-    long initialNextIndex = nextIndex;
+    long previousNextIndex = nextIndex;
     sendEntries();
-    if (nextIndex == initialNextIndex && (isStreaming || isHeartbeat)) {
+    if (nextIndex == previousNextIndex && (isStreaming || isHeartbeat)) {
       sendAppend(List.of());
     }
   }
@@ -218,6 +226,17 @@ final class FollowerStream {
 
   boolean isSilent() {
     return silentTicks >= ReplicationSettings.FAILURE_TIMEOUT_TICKS;
+  }
+
+  /**
+   * Returns whether the follower may still lack entries from before this stream. After a takeover
+   * from a tail these are the whole tail, and trimming them would cost the follower a snapshot.
+   */
+  private boolean mayNeedBacklog() {
+    return isLocal
+        && durableIndex < initialNextIndex - 1
+        && silentTicks < BACKLOG_RETENTION_TICKS
+        && !isAwaitingSnapshot;
   }
 
   private void handleRejection(AppendResult result, boolean isFormatCurrent) {
