@@ -7,7 +7,6 @@ import dev.lantern.replication.proto.ShardConfiguration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -67,17 +66,30 @@ final class LeaderPolicy {
   /** Raises every shard's term for the epoch of {@code next}, with a leader where one exists. */
   void startEpoch(ClusterView.Builder next) {
     ClusterView view = next.build();
+    TailAssignment tails = new TailAssignment(topology);
     for (ShardConfiguration shard : view.getShardsList()) {
       List<String> candidates = selector.findCandidates(view, shard, getActiveSite(view));
       if (candidates.isEmpty()) {
         next.setShards(shard.getShard(), raiseTerm(shard, view.getEpoch()).clearLeader());
+      } else if (mustCopyTail(view, shard)) {
+        tails.addShard(shard.getShard(), candidates);
       } else {
-        // A site that has just returned needs all its stores to share the work of copying the tail.
-        Predicate<String> isFit = shard.hasBase() ? this::isHealthy : health::isSteady;
-        String store = candidates.stream().filter(isFit).findFirst().orElse(candidates.getFirst());
+        String store = findSteadyStore(candidates).orElse(candidates.getFirst());
         appointLeader(next, shard, store, "epoch " + view.getEpoch() + " starts");
       }
     }
+    tails
+        .assignStores()
+        .forEach((shard, store) ->
+            appointLeader(
+                next, view.getShards(shard), store, "epoch " + view.getEpoch() + " starts"));
+  }
+
+  /** Returns whether the active site was absent from {@code shard}, and has a tail to copy (R4). */
+  private boolean mustCopyTail(ClusterView view, ShardConfiguration shard) {
+    return shard.hasBase()
+        && shard.getInSyncList().stream()
+            .noneMatch(m -> topology.getNode(m.getNode()).location() == getActiveSite(view));
   }
 
   /**
