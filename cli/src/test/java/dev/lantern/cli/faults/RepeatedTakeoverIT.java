@@ -63,7 +63,8 @@ final class RepeatedTakeoverIT {
     assertThat(findVoidedApprovals(outcome)).as("approvals that were voided").isEmpty();
     for (FaultRecord fault : faults) {
       Duration servedTime = MIN_FAULT_INTERVAL.minus(FaultAssertions.FAULT_DURATION);
-      FaultAssertions.assertServedAgain(outcome, fault, fault.startedAtMs() + servedTime.toMillis());
+      FaultAssertions.assertServedAgain(
+          outcome, fault, fault.startedAtMs() + servedTime.toMillis());
     }
   }
 
@@ -89,19 +90,23 @@ final class RepeatedTakeoverIT {
         VerificationInputs.fromSandbox(
             cluster.getDirectory(), List.of(outcome.historyFile()), /* isSettled= */ true);
     Set<String> failedReferences = new HashSet<>();
-    inputs.ledger().readRecords(payment -> {
-      if (payment.getOutcome().equals("failed")) {
-        failedReferences.add(payment.getReference());
-      }
-    });
+    inputs
+        .ledger()
+        .readRecords(payment -> {
+          if (payment.getOutcome().equals("failed")) {
+            failedReferences.add(payment.getReference());
+          }
+        });
     Set<String> references = new HashSet<>();
-    inputs.acquirerRecords().readRecords(record -> {
-      if (record.getEvent().equals("authorization")
-          && record.getApproved()
-          && failedReferences.contains(record.getReference())) {
-        references.add(record.getReference());
-      }
-    });
+    inputs
+        .acquirerRecords()
+        .readRecords(record -> {
+          if (record.getEvent().equals("authorization")
+              && record.getApproved()
+              && failedReferences.contains(record.getReference())) {
+            references.add(record.getReference());
+          }
+        });
     return references;
   }
 }

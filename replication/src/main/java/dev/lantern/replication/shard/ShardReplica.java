@@ -1,5 +1,6 @@
 package dev.lantern.replication.shard;
 
+import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
@@ -274,6 +275,17 @@ final class ShardReplica {
     follower = new Follower(context, applier);
   }
 
+  /**
+   * Returns whether the log replicas stand in for this store's site. A tail that it copies must not
+   * displace the entries before the base, which a neighbor that left the set earlier still needs.
+   */
+  private boolean isSiteAbsent() {
+    Location site = context.getLocation(context.getSelf().getNode());
+    return configuration.hasBase()
+        && configuration.getInSyncList().stream()
+            .noneMatch(member -> context.getLocation(member.getNode()) == site);
+  }
+
   private long getTrimIndex() {
     LogPosition leaderBase = follower.getBase();
     if (applier == null) {
@@ -282,7 +294,7 @@ final class ShardReplica {
               configuration.getBase().getIndex(), leaderBase == null ? 0 : leaderBase.getIndex());
       return Math.min(baseIndex, context.replicatedLog().getCommitIndex());
     }
-    if (view.getShardsCount() == 0 || applier.isSuspended()) {
+    if (view.getShardsCount() == 0 || applier.isSuspended() || isSiteAbsent()) {
       return 0;
     }
     long index = Objects.requireNonNull(snapshots).getRetainedIndex();
