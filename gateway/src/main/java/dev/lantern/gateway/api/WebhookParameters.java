@@ -49,7 +49,7 @@ final class WebhookParameters {
 
   private static WebhookEndpoint.Builder applyCommonParameters(
       WebhookEndpoint.Builder endpoint, Parameters parameters, AddressPolicy policy) {
-    Set<String> keys = parameters.getKeys();
+    List<String> keys = parameters.getKeys();
     if (keys.contains(URL) || endpoint.getUrl().isEmpty()) {
       parameters.requireText(URL);
       endpoint.setUrl(parameters.getOptionalText(URL, MAX_URL_LENGTH));

@@ -5,41 +5,77 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes {@code application/x-www-form-urlencoded} with Stripe's bracket notation.
+ * Decodes one {@code application/x-www-form-urlencoded} text with Stripe's bracket notation.
  *
  * <p>Library decoders replace invalid UTF-8 with U+FFFD, which would give different requests the
  * same fingerprint; this one refuses it.
  */
 final class FormDecoder {
-  private FormDecoder() {}
+  private final byte[] form;
+
+  /** Holds each component that has an escape, at its own offset. Most forms need none. */
+  private byte @Nullable [] unescapedForm;
+
+  private int position;
+
+  // The decoded bytes of the last component.
+  private byte[] component;
+  private int componentEnd;
+
+  private FormDecoder(byte[] form) {
+    this.form = form;
+    this.component = form;
+  }
 
   /** Adds the parameters in {@code form} to {@code root}. */
   static void decodeForm(byte[] form, ParameterTree root) {
-    byte[] buffer = new byte[form.length];
-    int pairStart = 0;
-    while (pairStart < form.length) {
-      int pairEnd = findByte(form, '&', pairStart, form.length);
-      if (pairEnd > pairStart) {
-        int nameEnd = findByte(form, '=', pairStart, pairEnd);
-        String name = decodeComponent(form, pairStart, nameEnd, buffer);
-        addParameter(root, name, decodeComponent(form, nameEnd + 1, pairEnd, buffer));
+    FormDecoder decoder = new FormDecoder(form);
+    for (; decoder.position < form.length; decoder.position++) {
+      if (form[decoder.position] != '&') {
+        decoder.readPair(root);
       }
-      pairStart = pairEnd + 1;
     }
   }
 
-  private static int findByte(byte[] bytes, char target, int start, int end) {
-    int index = start;
-    while (index < end && bytes[index] != target) {
-      index++;
+  private void readPair(ParameterTree root) {
+    int nameStart = position;
+    readComponent('=');
+    byte[] name = component;
+    int nameEnd = componentEnd;
+    String value = "";
+    if (position < form.length && form[position] == '=') {
+      int valueStart = ++position;
+      readComponent('&');
+      value = decodeText(component, valueStart, componentEnd);
     }
-    return index;
+    addParameter(root, name, nameStart, nameEnd, value);
   }
 
-  private static String decodeComponent(byte[] form, int start, int end, byte[] buffer) {
-    int length = 0;
+  /** Advances to the next {@code delimiter} or ampersand. */
+  private void readComponent(char delimiter) {
+    int end = position;
+    boolean isPlainAscii = true;
+    for (; end < form.length && form[end] != delimiter && form[end] != '&'; end++) {
+      isPlainAscii &= form[end] >= 0 && form[end] != '%' && form[end] != '+';
+    }
+    if (isPlainAscii) {
+      component = form;
+      componentEnd = end;
+    } else {
+      unescapeComponent(position, end);
+    }
+    position = end;
+  }
+
+  private void unescapeComponent(int start, int end) {
+    if (unescapedForm == null) {
+      unescapedForm = new byte[form.length];
+    }
+    component = unescapedForm;
+    componentEnd = start;
     int combinedBits = 0;
     int index = start;
     while (index < end) {
@@ -57,16 +93,18 @@ final class FormDecoder {
         index += 2;
       }
       combinedBits |= value;
-      buffer[length++] = (byte) value;
+      component[componentEnd++] = (byte) value;
     }
-    if ((combinedBits & 0x80) == 0) {
-      return new String(buffer, 0, length, StandardCharsets.ISO_8859_1);
+    if ((combinedBits & 0x80) != 0) {
+      requireUtf8(start);
     }
+  }
+
+  private void requireUtf8(int start) {
     try {
-      return StandardCharsets.UTF_8
+      StandardCharsets.UTF_8
           .newDecoder()
-          .decode(ByteBuffer.wrap(buffer, 0, length))
-          .toString();
+          .decode(ByteBuffer.wrap(component, start, componentEnd - start));
     } catch (CharacterCodingException e) {
       throw ApiException.ofInvalidRequest(
           "Invalid form encoding: the text that starts at byte " + start + " is not UTF-8.");
@@ -74,26 +112,41 @@ final class FormDecoder {
   }
 
   /** Adds {@code value} under a name such as {@code a}, {@code a[b][0]} or {@code a[]}. */
-  private static void addParameter(ParameterTree root, String name, String value) {
-    int bracketIndex = name.indexOf('[');
-    if (bracketIndex < 0) {
-      root.addText(name, value);
-      return;
-    }
+  private static void addParameter(
+      ParameterTree root, byte[] name, int start, int end, String value) {
     ParameterTree tree = root;
-    String key = name.substring(0, bracketIndex);
-    while (bracketIndex < name.length()) {
-      int closingIndex = name.indexOf(']', bracketIndex);
-      if (name.charAt(bracketIndex) != '[' || closingIndex < 0) {
-        throw ApiException.ofInvalidParameter(name, "the name has unbalanced brackets");
+    int bracketIndex = findByte(name, '[', start, end);
+    String key = decodeKey(name, start, bracketIndex);
+    while (bracketIndex < end) {
+      int closingIndex = findByte(name, ']', bracketIndex, end);
+      if (name[bracketIndex] != '[' || closingIndex == end) {
+        throw ApiException.ofInvalidParameter(
+            decodeText(name, start, end), "the name has unbalanced brackets");
       }
       tree = tree.getOrAddTree(key);
       key =
           closingIndex == bracketIndex + 1
               ? Integer.toString(tree.getSize())
-              : name.substring(bracketIndex + 1, closingIndex);
+              : decodeKey(name, bracketIndex + 1, closingIndex);
       bracketIndex = closingIndex + 1;
     }
     tree.addText(key, value);
+  }
+
+  private static String decodeKey(byte[] bytes, int start, int end) {
+    String key = CommonKeys.findKey(bytes, start, end);
+    return key == null ? decodeText(bytes, start, end) : key;
+  }
+
+  private static String decodeText(byte[] bytes, int start, int end) {
+    return new String(bytes, start, end - start, StandardCharsets.UTF_8);
+  }
+
+  private static int findByte(byte[] bytes, char target, int start, int end) {
+    int index = start;
+    while (index < end && bytes[index] != target) {
+      index++;
+    }
+    return index;
   }
 }

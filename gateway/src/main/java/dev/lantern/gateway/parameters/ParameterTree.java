@@ -1,5 +1,6 @@
 package dev.lantern.gateway.parameters;
 
+import java.util.Arrays;
 import dev.lantern.gateway.errors.ApiException;
 import java.util.Collections;
 import java.util.SortedMap;
@@ -16,11 +17,20 @@ public final class ParameterTree implements ParameterValue {
   public static final int MAX_DEPTH = 8;
   public static final int MAX_PARAMETER_COUNT = 1_000;
 
-  private final SortedMap<String, ParameterValue> entries = new TreeMap<>();
+  private static final int INITIAL_CAPACITY = 4;
+
   private final @Nullable ParameterTree parent;
   private final ParameterTree root;
   private final String key;
   private final int depth;
+  // The first {@code size} elements are the entries, in ascending key order.
+  private String[] keys = new String[INITIAL_CAPACITY];
+  private ParameterValue[] values = new ParameterValue[INITIAL_CAPACITY];
+  private int size;
+
+  /** A Bloom filter of the keys. Most lookups are for optional parameters that are absent. */
+  private long keyFilter;
+
   private int descendantCount;
 
   /** Creates an empty root. */
@@ -38,13 +48,18 @@ public final class ParameterTree implements ParameterValue {
     this.depth = parent.depth + 1;
   }
 
-  /** Returns the entries in ascending key order. */
-  public SortedMap<String, ParameterValue> getEntries() {
-    return Collections.unmodifiableSortedMap(entries);
+  /** Returns the key at {@code index} in ascending key order. */
+  String getKey(int index) {
+    return keys[index];
+  }
+
+  ParameterValue getValue(int index) {
+    return values[index];
   }
 
   public @Nullable ParameterValue findValue(String childKey) {
-    return entries.get(childKey);
+    int index = (keyFilter & getFilterBit(childKey)) == 0 ? -1 : searchKey(childKey);
+    return index < 0 ? null : values[index];
   }
 
   /** Returns the name of a child in the form encoding, such as {@code card[number]}. */
@@ -53,40 +68,66 @@ public final class ParameterTree implements ParameterValue {
   }
 
   int getSize() {
-    return entries.size();
+    return size;
   }
 
   /** Adds a leaf. A repeated name is refused, because either value could be the intended one. */
   void addText(String childKey, String text) {
-    if (entries.putIfAbsent(childKey, new Text(text)) != null) {
+    int index = searchKey(childKey);
+    if (index >= 0) {
       throw createDuplicateError(childKey);
     }
-    countParameter();
+    insertEntry(~index, childKey, new Text(text));
   }
 
   ParameterTree getOrAddTree(String childKey) {
-    ParameterValue existing = entries.get(childKey);
-    if (existing instanceof ParameterTree tree) {
+    int index = searchKey(childKey);
+    if (index >= 0 && values[index] instanceof ParameterTree tree) {
       return tree;
     }
-    if (existing != null) {
+    if (index >= 0) {
       throw createDuplicateError(childKey);
     }
     if (depth == MAX_DEPTH) {
       throw ApiException.ofInvalidParameter(
           getName(childKey), "parameters can be nested at most " + MAX_DEPTH + " levels deep");
     }
-    countParameter();
     ParameterTree child = new ParameterTree(this, childKey);
-    entries.put(childKey, child);
+    insertEntry(~index, childKey, child);
     return child;
   }
 
-  private void countParameter() {
+  /** Returns the index of {@code childKey}, or the complement of its insertion point. */
+  @SuppressWarnings("ReferenceEquality") // Only a shortcut, for common keys.
+  private int searchKey(String childKey) {
+    for (int index = 0; index < Math.min(size, 2 * INITIAL_CAPACITY); index++) {
+      if (keys[index] == childKey) {
+        return index;
+      }
+    }
+    return Arrays.binarySearch(keys, 0, size, childKey);
+  }
+
+  private static long getFilterBit(String childKey) {
+    return 1L << (childKey.hashCode() & (Long.SIZE - 1));
+  }
+
+  private void insertEntry(int index, String childKey, ParameterValue value) {
     if (++root.descendantCount > MAX_PARAMETER_COUNT) {
       throw ApiException.ofInvalidRequest(
           "The request has more than " + MAX_PARAMETER_COUNT + " parameters.");
     }
+    if (size == keys.length) {
+      keys = Arrays.copyOf(keys, 2 * size);
+      values = Arrays.copyOf(values, 2 * size);
+    }
+    for (int target = size++; target > index; target--) {
+      keys[target] = keys[target - 1];
+      values[target] = values[target - 1];
+    }
+    keys[index] = childKey;
+    values[index] = value;
+    keyFilter |= getFilterBit(childKey);
   }
 
   private ApiException createDuplicateError(String childKey) {

@@ -21,7 +21,8 @@ public final class Parameters {
 
   /** Refuses every parameter whose key is not in {@code knownKeys}. */
   public Parameters requireKnownKeys(Set<String> knownKeys) {
-    for (String key : tree.getEntries().keySet()) {
+    for (int index = 0; index < tree.getSize(); index++) {
+      String key = tree.getKey(index);
       if (!knownKeys.contains(key)) {
         throw ApiException.ofUnknownParameter(getName(key));
       }
@@ -39,11 +40,11 @@ public final class Parameters {
   }
 
   public @Nullable String findText(String key) {
-    return switch (tree.findValue(key)) {
-      case null -> null;
-      case ParameterValue.Text(String value) -> value.isEmpty() ? null : value;
-      case ParameterTree _ -> throw createError(key, "expected a single value");
-    };
+    ParameterValue value = tree.findValue(key);
+    if (value instanceof ParameterTree) {
+      throw createError(key, "expected a single value");
+    }
+    return value instanceof ParameterValue.Text(String text) && !text.isEmpty() ? text : null;
   }
 
   /** Returns text of at most {@code maxLength} characters, or the empty string if it is absent. */
@@ -135,8 +136,13 @@ public final class Parameters {
     return elements;
   }
 
-  public Set<String> getKeys() {
-    return tree.getEntries().keySet();
+  /** Returns the keys in ascending order, also those with an empty value. */
+  public List<String> getKeys() {
+    List<String> keys = new ArrayList<>(tree.getSize());
+    for (int index = 0; index < tree.getSize(); index++) {
+      keys.add(tree.getKey(index));
+    }
+    return keys;
   }
 
   /** Returns whether {@code key} holds an object or an array. */

@@ -1,7 +1,9 @@
 package dev.lantern.gateway.parameters;
 
 import com.google.protobuf.ByteString;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
@@ -22,12 +24,15 @@ public final class RequestFingerprinter {
   public static final int FINGERPRINT_BYTES = 8;
 
   private static final String ALGORITHM = "HmacSHA256";
+  private static final VarHandle BIG_ENDIAN_INT =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final byte TEXT_TAG = 1;
   private static final byte TREE_START_TAG = 2;
   private static final byte TREE_END_TAG = 3;
 
   private final Mac mac;
-  private ByteBuffer input = ByteBuffer.allocate(1024);
+  private byte[] input = new byte[1024];
+  private int position;
 
   public RequestFingerprinter(SecretKey key) {
     try {
@@ -44,38 +49,37 @@ public final class RequestFingerprinter {
    */
   public ByteString computeFingerprint(
       String merchantId, String idempotencyKey, String path, ParameterTree parameters) {
-    input.clear();
+    position = 0;
     appendText(merchantId);
     appendText(idempotencyKey);
     appendText(path);
     appendTree("", parameters);
-    mac.update(input.array(), 0, input.position());
+    mac.update(input, 0, position);
     // The input includes the card number.
-    Arrays.fill(input.array(), 0, input.position(), (byte) 0);
+    Arrays.fill(input, 0, position, (byte) 0);
     return ByteString.copyFrom(mac.doFinal(), 0, FINGERPRINT_BYTES);
   }
 
   /** Appends the entries of {@code tree}, leaving out empty values and trees without any other. */
   private void appendTree(String treeKey, ParameterTree tree) {
-    int startPosition = input.position();
+    int startPosition = position;
     appendTag(TREE_START_TAG);
     appendText(treeKey);
-    int contentPosition = input.position();
-    for (Map.Entry<String, ParameterValue> entry : tree.getEntries().entrySet()) {
-      switch (entry.getValue()) {
-        case ParameterTree child -> appendTree(entry.getKey(), child);
-        case ParameterValue.Text(String value) -> {
-          boolean isCvc = treeKey.equals("card") && entry.getKey().equals("cvc");
-          if (!value.isEmpty() && !isCvc) {
-            appendTag(TEXT_TAG);
-            appendText(entry.getKey());
-            appendText(value);
-          }
-        }
+    int contentPosition = position;
+    for (int index = 0; index < tree.getSize(); index++) {
+      String key = tree.getKey(index);
+      if (tree.getValue(index) instanceof ParameterTree child) {
+        appendTree(key, child);
+      } else if (tree.getValue(index) instanceof ParameterValue.Text(String value)
+          && !value.isEmpty()
+          && !(treeKey.equals("card") && key.equals("cvc"))) {
+        appendTag(TEXT_TAG);
+        appendText(key);
+        appendText(value);
       }
     }
-    if (input.position() == contentPosition) {
-      input.position(startPosition);
+    if (position == contentPosition) {
+      position = startPosition;
     } else {
       appendTag(TREE_END_TAG);
     }
@@ -83,18 +87,33 @@ public final class RequestFingerprinter {
 
   private void appendTag(byte tag) {
     reserveBytes(1);
-    input.put(tag);
+    input[position++] = tag;
   }
 
+  /** Appends the length and the bytes of the UTF-8 encoding, without allocation for ASCII. */
   private void appendText(String text) {
-    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
-    reserveBytes(Integer.BYTES + bytes.length);
-    input.putInt(bytes.length).put(bytes);
+    int length = text.length();
+    reserveBytes(Integer.BYTES + length);
+    int offset = position + Integer.BYTES;
+    int combinedBits = 0;
+    for (int index = 0; index < length; index++) {
+      char character = text.charAt(index);
+      combinedBits |= character;
+      input[offset + index] = (byte) character;
+    }
+    if (combinedBits >= 0x80) {
+      byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+      length = bytes.length;
+      reserveBytes(Integer.BYTES + length);
+      System.arraycopy(bytes, 0, input, offset, length);
+    }
+    BIG_ENDIAN_INT.set(input, position, length);
+    position = offset + length;
   }
 
   private void reserveBytes(int byteCount) {
-    if (input.remaining() < byteCount) {
-      input = ByteBuffer.allocate(2 * (input.position() + byteCount)).put(input.flip());
+    if (input.length - position < byteCount) {
+      input = Arrays.copyOf(input, 2 * (position + byteCount));
     }
   }
 }

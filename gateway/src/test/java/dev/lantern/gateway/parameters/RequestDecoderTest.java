@@ -86,7 +86,7 @@ final class RequestDecoderTest {
 
   @Test
   void refusesMoreThanTheMaximumNumberOfParameters() {
-    assertThat(decodeBody(FORM, "a[]=1&".repeat(999)).getEntries()).hasSize(1);
+    assertThat(decodeBody(FORM, "a[]=1&".repeat(999)).getSize()).isEqualTo(1);
     assertThatThrownBy(() -> decodeBody(FORM, "a[]=1&".repeat(1_000)))
         .hasMessage("The request has more than 1000 parameters.");
   }

@@ -25,14 +25,14 @@ final class TestRequests {
 
   static Map<String, Object> convertToMap(ParameterTree tree) {
     Map<String, Object> map = new TreeMap<>();
-    tree.getEntries()
-        .forEach((key, value) ->
-            map.put(
-                key,
-                switch (value) {
-                  case ParameterValue.Text(String text) -> text;
-                  case ParameterTree child -> convertToMap(child);
-                }));
+    for (int index = 0; index < tree.getSize(); index++) {
+      map.put(
+          tree.getKey(index),
+          switch (tree.getValue(index)) {
+            case ParameterValue.Text(String text) -> text;
+            case ParameterTree child -> convertToMap(child);
+          });
+    }
     return map;
   }
 }
