@@ -16,17 +16,38 @@ import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.PaymentState;
 import java.util.Locale;
+import static dev.lantern.common.JsonDocuments.createTemplate;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.SerializableString;
 
 /**
  * Writes PaymentIntents and PaymentMethods. The output depends only on the stored records, which
  * makes a replay identical to the first response, byte for byte and on every gateway.
  */
 public final class PaymentWriter {
+  // The constant runs of a PaymentIntent, which every payment's response has.
+  private static final SerializableString NO_ERROR = createTemplate(",\"last_payment_error\":null");
+  private static final SerializableString NO_CANCELLATION =
+      createTemplate(",\"canceled_at\":null,\"cancellation_reason\":null");
+  private static final SerializableString NO_MERCHANT_FIELDS =
+      createTemplate(
+          """
+          ,"description":null,"receipt_email":null,"statement_descriptor_suffix":null\
+          ,"shipping":null,"metadata":{}\
+          """);
+
   private final boolean isLiveMode;
+  private final SerializableString fixedProperties;
 
   public PaymentWriter(boolean isLiveMode) {
     this.isLiveMode = isLiveMode;
+    this.fixedProperties =
+        createTemplate(
+            """
+            ,"confirmation_method":"automatic","livemode":%b,"client_secret":null\
+            ,"next_action":null,"payment_method_types":["card"]\
+            """
+                .formatted(isLiveMode));
   }
 
   /** Writes the PaymentIntent of {@code view}: a payment, a capture or a cancellation. */
@@ -53,11 +74,7 @@ public final class PaymentWriter {
             "amount_received", status == PaymentStatus.SUCCEEDED ? receivedAmount : 0)
         .writeStringProperty("currency", payment.getCurrency())
         .writeStringProperty("capture_method", getCaptureMethod(payment, details))
-        .writeStringProperty("confirmation_method", "automatic")
-        .writeBooleanProperty("livemode", isLiveMode)
-        .writeNullProperty("client_secret")
-        .writeNullProperty("next_action");
-    json.writeArrayPropertyStart("payment_method_types").writeString("card").writeEndArray();
+        .writeRaw(fixedProperties);
     writeAttempt(json, view, payment, details.getPaymentMethod(), isMethodExpanded);
     writeCancellation(json, view.getState());
     writeMerchantFields(json, details);
@@ -129,7 +146,7 @@ public final class PaymentWriter {
     ApiError error =
         operation.getDecision().hasPaymentState() ? OperationErrors.findError(operation) : null;
     if (error == null) {
-      json.writeNullProperty("last_payment_error");
+      json.writeRaw(NO_ERROR);
     } else {
       error.writeProperties(json.writeObjectPropertyStart("last_payment_error"));
       json.writeEndObject();
@@ -138,7 +155,7 @@ public final class PaymentWriter {
 
   private static void writeCancellation(JsonGenerator json, PaymentState state) {
     if (state.getCancelReference() == 0) {
-      json.writeNullProperty("canceled_at").writeNullProperty("cancellation_reason");
+      json.writeRaw(NO_CANCELLATION);
       return;
     }
     ObjectFields.writeTime(json, "canceled_at", state.getCanceledAtMs());
@@ -149,6 +166,14 @@ public final class PaymentWriter {
   }
 
   static void writeMerchantFields(JsonGenerator json, ObjectDetails details) {
+    if (details.getDescription().isEmpty()
+        && details.getReceiptEmail().isEmpty()
+        && details.getStatementDescriptorSuffix().isEmpty()
+        && !details.hasShipping()
+        && details.getMetadataCount() == 0) {
+      json.writeRaw(NO_MERCHANT_FIELDS);
+      return;
+    }
     writeNullableString(json, "description", details.getDescription());
     writeNullableString(json, "receipt_email", details.getReceiptEmail());
     writeNullableString(

@@ -1,5 +1,6 @@
 package dev.lantern.payments.acquirer;
 
+import java.nio.charset.StandardCharsets;
 /**
  * The forms in which acquirers see an operation's reference.
  *
@@ -28,7 +29,12 @@ public final class AcquirerReferences {
    * repeat the reference that the acquirer listed.
    */
   public static String formatReference(long reference) {
-    return formatBase36(reference, 12);
+    return formatReference("", reference);
+  }
+
+  /** Returns the ASCII {@code prefix}, followed by the 12-character form. */
+  public static String formatReference(String prefix, long reference) {
+    return formatBase36(prefix, reference, 12);
   }
 
   /** Inverts {@link #formatReference}. */
@@ -73,14 +79,23 @@ public final class AcquirerReferences {
   }
 
   private static String formatBase36(long value, int minLength) {
-    // A payment formats about six of these, and the library's way allocates five strings for each.
-    char[] digits = new char[MAX_DIGIT_COUNT];
-    int start = digits.length;
-    for (long rest = value;
-        rest != 0 || start > digits.length - minLength;
-        rest = Long.divideUnsigned(rest, RADIX)) {
-      digits[--start] = DIGITS.charAt((int) Long.remainderUnsigned(rest, RADIX));
+    return formatBase36("", value, minLength);
+  }
+
+  /** A payment formats about five of these, and the library's way allocates five strings each. */
+  private static String formatBase36(String prefix, long value, int minLength) {
+    byte[] text = new byte[prefix.length() + MAX_DIGIT_COUNT];
+    int start = text.length;
+    long rest = value;
+    while (rest != 0 || start > text.length - minLength) {
+      // An unsigned division, in a form that compiles to a multiplication.
+      long quotient = (rest >>> 1) / (RADIX / 2);
+      text[--start] = (byte) DIGITS.charAt((int) (rest - quotient * RADIX));
+      rest = quotient;
     }
-    return new String(digits, start, digits.length - start);
+    for (int index = prefix.length() - 1; index >= 0; index--) {
+      text[--start] = (byte) prefix.charAt(index);
+    }
+    return new String(text, start, text.length - start, StandardCharsets.ISO_8859_1);
   }
 }

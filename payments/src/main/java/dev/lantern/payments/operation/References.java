@@ -28,7 +28,7 @@ public final class References {
 
   /** Returns a public id: {@code prefix}, such as {@code pi_}, and the acquirer's reference. */
   public static String formatId(String prefix, long reference) {
-    return prefix + AcquirerReferences.formatReference(reference);
+    return AcquirerReferences.formatReference(prefix, reference);
   }
 
   /** Inverts {@link #formatId}, or returns nothing if {@code id} is not such an id. */
