@@ -54,17 +54,16 @@ enum PlantedBug {
   DEPOSED_GATEWAY_REVERSES_AN_APPROVAL(
       "only live approvals settle|every approval settles|an uncaptured authorization stays open",
       new Edit(
-          "payments.client.PaymentClient",
-          "() -> refuseSubmission(Reason.SHARD_TIMEOUT));",
+          "payments.client.OpenSubmission",
+          "client.reporter.offerResult(createReport());",
           """
-          () -> {
-            var call = dev.lantern.payments.acquirer.proto.AcquirerCall.newBuilder();
-            call.setAcquirer(intent.getAcquirer()).getReverseBuilder()
-                .setOperation(Operations.toAcquirerOperation(intent))
-                .setTransactionId(result.getTransactionId());
-            acquirerPort.send(call.build(), () -> result.getTransactionId() != 0, _ -> {});
-            refuseSubmission(Reason.SHARD_TIMEOUT);
-          });
+          client.reporter.offerResult(createReport());
+          long transactionId = acquirerResult.getTransactionId();
+          var call = AcquirerCall.newBuilder();
+          call.setAcquirer(operation.getAcquirer()).getReverseBuilder()
+              .setOperation(Operations.toAcquirerOperation(operation))
+              .setTransactionId(transactionId);
+          client.acquirerPort.send(call.build(), () -> transactionId != 0, _ -> {});
           """)),
 
   KEEP_THE_DUTY_AT_A_CUT_GATEWAY(

@@ -4,6 +4,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.AbandonAttempt;
 import dev.lantern.payments.proto.BeginIntent;
+import dev.lantern.payments.proto.OperationOrBuilder;
 import dev.lantern.payments.proto.OutcomeResponse;
 import dev.lantern.payments.proto.RecordOutcome;
 import dev.lantern.replication.gateway.ShardClient;
@@ -24,9 +25,6 @@ import java.util.stream.IntStream;
  * leaves their operations to resolution and reconciliation.
  */
 final class OutcomeReporter {
-  /** How long a merchant waits for the commit. It spans a leader change within the site. */
-  private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
-
   private static final long OFFER_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int MAX_BACKLOG = 50_000;
   private static final int MAX_OPEN_ABANDONMENTS_PER_SHARD = 8;
@@ -49,37 +47,22 @@ final class OutcomeReporter {
     return resultBacklog + abandonmentBacklog;
   }
 
-  /** Reports an attempt's result. One callback runs; after a timeout the offer continues. */
-  void reportResult(
-      long reference,
-      AcquirerResult result,
-      Consumer<OutcomeResponse> onResponse,
-      Runnable onTimeout) {
-    RecordOutcome report = createReport(reference, result);
-    shardClient.call(
-        References.getShard(reference),
-        report,
-        OutcomeResponse.getDefaultInstance(),
-        COMMIT_TIMEOUT_NANOS,
-        onResponse,
-        () -> {
-          resultBacklog++;
-          offerResult(report);
-          onTimeout.run();
-        });
+  /** Takes over an attempt's own result, for whose commit the merchant no longer waits. */
+  void offerResult(RecordOutcome report) {
+    resultBacklog++;
+    sendResult(report);
   }
 
   /** Reports a response that followed a timeout or another response. */
   void reportLateResult(long reference, AcquirerResult result) {
     int shard = References.getShard(reference);
     if (shard >= 1 && shard <= paymentShardCount && resultBacklog < MAX_BACKLOG) {
-      resultBacklog++;
       offerResult(createReport(reference, result));
     }
   }
 
-  /** Reports that the attempt of {@code begin}, which may have an intent, will never send. */
-  void reportAbandonment(int shard, BeginIntent begin) {
+  /** Reports that {@code attempt}, which may have an intent, will never send. */
+  void reportAbandonment(int shard, OperationOrBuilder attempt, long keyHash) {
     if (abandonmentBacklog >= MAX_BACKLOG) {
       return;
     }
@@ -87,25 +70,25 @@ final class OutcomeReporter {
     AbandonmentQueue queue = abandonmentsByShard.get(shard);
     queue.waitingReports.add(
         AbandonAttempt.newBuilder()
-            .setMerchant(begin.getOperation().getMerchant())
-            .setIdempotencyKey(begin.getOperation().getIdempotencyKey())
-            .setKeyHash(begin.getKeyHash())
-            .setAttemptId(begin.getOperation().getAttemptId())
+            .setMerchant(attempt.getMerchant())
+            .setIdempotencyKey(attempt.getIdempotencyKey())
+            .setKeyHash(keyHash)
+            .setAttemptId(attempt.getAttemptId())
             .build());
     queue.sendReports();
   }
 
-  private void offerResult(RecordOutcome report) {
+  private void sendResult(RecordOutcome report) {
     shardClient.call(
         References.getShard(report.getReference()),
         report,
         OutcomeResponse.getDefaultInstance(),
         OFFER_TIMEOUT_NANOS,
         response -> resultBacklog--,
-        () -> offerResult(report));
+        () -> sendResult(report));
   }
 
-  private static RecordOutcome createReport(long reference, AcquirerResult result) {
+  static RecordOutcome createReport(long reference, AcquirerResult result) {
     return RecordOutcome.newBuilder().setReference(reference).setResult(result).build();
   }
 

@@ -2,6 +2,7 @@ package dev.lantern.payments.operation;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationOrBuilder;
 import dev.lantern.payments.proto.OperationKind;
 
 /**
@@ -15,7 +16,7 @@ public final class Attempts {
     return kind == OperationKind.CAPTURE || kind == OperationKind.REFUND;
   }
 
-  public static boolean hasParent(Operation operation) {
+  public static boolean hasParent(OperationOrBuilder operation) {
     return operation.getParentReference() != 0;
   }
 
@@ -55,7 +56,7 @@ public final class Attempts {
   }
 
   /** All attempts of a capture share a reference, so that the acquirer recognizes a repetition. */
-  public static long getAcquirerReference(Operation operation) {
+  public static long getAcquirerReference(OperationOrBuilder operation) {
     return operation.getKind() == OperationKind.CAPTURE && hasParent(operation)
         ? operation.getParentReference()
         : operation.getReference();

@@ -3,6 +3,7 @@ package dev.lantern.payments.operation;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.security.Sha256;
 import java.nio.ByteBuffer;
+import java.security.DigestException;
 import java.security.MessageDigest;
 
 /**
@@ -12,12 +13,23 @@ import java.security.MessageDigest;
  */
 public final class KeyHash {
   private final MessageDigest digest = Sha256.createDigest();
-  private final ByteBuffer merchantBytes = ByteBuffer.allocate(Integer.BYTES);
+  private final ByteBuffer hash = ByteBuffer.allocate(digest.getDigestLength());
+  private ByteBuffer input = ByteBuffer.allocate(0);
 
   /** Returns the first eight bytes of the SHA-256 of the merchant number and the key. */
   public long hashKey(int merchant, ByteString idempotencyKey) {
-    digest.update(merchantBytes.putInt(0, merchant).array());
-    return ByteBuffer.wrap(digest.digest(idempotencyKey.toByteArray())).getLong();
+    int length = Integer.BYTES + idempotencyKey.size();
+    if (input.capacity() < length) {
+      input = ByteBuffer.allocate(2 * length);
+    }
+    idempotencyKey.copyTo(input.putInt(0, merchant).array(), Integer.BYTES);
+    digest.update(input.array(), 0, length);
+    try {
+      digest.digest(hash.array(), 0, hash.capacity());
+    } catch (DigestException e) {
+      throw new IllegalStateException("The buffer has the digest's length", e);
+    }
+    return hash.getLong(0);
   }
 
   /** Returns the payment shard, from 1, of a key with {@code hash}. */

@@ -10,6 +10,7 @@ import dev.lantern.payments.proto.ListCursor;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.OperationOrBuilder;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.PaymentState;
@@ -61,8 +62,12 @@ public final class Operations {
 
   /** Returns the final record of {@code intent}. A gateway rebuilds it exactly as it is stored. */
   public static Operation applyDecision(Operation intent, Outcome outcome, Decision decision) {
-    return intent.toBuilder()
-        .clearAttemptId()
+    return applyDecision(intent.toBuilder(), outcome, decision);
+  }
+
+  /** The same, for a caller that has no further use for {@code intent}. */
+  public static Operation applyDecision(Operation.Builder intent, Outcome outcome, Decision decision) {
+    return intent.clearAttemptId()
         .clearDeferral()
         .setOutcome(outcome)
         .setDecision(decision)
@@ -142,7 +147,7 @@ public final class Operations {
         .build();
   }
 
-  public static AcquirerOperation toAcquirerOperation(Operation operation) {
+  public static AcquirerOperation toAcquirerOperation(OperationOrBuilder operation) {
     return AcquirerOperation.newBuilder()
         .setReference(Attempts.getAcquirerReference(operation))
         .setCreatedAtMs(operation.getCreatedAtMs())
@@ -152,7 +157,7 @@ public final class Operations {
   }
 
   /** Returns the call that performs an external operation; a payment also needs {@code card}. */
-  public static AcquirerCall createCall(Operation operation, AuthorizeCall card) {
+  public static AcquirerCall createCall(OperationOrBuilder operation, AuthorizeCall card) {
     AcquirerCall.Builder call = AcquirerCall.newBuilder().setAcquirer(operation.getAcquirer());
     AcquirerOperation fixedFields = toAcquirerOperation(operation);
     switch (operation.getKind()) {

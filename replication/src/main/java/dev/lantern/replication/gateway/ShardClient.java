@@ -25,10 +25,19 @@ public final class ShardClient {
   private static final long FIRST_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  /** The sender of a request. Exactly one of its handlers runs. */
+  public interface Caller {
+    /** Takes a response of the type of the call's prototype. */
+    void handleResponse(Message response);
+
+    /** The timeout has a resolution of 50 ms, and leaves the result unknown. */
+    void handleTimeout();
+  }
+
   private final Scheduler scheduler;
   private final Rpc rpc;
   private final Topology topology;
-  private final SequenceMap<OpenRequest<?>> openRequests = new SequenceMap<>();
+  private final SequenceMap<OpenRequest> openRequests = new SequenceMap<>();
   private final @Nullable Address[] leaderAddresses;
   private final long[] leaderTerms;
   private final long[] lastResponseNanosByShard;
@@ -57,7 +66,7 @@ public final class ShardClient {
             topology.getShardAddress(configuration.getLeader().getNode(), shard);
       }
     }
-    for (OpenRequest<?> request : openRequests.values()) {
+    for (OpenRequest request : openRequests.values()) {
       if (request.sentTerm != leaderTerms[request.shard]) {
         request.retryDelayNanos = FIRST_RETRY_DELAY_NANOS;
         request.transmitRequest(scheduler.getMonotonicNanos());
@@ -76,10 +85,31 @@ public final class ShardClient {
       long timeoutNanos,
       Consumer<R> onResponse,
       Runnable onTimeout) {
+    call(
+        shard,
+        request,
+        responsePrototype,
+        timeoutNanos,
+        new Caller() {
+          @Override
+          @SuppressWarnings("unchecked")
+          public void handleResponse(Message response) {
+            onResponse.accept((R) response);
+          }
+
+          @Override
+          public void handleTimeout() {
+            onTimeout.run();
+          }
+        });
+  }
+
+  /** The same, without an allocation for each callback. */
+  public void call(
+      int shard, Message request, Message responsePrototype, long timeoutNanos, Caller caller) {
     long nowNanos = scheduler.getMonotonicNanos();
-    OpenRequest<R> openRequest =
-        new OpenRequest<>(
-            shard, request, responsePrototype, nowNanos + timeoutNanos, onResponse, onTimeout);
+    OpenRequest openRequest =
+        new OpenRequest(shard, request, responsePrototype, nowNanos + timeoutNanos, caller);
     openRequests.add(openRequest.number, openRequest);
     openRequest.transmitRequest(nowNanos);
   }
@@ -96,8 +126,8 @@ public final class ShardClient {
 
   private void sweepRequests() {
     long nowNanos = scheduler.getMonotonicNanos();
-    List<OpenRequest<?>> expiredRequests = new ArrayList<>();
-    for (OpenRequest<?> request : openRequests.values()) {
+    List<OpenRequest> expiredRequests = new ArrayList<>();
+    for (OpenRequest request : openRequests.values()) {
       if (nowNanos - request.deadlineNanos >= 0) {
         expiredRequests.add(request);
       } else if (nowNanos - request.sentNanos >= request.retryDelayNanos
@@ -113,28 +143,28 @@ public final class ShardClient {
    * A leader that keeps answering earlier requests, and no later one, has not lost {@code request}.
    * Retransmitting would double the load of a leader that is already behind.
    */
-  private boolean isQueuedAtLeader(OpenRequest<?> request, long nowNanos) {
+  private boolean isQueuedAtLeader(OpenRequest request, long nowNanos) {
     long answeredNumber = highestAnsweredNumbersByShard[request.shard];
     return answeredNumber > 0
         && answeredNumber < request.number
         && nowNanos - lastResponseNanosByShard[request.shard] < FIRST_RETRY_DELAY_NANOS;
   }
 
-  private void timeOutRequests(List<OpenRequest<?>> requests) {
-    for (OpenRequest<?> request : requests) {
+  private void timeOutRequests(List<OpenRequest> requests) {
+    for (OpenRequest request : requests) {
       openRequests.remove(request.number);
       request.call.cancel();
-      request.onTimeout.run();
+      request.caller.handleTimeout();
     }
   }
 
-  private final class OpenRequest<R extends Message> {
+  private final class OpenRequest implements Consumer<Message> {
     private final long number = ++requestCount;
     private final int shard;
     private final Class<?> type;
     private final long deadlineNanos;
-    private final Runnable onTimeout;
-    private final Rpc.Call<R> call;
+    private final Caller caller;
+    private final Rpc.Call<Message> call;
     private long retryDelayNanos = FIRST_RETRY_DELAY_NANOS;
     private long sentNanos;
     private long sentTerm;
@@ -142,26 +172,22 @@ public final class ShardClient {
     private OpenRequest(
         int shard,
         Message request,
-        R responsePrototype,
+        Message responsePrototype,
         long deadlineNanos,
-        Consumer<R> onResponse,
-        Runnable onTimeout) {
+        Caller caller) {
       this.shard = shard;
       this.type = request.getClass();
       this.deadlineNanos = deadlineNanos;
-      this.onTimeout = onTimeout;
-      this.call =
-          rpc.openCall(
-              shard,
-              request,
-              responsePrototype,
-              response -> {
-                openRequests.remove(number);
-                lastResponseNanosByShard[shard] = scheduler.getMonotonicNanos();
-                highestAnsweredNumbersByShard[shard] =
-                    Math.max(highestAnsweredNumbersByShard[shard], number);
-                onResponse.accept(response);
-              });
+      this.caller = caller;
+      this.call = rpc.openCall(shard, request, responsePrototype, this);
+    }
+
+    @Override
+    public void accept(Message response) {
+      openRequests.remove(number);
+      lastResponseNanosByShard[shard] = scheduler.getMonotonicNanos();
+      highestAnsweredNumbersByShard[shard] = Math.max(highestAnsweredNumbersByShard[shard], number);
+      caller.handleResponse(response);
     }
 
     private void transmitRequest(long nowNanos) {

@@ -1,0 +1,322 @@
+package dev.lantern.payments.client;
+
+import dev.lantern.replication.gateway.Lease;
+import dev.lantern.payments.proto.Rejection;
+import dev.lantern.payments.acquirer.proto.AuthorizeCall;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.proto.OperationView;
+import dev.lantern.replication.gateway.ShardClient;
+import dev.lantern.payments.proto.OutcomeResponse;
+import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.operation.KeyHash;
+import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.proto.BeginIntentResponse;
+import java.util.function.Consumer;
+import dev.lantern.payments.proto.RecordOutcome;
+import dev.lantern.payments.proto.BeginIntent;
+import java.util.concurrent.TimeUnit;
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
+import com.google.protobuf.Message;
+import dev.lantern.payments.client.SubmissionResult.Reason;
+
+/**
+ * One request on its way through an intent, a send and a commit (P1, P8). It is itself the callback
+ * of each step, so that a payment in flight keeps few objects alive.
+ *
+ * <p>After a refusal it can begin another attempt, under a new attempt id, so that a delayed copy
+ * of the refused BeginIntent can never be granted to it.
+ */
+final class OpenSubmission
+    implements ShardClient.Caller, BooleanSupplier, Consumer<AcquirerResult> {
+  private static final long BUSY_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long BUSY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** How long a merchant waits for the commit. It spans a leader change within the site. */
+  private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  private static final AcquirerResult NOT_SENT =
+      AcquirerResult.newBuilder().setStatus(AcquirerResult.Status.NOT_SENT).build();
+
+  /** A payment passes through these in order. Only a grant leads to AWAITING_ACQUIRER. */
+  private enum State {
+    /** No attempt is open: the request is new, claims its key or waits for a capture. */
+    IDLE,
+    AWAITING_INTENT,
+    AWAITING_ACQUIRER,
+    AWAITING_COMMIT,
+    ANSWERED
+  }
+
+  private final PaymentClient client;
+  private final Runnable onIntent;
+  private final Consumer<SubmissionResult> onResult;
+  private final long keyHash;
+  private final int shard;
+  private final long submittedNanos;
+
+  /** The request's fields, then also those of the attempt, the intent and the decision. */
+  private final Operation.Builder operation;
+
+  private State state = State.IDLE;
+  private AuthorizeCall card;
+  private long attemptStartNanos;
+  private @Nullable String reservedAcquirer;
+  private boolean isKeyClaimed;
+
+  /** The payment that a capture or refund applies to. */
+  private @Nullable Operation payment;
+
+  private AcquirerResult acquirerResult = NOT_SENT;
+
+  OpenSubmission(
+      PaymentClient client,
+      Operation request,
+      AuthorizeCall card,
+      Runnable onIntent,
+      Consumer<SubmissionResult> onResult) {
+    this.client = client;
+    this.operation = request.toBuilder();
+    this.card = card;
+    this.onIntent = onIntent;
+    this.onResult = onResult;
+    this.submittedNanos = client.scheduler.getMonotonicNanos();
+    this.keyHash = client.keyHash.hashKey(request.getMerchant(), request.getIdempotencyKey());
+    this.shard =
+        Operations.isFollowUp(request.getKind())
+            ? References.getShard(request.getPaymentReference())
+            : KeyHash.getShard(keyHash, client.paymentShardCount);
+  }
+
+  void beginAttempt() {
+    changeState(State.IDLE, State.AWAITING_INTENT);
+    long epoch = client.lease.getValidEpoch();
+    if (epoch == Lease.NO_EPOCH) {
+      refuseSubmission(Reason.NO_LEASE);
+      return;
+    }
+    if (shard < 1 || shard > client.paymentShardCount) {
+      deliverResult(new SubmissionResult.Rejected(Rejection.PAYMENT_NOT_FOUND));
+      return;
+    }
+    operation.setAttemptId(client.scheduler.getRandom().nextLong());
+    if (Operations.isPayment(operation.getKind())) {
+      // Without an acquirer the leader can still replay the key.
+      reservedAcquirer = client.reserveAcquirer();
+      operation.setAcquirer(reservedAcquirer == null ? "" : reservedAcquirer);
+    }
+    attemptStartNanos = client.scheduler.getMonotonicNanos();
+    client.shardClient.call(
+        shard,
+        BeginIntent.newBuilder()
+            .setOperation(operation)
+            .setKeyHash(keyHash)
+            .setEpoch(epoch)
+            .setIsKeyClaimed(isKeyClaimed)
+            .build(),
+        BeginIntentResponse.getDefaultInstance(),
+        Operations.SEND_DEADLINE_NANOS,
+        this);
+  }
+
+  @Override
+  public void handleResponse(Message response) {
+    if (state == State.AWAITING_INTENT) {
+      handleIntentResponse((BeginIntentResponse) response);
+    } else {
+      deliverOutcome((OutcomeResponse) response);
+    }
+  }
+
+  @Override
+  public void handleTimeout() {
+    if (state == State.AWAITING_INTENT) {
+      abandonAttempt();
+    } else {
+      client.reporter.offerResult(createReport());
+      refuseSubmission(Reason.SHARD_TIMEOUT);
+    }
+  }
+
+  /** Returns whether the intent may still be sent, right before the write (P1, E1). */
+  @Override
+  public boolean getAsBoolean() {
+    return client.lease.isValid(operation.getIntentEpoch())
+        && getAttemptNanos() < Operations.SEND_DEADLINE_NANOS;
+  }
+
+  /** Takes the result of the send. */
+  @Override
+  public void accept(AcquirerResult result) {
+    changeState(State.AWAITING_ACQUIRER, State.AWAITING_COMMIT);
+    acquirerResult = result;
+    commitResult();
+  }
+
+  private void handleIntentResponse(BeginIntentResponse response) {
+    switch (response.getStatus()) {
+      case GRANTED -> {
+        sendIntent(response);
+        onIntent.run();
+      }
+      case COMPLETED -> {
+        onIntent.run();
+        deliverResult(new SubmissionResult.Completed(response.getView(), false, 0));
+      }
+      case EXISTING -> handleExistingOperation(response.getView());
+      case REJECTED -> deliverResult(new SubmissionResult.Rejected(response.getRejection()));
+      case CLAIM_KEY_FIRST -> claimKey();
+      case ACQUIRER_DRAINING -> reroutePayment();
+      case PAYMENT_BUSY -> waitForCapture();
+      case AT_CAPACITY -> refuseSubmission(Reason.AT_CAPACITY);
+      case RECOVERY_HOLD -> refuseSubmission(Reason.RECOVERY_HOLD);
+      case WRONG_EPOCH -> refuseSubmission(Reason.NO_LEASE);
+      case UNRECOGNIZED -> abandonAttempt();
+    }
+  }
+
+  private void sendIntent(BeginIntentResponse response) {
+    changeState(State.AWAITING_INTENT, State.AWAITING_ACQUIRER);
+    operation.mergeFrom(response.getGrant());
+    retainPayment(response.getView());
+    AcquirerCall call = Operations.createCall(operation, card);
+    card = AuthorizeCall.getDefaultInstance();
+    client.acquirerPort.send(call, this, this);
+  }
+
+  private void handleExistingOperation(OperationView view) {
+    Operation existing = view.getOperation();
+    if (existing.getOutcome() != Outcome.PENDING) {
+      deliverResult(new SubmissionResult.Completed(view, true, 0));
+    } else if (existing.getAttemptId() == operation.getAttemptId()) {
+      // The intent is this attempt's own, and it was in doubt before any grant arrived.
+      changeState(State.AWAITING_INTENT, State.AWAITING_COMMIT);
+      operation.clear().mergeFrom(existing);
+      retainPayment(view);
+      commitResult();
+    } else {
+      deliverResult(new SubmissionResult.Pending(view));
+    }
+  }
+
+  private void retainPayment(OperationView view) {
+    payment = view.hasPayment() ? view.getPayment() : null;
+  }
+
+  private void commitResult() {
+    releaseAcquirer();
+    client.shardClient.call(
+        References.getShard(operation.getReference()),
+        createReport(),
+        OutcomeResponse.getDefaultInstance(),
+        COMMIT_TIMEOUT_NANOS,
+        this);
+  }
+
+  private RecordOutcome createReport() {
+    return OutcomeReporter.createReport(operation.getReference(), acquirerResult);
+  }
+
+  private void deliverOutcome(OutcomeResponse response) {
+    boolean isPending = response.getOutcome() == Outcome.PENDING;
+    OperationView view =
+        Operations.createView(
+            isPending
+                ? operation.build()
+                : Operations.applyDecision(operation, response.getOutcome(), response.getDecision()));
+    if (payment != null) {
+      view = view.toBuilder().setPayment(payment).build();
+    }
+    deliverResult(
+        isPending
+            ? new SubmissionResult.Pending(view)
+            : new SubmissionResult.Completed(view, false, acquirerResult.getDurationMicros()));
+  }
+
+  /** Consumes the key in its own shard, so that no other endpoint or payment can use it. */
+  private void claimKey() {
+    endAttempt();
+    Operation claim =
+        Operation.newBuilder()
+            .setKind(OperationKind.KEY_CLAIM)
+            .setMerchant(operation.getMerchant())
+            .setIdempotencyKey(operation.getIdempotencyKey())
+            .setFingerprint(operation.getFingerprint())
+            .setPaymentReference(operation.getPaymentReference())
+            .build();
+    client.submitOperation(
+        claim,
+        AuthorizeCall.getDefaultInstance(),
+        claimResult -> {
+          if (claimResult instanceof SubmissionResult.Completed) {
+            isKeyClaimed = true;
+            beginAttempt();
+          } else {
+            deliverResult(claimResult);
+          }
+        });
+  }
+
+  private void reroutePayment() {
+    if (reservedAcquirer == null) {
+      refuseSubmission(Reason.NO_ACQUIRER);
+      return;
+    }
+    client.recordDraining(reservedAcquirer);
+    endAttempt();
+    beginAttempt();
+  }
+
+  private void waitForCapture() {
+    if (client.scheduler.getMonotonicNanos() - submittedNanos < BUSY_TIMEOUT_NANOS) {
+      endAttempt();
+      client.scheduler.schedule(BUSY_RETRY_DELAY_NANOS, this::beginAttempt);
+    } else {
+      refuseSubmission(Reason.PAYMENT_BUSY);
+    }
+  }
+
+  private void abandonAttempt() {
+    client.reporter.reportAbandonment(shard, operation, keyHash);
+    refuseSubmission(Reason.SHARD_TIMEOUT);
+  }
+
+  private void endAttempt() {
+    changeState(State.AWAITING_INTENT, State.IDLE);
+    releaseAcquirer();
+  }
+
+  private void refuseSubmission(Reason reason) {
+    deliverResult(new SubmissionResult.Unavailable(reason));
+  }
+
+  private void deliverResult(SubmissionResult result) {
+    state = State.ANSWERED;
+    releaseAcquirer();
+    client.recordAnswer();
+    boolean hasLease = client.lease.getValidEpoch() != Lease.NO_EPOCH;
+    onResult.accept(hasLease ? result : new SubmissionResult.Unavailable(Reason.NO_LEASE));
+  }
+
+  private void releaseAcquirer() {
+    if (reservedAcquirer != null) {
+      client.releaseAcquirer(reservedAcquirer);
+      reservedAcquirer = null;
+    }
+  }
+
+  private long getAttemptNanos() {
+    return client.scheduler.getMonotonicNanos() - attemptStartNanos;
+  }
+
+  private void changeState(State expectedState, State nextState) {
+    if (state != expectedState) {
+      throw new IllegalStateException("Cannot enter nextState=" + nextState + " from state=" + state);
+    }
+    state = nextState;
+  }
+}
