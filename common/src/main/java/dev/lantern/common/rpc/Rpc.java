@@ -1,5 +1,6 @@
 package dev.lantern.common.rpc;
 
+import org.agrona.collections.Long2ObjectHashMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.collections.SequenceMap;
@@ -25,12 +26,12 @@ public final class Rpc {
   private static final Logger LOG = LoggerFactory.getLogger(Rpc.class);
   private static final int MAX_DEFERRED_REQUEST_COUNT = 10_000;
 
-  private record HandlerKey(int scope, int typeId) {}
+  
 
   private final Scheduler scheduler;
   private final Network network;
-  private final Map<HandlerKey, BiConsumer<ByteString, Consumer<Message>>> handlers =
-      new HashMap<>();
+  private final Long2ObjectHashMap<BiConsumer<ByteString, Consumer<Message>>> handlers =
+      new Long2ObjectHashMap<>();
   private final SequenceMap<Call<?>> openCalls = new SequenceMap<>();
   private final Map<Integer, ArrayDeque<Runnable>> deferredRequestsByScope = new HashMap<>();
   private long nextCallId;
@@ -52,7 +53,7 @@ public final class Rpc {
   /** Serves requests in {@code scope} until the returned handle is cancelled. */
   public <M extends Message> Cancellable registerHandler(
       int scope, M prototype, RequestHandler<M> handler) {
-    HandlerKey key = new HandlerKey(scope, MessageTypes.getTypeId(prototype));
+    long key = getHandlerKey(scope, MessageTypes.getTypeId(prototype));
     if (handlers.containsKey(key)) {
       throw new IllegalStateException(
           "scope=" + scope + " already has a handler for " + prototype.getClass().getName());
@@ -117,8 +118,12 @@ public final class Rpc {
     return call;
   }
 
+  private static long getHandlerKey(int scope, int typeId) {
+    return (long) scope << Integer.SIZE | Integer.toUnsignedLong(typeId);
+  }
+
   private void handleRequest(Address source, RpcRequest request) {
-    var handler = handlers.get(new HandlerKey(request.getScope(), request.getTypeId()));
+    var handler = handlers.get(getHandlerKey(request.getScope(), request.getTypeId()));
     if (handler == null) {
       ArrayDeque<Runnable> deliveries = deferredRequestsByScope.get(request.getScope());
       if (deliveries != null && deliveries.size() < MAX_DEFERRED_REQUEST_COUNT) {

@@ -1,5 +1,10 @@
 package dev.lantern.common.transport;
 
+import java.io.IOException;
+import java.util.Arrays;
+import com.google.protobuf.Message;
+import com.google.protobuf.CodedOutputStream;
+import java.io.UncheckedIOException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -25,11 +30,33 @@ final class Frames {
   private Frames() {}
 
   static ByteBuf writeFrame(ByteBuf output, int loopIndex, int typeId, byte[] payload) {
-    return output
-        .writeInt(payload.length)
-        .writeShort(loopIndex)
-        .writeInt(typeId)
-        .writeBytes(payload);
+    return writeHeader(output, payload.length, loopIndex, typeId).writeBytes(payload);
+  }
+
+  /** Encodes messages straight into a link's buffer. Belongs to one thread. */
+  static final class Encoder {
+    /** Protocol Buffers encodes much faster into an array than into a direct buffer. */
+    private final byte[] payload = new byte[64 * 1024];
+
+    void writeFrame(ByteBuf output, int loopIndex, int typeId, Message message) {
+      int length = message.getSerializedSize();
+      if (length > payload.length) {
+        Frames.writeFrame(output, loopIndex, typeId, message.toByteArray());
+        return;
+      }
+      try {
+        message.writeTo(CodedOutputStream.newInstance(payload, 0, length));
+      } catch (IOException e) {
+        throw new UncheckedIOException("The message exceeds its own length=" + length, e);
+      }
+      writeHeader(output, length, loopIndex, typeId).writeBytes(payload, 0, length);
+      // An edge's message holds a card number.
+      Arrays.fill(payload, 0, length, (byte) 0);
+    }
+  }
+
+  private static ByteBuf writeHeader(ByteBuf output, int length, int loopIndex, int typeId) {
+    return output.writeInt(length).writeShort(loopIndex).writeInt(typeId);
   }
 
   static ByteBuf encodeHello(Preamble preamble) {

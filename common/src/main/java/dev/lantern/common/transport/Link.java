@@ -1,5 +1,6 @@
 package dev.lantern.common.transport;
 
+import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Address;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -76,19 +77,19 @@ final class Link implements Dialer.Listener {
   }
 
   /** Queues a frame for the next {@link #flushFrames}, or returns false if the link is full. */
-  boolean queueFrame(int loopIndex, int typeId, byte[] payload) {
+  boolean queueFrame(int loopIndex, int typeId, Message message) {
     if (queuedBytes >= Dialer.MAX_BUFFERED_BYTES
         || (channel != null && channel.isActive() && !channel.isWritable())) {
       return false;
     }
-    int frameBytes = Frames.HEADER_BYTES + payload.length;
+    int frameBytes = Frames.HEADER_BYTES + message.getSerializedSize();
     if (batches.isEmpty()
         || batches.getLast().frames().readableBytes() + frameBytes > MAX_BATCH_BYTES) {
       int capacity =
           Math.max(frameBytes, batches.isEmpty() ? INITIAL_BATCH_BYTES : MAX_BATCH_BYTES);
       batches.add(new Batch(ByteBufAllocator.DEFAULT.directBuffer(capacity), System.nanoTime()));
     }
-    Frames.writeFrame(batches.getLast().frames(), loopIndex, typeId, payload);
+    network.getEncoder().writeFrame(batches.getLast().frames(), loopIndex, typeId, message);
     queuedBytes += frameBytes;
     return true;
   }

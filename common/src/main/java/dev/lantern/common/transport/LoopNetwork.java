@@ -39,6 +39,7 @@ final class LoopNetwork implements Network {
   private final Map<Address, Link> linksByDestination = new HashMap<>();
   private final Map<Address, Link> routes = new HashMap<>();
   private final Queue<Link> unflushedLinks = new ArrayDeque<>();
+  private final Frames.Encoder encoder = new Frames.Encoder();
   private final AtomicLong relayedBytes = new AtomicLong();
   private final Runnable flushTask = () -> FatalErrors.runOrHalt(this::flushLinks);
 
@@ -74,12 +75,11 @@ final class LoopNetwork implements Network {
     }
     Link link = getLink(destination);
     boolean wasEmpty = !link.hasQueuedFrames();
-    byte[] payload = message.toByteArray();
-    if (!link.queueFrame(destination.loopIndex(), typeId, payload)) {
+    if (!link.queueFrame(destination.loopIndex(), typeId, message)) {
       transport.countDroppedMessage();
       return;
     }
-    transport.countSentBytes(Frames.HEADER_BYTES + payload.length);
+    transport.countSentBytes(Frames.HEADER_BYTES + message.getSerializedSize());
     if (wasEmpty) {
       // Tasks run after the loop's pending I/O, so one flush carries every response to it.
       if (unflushedLinks.isEmpty()) {
@@ -112,6 +112,10 @@ final class LoopNetwork implements Network {
 
   int getRequiredPeerFormat() {
     return transport.getRequiredPeerFormat();
+  }
+
+  Frames.Encoder getEncoder() {
+    return encoder;
   }
 
   EventLoop getEventLoop() {
@@ -204,7 +208,11 @@ final class LoopNetwork implements Network {
     Handler handler = handlersByTypeId.get(typeId);
     if (handler != null && (handler.acceptsEdges() || !transport.isEdge(source.node()))) {
       Message message = handler.prototype().getParserForType().parseFrom(payload);
-      FatalErrors.runOrHalt(() -> handler.receiver().accept(source, message));
+      try {
+        handler.receiver().accept(source, message);
+      } catch (RuntimeException | Error e) {
+        FatalErrors.haltProcess(e);
+      }
     }
   }
 

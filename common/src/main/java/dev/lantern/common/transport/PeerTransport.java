@@ -146,11 +146,8 @@ public final class PeerTransport {
   }
 
   boolean isEdge(String peer) {
-    return peers
-        .getTopology()
-        .findNode(peer)
-        .filter(found -> found.role() == Role.EDGE)
-        .isPresent();
+    return peers.getTopology().findNode(peer).orElse(null) instanceof Topology.Node found
+        && found.role() == Role.EDGE;
   }
 
   Dialer getDialer() {
