@@ -169,8 +169,8 @@ final class LoopNetwork implements Network {
         || transport.isEdge(destination.node())) {
       return destination;
     }
-    int workerCount = transport.getWorkerCount(destination.node());
-    return new Address(destination.node(), 1 + (localAddress.loopIndex() - 1) % workerCount);
+    return new Address(
+        destination.node(), transport.selectReaderIndex(localAddress.loopIndex(), destination.node()));
   }
 
   Optional<Channel> openConnection(Address destination, Link link) {
