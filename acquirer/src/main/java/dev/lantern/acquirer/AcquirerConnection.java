@@ -1,5 +1,6 @@
 package dev.lantern.acquirer;
 
+import dev.lantern.common.FatalErrors;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -178,7 +179,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     OpenCall call = openCalls.remove(callId);
     if (call != null) {
       long durationNanos = scheduler.getMonotonicNanos() - call.sentAtNanos();
-      deliverResult(call, result.setDurationMicros((int) NANOSECONDS.toMicros(durationNanos)));
+      deliverResponse(call, result.setDurationMicros((int) NANOSECONDS.toMicros(durationNanos)).build());
     } else if (reference != AcquirerLink.NO_REFERENCE
         && (result.getStatus() == Status.APPROVED || result.getStatus() == Status.DECLINED)) {
       scheduler.execute(
@@ -213,12 +214,20 @@ final class AcquirerConnection implements AcquirerLink.Listener {
 
   private void failCall(OpenCall call) {
     openCalls.remove(call.id());
-    deliverResult(call, AcquirerResult.newBuilder().setStatus(Status.UNKNOWN));
+    AcquirerResult unknown = AcquirerResult.newBuilder().setStatus(Status.UNKNOWN).build();
+    scheduler.execute(() -> call.onResult().accept(unknown));
   }
 
-  /** Runs the callback as a task: Netty would take its exception for a fault of the connection. */
-  private void deliverResult(OpenCall call, AcquirerResult.Builder result) {
-    scheduler.execute(() -> call.onResult().accept(result.build()));
+  /**
+   * Runs the callback within the read, so that the outcome leaves in this iteration's one write to
+   * its shard. Netty would take an exception for a fault of the connection.
+   */
+  private static void deliverResponse(OpenCall call, AcquirerResult result) {
+    try {
+      call.onResult().accept(result);
+    } catch (RuntimeException | Error e) {
+      FatalErrors.haltProcess(e);
+    }
   }
 
   private String decryptCard(ByteString encryptedCard) {

@@ -16,7 +16,9 @@ import org.jspecify.annotations.Nullable;
  * length (4, binary) | type (4 digits) | primary bitmap (8) | secondary bitmap (0 or 8) | fields
  * </pre>
  */
+@SuppressWarnings("EnumOrdinal") // Iterating an EnumMap was most of the cost of encoding.
 public final class IsoMessage {
+  private static final IsoField[] FIELDS = IsoField.values();
   private static final int TYPE_DIGITS = 4;
   private static final int MAX_FRAME_BYTES = IsoField.DOCUMENT.maxLength + 1024;
 
@@ -24,7 +26,7 @@ public final class IsoMessage {
   private static final long FIRST_BIT = Long.MIN_VALUE;
 
   private final int type;
-  private final Map<IsoField, String> values = new EnumMap<>(IsoField.class);
+  private final @Nullable String[] valuesByOrdinal = new String[FIELDS.length];
 
   /** Creates a message without fields; {@code type} is 200 for the indicator 0200. */
   public IsoMessage(int type) {
@@ -55,8 +57,12 @@ public final class IsoMessage {
   public byte[] encode() {
     long primaryBitmap = 0;
     long secondaryBitmap = 0;
-    StringBuilder fields = new StringBuilder(160);
-    for (IsoField field : values.keySet()) {
+    int length = TYPE_DIGITS + Long.BYTES;
+    for (int ordinal = 0; ordinal < FIELDS.length; ordinal++) {
+      if (!(valuesByOrdinal[ordinal] instanceof String value)) {
+        continue;
+      }
+      IsoField field = FIELDS[ordinal];
       long bit = FIRST_BIT >>> ((field.number - 1) % Long.SIZE);
       if (field.number <= Long.SIZE) {
         primaryBitmap |= bit;
@@ -64,19 +70,17 @@ public final class IsoMessage {
         primaryBitmap |= FIRST_BIT;
         secondaryBitmap |= bit;
       }
-      String value = getField(field);
-      if (field.prefixLength > 0) {
-        fields.append(formatDigits(value.length(), field.prefixLength));
-      }
-      fields.append(value);
+      length += field.prefixLength + value.length();
     }
-    int length = TYPE_DIGITS + (secondaryBitmap == 0 ? 1 : 2) * Long.BYTES + fields.length();
-    ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + length).putInt(length);
-    frame.put(formatDigits(type, TYPE_DIGITS).getBytes(ISO_8859_1)).putLong(primaryBitmap);
+    length += secondaryBitmap == 0 ? 0 : Long.BYTES;
+    byte[] frame = new byte[Integer.BYTES + length];
+    int offset = writeDigits(frame, Integer.BYTES, type, TYPE_DIGITS);
+    ByteBuffer header = ByteBuffer.wrap(frame).putInt(length).position(offset).putLong(primaryBitmap);
     if (secondaryBitmap != 0) {
-      frame.putLong(secondaryBitmap);
+      header.putLong(secondaryBitmap);
     }
-    return frame.put(fields.toString().getBytes(ISO_8859_1)).array();
+    writeFields(frame, header.position());
+    return frame;
   }
 
   public int getType() {
@@ -85,7 +89,7 @@ public final class IsoMessage {
 
   public IsoMessage setField(IsoField field, String value) {
     field.checkValue(value);
-    values.put(field, value);
+    valuesByOrdinal[field.ordinal()] = value;
     return this;
   }
 
@@ -95,11 +99,11 @@ public final class IsoMessage {
   }
 
   public @Nullable String findField(IsoField field) {
-    return values.get(field);
+    return valuesByOrdinal[field.ordinal()];
   }
 
   public String getField(IsoField field) {
-    String value = values.get(field);
+    String value = findField(field);
     if (value == null) {
       throw new IllegalArgumentException("ISO type=" + type + " lacks field=" + field.number);
     }
@@ -114,6 +118,28 @@ public final class IsoMessage {
   public static String formatDigits(long value, int length) {
     String digits = Long.toString(value);
     return digits.length() >= length ? digits : "0".repeat(length - digits.length()) + digits;
+  }
+
+  private void writeFields(byte[] frame, int startOffset) {
+    int offset = startOffset;
+    for (int ordinal = 0; ordinal < FIELDS.length; ordinal++) {
+      if (valuesByOrdinal[ordinal] instanceof String value) {
+        offset = writeDigits(frame, offset, value.length(), FIELDS[ordinal].prefixLength);
+        for (int index = 0; index < value.length(); index++) {
+          frame[offset++] = (byte) value.charAt(index);
+        }
+      }
+    }
+  }
+
+  /** Writes the last {@code digitCount} digits of {@code value}, and returns the next offset. */
+  private static int writeDigits(byte[] frame, int offset, int value, int digitCount) {
+    int rest = value;
+    for (int index = offset + digitCount - 1; index >= offset; index--) {
+      frame[index] = (byte) ('0' + rest % 10);
+      rest /= 10;
+    }
+    return offset + digitCount;
   }
 
   private void readFields(ByteBuf frame, long bitmap, int firstNumber) {
