@@ -107,7 +107,13 @@ public final class ApiCall {
    * process, and one merchant's request could stop every gateway in turn.
    */
   public <T> Consumer<T> guardCallback(Consumer<T> callback) {
-    return value -> runGuarded(() -> callback.accept(value));
+    return value -> {
+      try {
+        callback.accept(value);
+      } catch (RuntimeException e) {
+        respondWithFailure(e);
+      }
+    };
   }
 
   int getCallTag() {
@@ -123,16 +129,15 @@ public final class ApiCall {
     return permit;
   }
 
-  void runGuarded(Runnable task) {
-    try {
-      task.run();
-    } catch (ApiException e) {
-      respond(e.getError().createResponse());
-    } catch (RuntimeException e) {
-      LOGGER.error("A request of merchant={} failed", merchant.id(), e);
-      if (!isAnswered) {
-        respond(ApiError.INTERNAL.createResponse());
-      }
+  /** Answers with the error that an endpoint or one of its callbacks has thrown. */
+  void respondWithFailure(RuntimeException failure) {
+    if (failure instanceof ApiException refusal) {
+      respond(refusal.getError().createResponse());
+      return;
+    }
+    LOGGER.error("A request of merchant={} failed", merchant.id(), failure);
+    if (!isAnswered) {
+      respond(ApiError.INTERNAL.createResponse());
     }
   }
 

@@ -66,7 +66,7 @@ final class CardEndpoints {
             call,
             key,
             ObjectType.PAYMENT_INTENT,
-            (json, view) -> writer.writePaymentIntent(json, view, isExpanded),
+            writer.getIntentWriter(isExpanded),
             null);
     submissions.runOrReplay(submission, () -> selectCard(submission, parameters));
   }
@@ -146,7 +146,7 @@ final class CardEndpoints {
               CardParameters.parsePaymentMethod(call.getParameters(), wallClockMillis.getAsLong());
           submissions.submitOperation(
               submission,
-              createOperation(method, ObjectDetails.getDefaultInstance())
+              createOperation(method, ObjectDetails.newBuilder())
                   .setKind(OperationKind.PAYMENT_METHOD));
         });
   }
@@ -161,9 +161,8 @@ final class CardEndpoints {
   }
 
   /** Returns the stored form of a card: the encrypted number and the summary, never the CVC. */
-  private Operation.Builder createOperation(CardParameters method, ObjectDetails details) {
-    ByteString encodedDetails =
-        details.toBuilder().setPaymentMethod(method.details()).build().toByteString();
+  private Operation.Builder createOperation(CardParameters method, ObjectDetails.Builder details) {
+    ByteString encodedDetails = details.setPaymentMethod(method.details()).build().toByteString();
     return Operation.newBuilder()
         .setEncryptedCard(cipher.encryptNumber(method.card().number()))
         .setDetails(encodedDetails);

@@ -124,10 +124,12 @@ public final class MerchantApi {
     @Override
     public void start(Permit permit) {
       ApiCall call = new ApiCall(merchant, request.getHead(), route.pathId(), permit, responder);
-      call.runGuarded(() -> {
+      try {
         call.setParameterTree(RequestDecoder.decodeParameters(request));
         route.endpoint().accept(call);
-      });
+      } catch (RuntimeException e) {
+        call.respondWithFailure(e);
+      }
     }
 
     @Override

@@ -140,7 +140,6 @@ final class PaymentIntentEndpoints {
 
   private BiConsumer<JsonGenerator, OperationView> createWriter(
       ApiCall call, String expandableField) {
-    boolean isExpanded = CommonParameters.isExpanded(call.getParameters(), expandableField);
-    return (json, view) -> writer.writePaymentIntent(json, view, isExpanded);
+    return writer.getIntentWriter(CommonParameters.isExpanded(call.getParameters(), expandableField));
   }
 }

@@ -1,5 +1,6 @@
 package dev.lantern.gateway.api;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.errors.ApiException;
@@ -53,7 +54,6 @@ final class SubmissionService {
         .setIdempotencyKey(IdempotencyKeys.encodeKey(submission.idempotencyKey()))
         .setFingerprint(computeFingerprint(submission));
     call.releaseRequest();
-    OperationKind kind = operation.getKind();
     // A short request can name a stored payment method with 100 KB of metadata.
     int detailBytes = operation.getDetails().size();
     boolean hasLargeDetails = detailBytes > MAX_UNCOUNTED_DETAIL_BYTES;
@@ -65,16 +65,7 @@ final class SubmissionService {
         operation.build(),
         card,
         call.getPermit()::recordIntent,
-        call.guardCallback(answer -> {
-          if (hasLargeDetails) {
-            admission.releaseStoredData(detailBytes);
-          }
-          if (answer instanceof SubmissionResult.Unavailable(SubmissionResult.Reason reason)
-              && isOverload(reason, kind)) {
-            admission.getRateLimiter().recordFullAcquirers();
-          }
-          respondWithResult(submission, answer);
-        }));
+        new ResultHandler(submission, operation.getKind(), hasLargeDetails ? detailBytes : 0));
   }
 
   /** Submits a capture or refund of the amount in the parameter {@code amountKey}. */
@@ -151,5 +142,34 @@ final class SubmissionService {
         submission.idempotencyKey(),
         call.getHead().getPath(),
         call.getParameterTree());
+  }
+
+  /** Answers a call with the result of its operation, and releases its {@code storedDataBytes}. */
+  private final class ResultHandler implements Consumer<SubmissionResult> {
+    private final OperationRequest submission;
+    private final OperationKind kind;
+    private final int storedDataBytes;
+
+    private ResultHandler(OperationRequest submission, OperationKind kind, int storedDataBytes) {
+      this.submission = submission;
+      this.kind = kind;
+      this.storedDataBytes = storedDataBytes;
+    }
+
+    @Override
+    public void accept(SubmissionResult result) {
+      try {
+        if (storedDataBytes > 0) {
+          admission.releaseStoredData(storedDataBytes);
+        }
+        if (result instanceof SubmissionResult.Unavailable(SubmissionResult.Reason reason)
+            && isOverload(reason, kind)) {
+          admission.getRateLimiter().recordFullAcquirers();
+        }
+        respondWithResult(submission, result);
+      } catch (RuntimeException e) {
+        submission.call().respondWithFailure(e);
+      }
+    }
   }
 }

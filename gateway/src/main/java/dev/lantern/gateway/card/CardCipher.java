@@ -1,5 +1,6 @@
 package dev.lantern.gateway.card;
 
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.security.CardKeyRing;
 import java.nio.ByteBuffer;
@@ -73,12 +74,12 @@ public final class CardCipher {
       byte[] message = new byte[HEADER_BYTES + plaintext.length + TAG_BYTES];
       currentSubkey.headerPrefix().copyTo(message, 0);
       int counter = messageCount++;
-      ByteBuffer.wrap(message, COUNTER_OFFSET, 3)
-          .put((byte) (counter >> 16))
-          .putShort((short) counter);
+      message[COUNTER_OFFSET] = (byte) (counter >> 16);
+      message[COUNTER_OFFSET + 1] = (byte) (counter >> 8);
+      message[COUNTER_OFFSET + 2] = (byte) counter;
       initializeCipher(encryptor, Cipher.ENCRYPT_MODE, currentSubkey.key(), message);
       encryptor.doFinal(plaintext, 0, plaintext.length, message, HEADER_BYTES);
-      return ByteString.copyFrom(message);
+      return UnsafeByteOperations.unsafeWrap(message);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-GCM encryption failed", e);
     }

@@ -1,5 +1,6 @@
 package dev.lantern.gateway.objects;
 
+import java.util.function.BiConsumer;
 import static dev.lantern.gateway.objects.ObjectFields.parseDetails;
 import static dev.lantern.gateway.objects.ObjectFields.writeNullableString;
 
@@ -38,6 +39,10 @@ public final class PaymentWriter {
 
   private final boolean isLiveMode;
   private final SerializableString fixedProperties;
+  private final BiConsumer<JsonGenerator, OperationView> plainIntentWriter =
+      (json, view) -> writePaymentIntent(json, view, false);
+  private final BiConsumer<JsonGenerator, OperationView> expandedIntentWriter =
+      (json, view) -> writePaymentIntent(json, view, true);
 
   public PaymentWriter(boolean isLiveMode) {
     this.isLiveMode = isLiveMode;
@@ -48,6 +53,11 @@ public final class PaymentWriter {
             ,"next_action":null,"payment_method_types":["card"]\
             """
                 .formatted(isLiveMode));
+  }
+
+  /** Returns {@link #writePaymentIntent} as a function that all requests share. */
+  public BiConsumer<JsonGenerator, OperationView> getIntentWriter(boolean isMethodExpanded) {
+    return isMethodExpanded ? expandedIntentWriter : plainIntentWriter;
   }
 
   /** Writes the PaymentIntent of {@code view}: a payment, a capture or a cancellation. */

@@ -62,10 +62,7 @@ public record CardParameters(Card card, PaymentMethodDetails details) {
 
   private static void validateExpiry(Parameters parameters, long month, long year, long nowMillis) {
     YearMonth oldest = getOldestValidMonth(nowMillis);
-    YearMonth previous = getOldestValidMonth(nowMillis - EXPIRY_GRACE_MILLIS);
-    if (previous.isBefore(oldest)
-        && year == previous.getYear()
-        && month == previous.getMonthValue()) {
+    if (year <= oldest.getYear() && hasJustExpired(month, year, nowMillis)) {
       // An earlier attempt with this key may have been valid, and may not have committed yet.
       throw new ApiException(ApiError.UNAVAILABLE);
     }
@@ -81,6 +78,13 @@ public record CardParameters(Card card, PaymentMethodDetails details) {
           parameters.getName("exp_month"),
           "Your card's expiration month is invalid.");
     }
+  }
+
+  private static boolean hasJustExpired(long month, long year, long nowMillis) {
+    YearMonth previous = getOldestValidMonth(nowMillis - EXPIRY_GRACE_MILLIS);
+    return previous.isBefore(getOldestValidMonth(nowMillis))
+        && year == previous.getYear()
+        && month == previous.getMonthValue();
   }
 
   /** Uses the previous day in UTC: the month may not have ended in the cardholder's time zone. */

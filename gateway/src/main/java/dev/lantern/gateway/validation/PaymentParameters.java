@@ -15,7 +15,7 @@ import java.util.Set;
  * @param details everything to be stored but the payment method
  */
 public record PaymentParameters(
-    long amount, CurrencyDefinition currency, boolean isManualCapture, ObjectDetails details) {
+    long amount, CurrencyDefinition currency, boolean isManualCapture, ObjectDetails.Builder details) {
   private static final Set<String> KEYS =
       Set.of(
           "allowed_payment_method_types",
@@ -89,7 +89,7 @@ public record PaymentParameters(
       details.setShipping(CommonParameters.parseContact(shipping, ContactFields.SHIPPING));
     }
     boolean isManualCapture = "manual".equals(captureMethod) || isManualCardCapture;
-    return new PaymentParameters(amount, currency, isManualCapture, details.build());
+    return new PaymentParameters(amount, currency, isManualCapture, details);
   }
 
   /** Checks what existing integrations send, and what has no effect on a card payment here. */
