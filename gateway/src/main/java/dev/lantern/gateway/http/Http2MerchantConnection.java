@@ -47,7 +47,10 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
    */
   private static final long THROTTLED_FLUSH_DELAY_MILLIS = 50;
 
+  private static final byte[] NO_BODY = {};
+
   private final ConnectionGroup group;
+  private final ResponseFrames responseFrames;
   private final BooleanSupplier isThrottled;
   private final BufferBudget budget;
   private final Http2Connection.PropertyKey exchangeKey;
@@ -76,6 +79,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
     this.group = group;
     this.isThrottled = isThrottled;
     this.budget = budget;
+    this.responseFrames = new ResponseFrames(this);
     this.exchangeKey = connection().newKey();
     decoder.frameListener(new FrameListener());
     connection()
@@ -95,6 +99,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
   @Override
   public void handlerAdded(ChannelHandlerContext newContext) throws Exception {
     context = newContext;
+    newContext.pipeline().addBefore(newContext.name(), null, responseFrames);
     super.handlerAdded(newContext);
     decoder()
         .flowController()
@@ -259,7 +264,6 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
       return;
     }
     transferringCount += exchange.getPhase() == Exchange.Phase.PROCESSING ? 1 : 0;
-    ChannelHandlerContext current = getContext();
     MerchantResponse response =
         exchange.startSending(offeredResponse, group.getHandler(), System.nanoTime());
     Http2Headers headers =
@@ -267,12 +271,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
             false,
             HttpResponseStatus.valueOf(response.getStatus()).codeAsText(),
             response.getHeaderNamesAndValues().toArray(new AsciiString[0]));
-    boolean hasBody = !exchange.isHeadRequest();
-    encoder().writeHeaders(current, stream.id(), headers, 0, !hasBody, current.newPromise());
-    if (hasBody) {
-      ByteBuf body = Unpooled.wrappedBuffer(response.getBody());
-      encoder().writeData(current, stream.id(), body, 0, true, current.newPromise());
-    }
+    responseFrames.writeResponse(stream, headers, exchange.isHeadRequest() ? NO_BODY : response.getBody());
     scheduleFlush();
   }
 
