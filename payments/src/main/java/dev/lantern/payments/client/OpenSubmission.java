@@ -39,6 +39,9 @@ final class OpenSubmission
   /** How long a merchant waits for the commit. It spans a leader change within the site. */
   private static final long COMMIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  /** A new leader can take a second for its first commits. */
+  private static final long MAX_RETRANSMITTED_AGE_NANOS = Operations.SEND_DEADLINE_NANOS / 2;
+
   private static final AcquirerResult NOT_SENT =
       AcquirerResult.newBuilder().setStatus(AcquirerResult.Status.NOT_SENT).build();
 
@@ -52,6 +55,9 @@ final class OpenSubmission
     ANSWERED
   }
 
+  /** An attempt that never received an answer, and may have an intent. */
+  private record ReplacedAttempt(long id, long startNanos) {}
+
   private final PaymentClient client;
   private final Runnable onIntent;
   private final Consumer<SubmissionResult> onResult;
@@ -64,7 +70,10 @@ final class OpenSubmission
 
   private State state = State.IDLE;
   private AuthorizeCall card;
+  private long attemptEpoch;
   private long attemptStartNanos;
+  private @Nullable ReplacedAttempt replacedAttempt;
+  private boolean hasReplacedAttempt;
   private @Nullable String reservedAcquirer;
   private boolean isKeyClaimed;
 
@@ -94,8 +103,8 @@ final class OpenSubmission
 
   void beginAttempt() {
     changeState(State.IDLE, State.AWAITING_INTENT);
-    long epoch = client.lease.getValidEpoch();
-    if (epoch == Lease.NO_EPOCH) {
+    attemptEpoch = client.lease.getValidEpoch();
+    if (attemptEpoch == Lease.NO_EPOCH) {
       refuseSubmission(Reason.NO_LEASE);
       return;
     }
@@ -103,24 +112,30 @@ final class OpenSubmission
       deliverResult(new SubmissionResult.Rejected(Rejection.PAYMENT_NOT_FOUND));
       return;
     }
-    operation.setAttemptId(client.scheduler.getRandom().nextLong());
     if (Operations.isPayment(operation.getKind())) {
       // Without an acquirer the leader can still replay the key.
       reservedAcquirer = client.reserveAcquirer();
       operation.setAcquirer(reservedAcquirer == null ? "" : reservedAcquirer);
     }
-    attemptStartNanos = client.scheduler.getMonotonicNanos();
-    client.shardClient.call(
-        shard,
-        BeginIntent.newBuilder()
-            .setOperation(operation)
-            .setKeyHash(keyHash)
-            .setEpoch(epoch)
-            .setIsKeyClaimed(isKeyClaimed)
-            .build(),
-        BeginIntentResponse.getDefaultInstance(),
-        Operations.SEND_DEADLINE_NANOS,
-        this);
+    requestNewIntent();
+  }
+
+  /**
+   * An attempt that reached a new leader late would get its intent after the send deadline, and the
+   * payment would fail although no acquirer was called. Once, it is therefore replaced.
+   */
+  @Override
+  public boolean tryReplaceRequest() {
+    if (state != State.AWAITING_INTENT
+        || hasReplacedAttempt
+        || getAttemptNanos() < MAX_RETRANSMITTED_AGE_NANOS
+        || !client.lease.isValid(attemptEpoch)) {
+      return false;
+    }
+    hasReplacedAttempt = true;
+    replacedAttempt = new ReplacedAttempt(operation.getAttemptId(), attemptStartNanos);
+    requestNewIntent();
+    return true;
   }
 
   @Override
@@ -155,6 +170,25 @@ final class OpenSubmission
     changeState(State.AWAITING_ACQUIRER, State.AWAITING_COMMIT);
     acquirerResult = result;
     commitResult();
+  }
+
+  private void requestNewIntent() {
+    requestIntent(client.scheduler.getRandom().nextLong(), client.scheduler.getMonotonicNanos());
+  }
+
+  private void requestIntent(long attemptId, long startNanos) {
+    attemptStartNanos = startNanos;
+    client.shardClient.call(
+        shard,
+        BeginIntent.newBuilder()
+            .setOperation(operation.setAttemptId(attemptId))
+            .setKeyHash(keyHash)
+            .setEpoch(attemptEpoch)
+            .setIsKeyClaimed(isKeyClaimed)
+            .build(),
+        BeginIntentResponse.getDefaultInstance(),
+        Operations.SEND_DEADLINE_NANOS - getAttemptNanos(),
+        this);
   }
 
   private void handleIntentResponse(BeginIntentResponse response) {
@@ -198,6 +232,11 @@ final class OpenSubmission
       operation.clear().mergeFrom(existing);
       retainPayment(view);
       commitResult();
+    } else if (replacedAttempt instanceof ReplacedAttempt(long id, long startNanos)
+        && id == existing.getAttemptId()) {
+      // The previous leader committed it. It continues under its own deadline (P1).
+      replacedAttempt = null;
+      requestIntent(id, startNanos);
     } else {
       deliverResult(new SubmissionResult.Pending(view));
     }
@@ -282,11 +321,16 @@ final class OpenSubmission
 
   private void abandonAttempt() {
     client.reporter.reportAbandonment(shard, operation, keyHash);
+    if (replacedAttempt != null) {
+      client.reporter.reportAbandonment(shard, operation.setAttemptId(replacedAttempt.id()), keyHash);
+    }
     refuseSubmission(Reason.SHARD_TIMEOUT);
   }
 
   private void endAttempt() {
     changeState(State.AWAITING_INTENT, State.IDLE);
+    // The next attempt can name another acquirer, so it could not continue the replaced one.
+    replacedAttempt = null;
     releaseAcquirer();
   }
 

@@ -184,6 +184,43 @@ final class AuthorizationTest {
   }
 
   @Test
+  void requestThatReachesSlowNewLeaderLateGetsNewDeadline() {
+    shard.stallJournal();
+    var answer = cluster.startOperation(SALE);
+    cluster.runForSeconds(3.5);
+    cluster.changeLeaders("b-store", false);
+    cluster.getProcess("b-store").pause();
+    cluster.runForSeconds(0.9);
+    cluster.getProcess("b-store").resume();
+
+    assertApprovedWithOneSend(cluster.awaitResult(answer));
+  }
+
+  @Test
+  void replacedAttemptContinuesIfPreviousLeaderWroteItsIntent() {
+    shard.stallJournal();
+    var answer = cluster.startOperation(SALE);
+    cluster.runForSeconds(3);
+    cluster.changeLeaders("b-store", true);
+
+    assertApprovedWithOneSend(cluster.awaitResult(answer));
+  }
+
+  @Test
+  void replacedAttemptKeepsItsOwnDeadline() {
+    shard.stallJournal();
+    var unused = cluster.startOperation(SALE);
+    cluster.runForSeconds(3.5);
+    cluster.changeLeaders("b-store", true);
+    cluster.getProcess("b-store").pause();
+    cluster.runForSeconds(0.9);
+    cluster.getProcess("b-store").resume();
+    cluster.runForSeconds(1);
+
+    assertNeverSent();
+  }
+
+  @Test
   void requestFromEarlierEpochWritesNothing() {
     shard.stallJournal();
     var answer = cluster.startOperation(SALE);
@@ -322,6 +359,15 @@ final class AuthorizationTest {
   private ShardStatistics readStatistics() {
     return cluster.callLeader(
         1, GetShardStatistics.getDefaultInstance(), ShardStatistics.getDefaultInstance());
+  }
+
+  private void assertApprovedWithOneSend(SubmissionResult result) {
+    assertThat(result)
+        .isInstanceOfSatisfying(
+            SubmissionResult.Completed.class,
+            completed ->
+                assertThat(completed.view().getOperation().getOutcome()).isEqualTo(Outcome.APPROVED));
+    assertThat(cluster.acquirers.calls).hasSize(1);
   }
 
   private void assertNeverSent() {

@@ -25,13 +25,21 @@ public final class ShardClient {
   private static final long FIRST_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
 
-  /** The sender of a request. Exactly one of its handlers runs. */
+  /** The sender of a request. At most one of its handlers runs, once. */
   public interface Caller {
     /** Takes a response of the type of the call's prototype. */
     void handleResponse(Message response);
 
     /** The timeout has a resolution of 50 ms, and leaves the result unknown. */
     void handleTimeout();
+
+    /**
+     * Called before the request is retransmitted to a new leader. Returns true if the caller has
+     * made another call in its place, and then neither handler runs for this one.
+     */
+    default boolean tryReplaceRequest() {
+      return false;
+    }
   }
 
   private final Scheduler scheduler;
@@ -66,8 +74,14 @@ public final class ShardClient {
             topology.getShardAddress(configuration.getLeader().getNode(), shard);
       }
     }
-    for (OpenRequest request : openRequests.values()) {
-      if (request.sentTerm != leaderTerms[request.shard]) {
+    List<OpenRequest> misdirectedRequests =
+        openRequests.values().stream()
+            .filter(request -> request.sentTerm != leaderTerms[request.shard])
+            .toList();
+    for (OpenRequest request : misdirectedRequests) {
+      if (request.caller.tryReplaceRequest()) {
+        request.cancelRequest();
+      } else {
         request.retryDelayNanos = FIRST_RETRY_DELAY_NANOS;
         request.transmitRequest(scheduler.getMonotonicNanos());
       }
@@ -152,8 +166,7 @@ public final class ShardClient {
 
   private void timeOutRequests(List<OpenRequest> requests) {
     for (OpenRequest request : requests) {
-      openRequests.remove(request.number);
-      request.call.cancel();
+      request.cancelRequest();
       request.caller.handleTimeout();
     }
   }
@@ -188,6 +201,11 @@ public final class ShardClient {
       lastResponseNanosByShard[shard] = scheduler.getMonotonicNanos();
       highestAnsweredNumbersByShard[shard] = Math.max(highestAnsweredNumbersByShard[shard], number);
       caller.handleResponse(response);
+    }
+
+    private void cancelRequest() {
+      openRequests.remove(number);
+      call.cancel();
     }
 
     private void transmitRequest(long nowNanos) {
