@@ -1,6 +1,5 @@
 package dev.lantern.acquirer;
 
-import dev.lantern.common.FatalErrors;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -9,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.http.HttpLink;
 import dev.lantern.acquirer.iso.IsoLink;
 import dev.lantern.acquirer.link.AcquirerLink;
+import dev.lantern.common.FatalErrors;
 import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Scheduler;
@@ -179,7 +179,8 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     OpenCall call = openCalls.remove(callId);
     if (call != null) {
       long durationNanos = scheduler.getMonotonicNanos() - call.sentAtNanos();
-      deliverResponse(call, result.setDurationMicros((int) NANOSECONDS.toMicros(durationNanos)).build());
+      deliverResponse(
+          call, result.setDurationMicros((int) NANOSECONDS.toMicros(durationNanos)).build());
     } else if (reference != AcquirerLink.NO_REFERENCE
         && (result.getStatus() == Status.APPROVED || result.getStatus() == Status.DECLINED)) {
       scheduler.execute(

@@ -1,10 +1,10 @@
 package dev.lantern.common;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.SerializableString;

@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.nio.ByteBuffer;
-import java.util.EnumMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +73,8 @@ public final class IsoMessage {
     length += secondaryBitmap == 0 ? 0 : Long.BYTES;
     byte[] frame = new byte[Integer.BYTES + length];
     int offset = writeDigits(frame, Integer.BYTES, type, TYPE_DIGITS);
-    ByteBuffer header = ByteBuffer.wrap(frame).putInt(length).position(offset).putLong(primaryBitmap);
+    ByteBuffer header =
+        ByteBuffer.wrap(frame).putInt(length).position(offset).putLong(primaryBitmap);
     if (secondaryBitmap != 0) {
       header.putLong(secondaryBitmap);
     }

@@ -1,6 +1,5 @@
 package dev.lantern.common.rpc;
 
-import org.agrona.collections.Long2ObjectHashMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.collections.SequenceMap;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,8 +25,6 @@ import org.slf4j.LoggerFactory;
 public final class Rpc {
   private static final Logger LOG = LoggerFactory.getLogger(Rpc.class);
   private static final int MAX_DEFERRED_REQUEST_COUNT = 10_000;
-
-  
 
   private final Scheduler scheduler;
   private final Network network;

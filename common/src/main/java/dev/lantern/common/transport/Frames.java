@@ -1,16 +1,16 @@
 package dev.lantern.common.transport;
 
-import java.io.IOException;
-import java.util.Arrays;
-import com.google.protobuf.Message;
 import com.google.protobuf.CodedOutputStream;
-import java.io.UncheckedIOException;
+import com.google.protobuf.Message;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 
 /**

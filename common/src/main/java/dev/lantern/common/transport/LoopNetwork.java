@@ -170,7 +170,8 @@ final class LoopNetwork implements Network {
       return destination;
     }
     return new Address(
-        destination.node(), transport.selectReaderIndex(localAddress.loopIndex(), destination.node()));
+        destination.node(),
+        transport.selectReaderIndex(localAddress.loopIndex(), destination.node()));
   }
 
   Optional<Channel> openConnection(Address destination, Link link) {

@@ -63,11 +63,7 @@ final class CardEndpoints {
     boolean isExpanded = CommonParameters.isExpanded(parameters, PAYMENT_METHOD);
     OperationRequest submission =
         new OperationRequest(
-            call,
-            key,
-            ObjectType.PAYMENT_INTENT,
-            writer.getIntentWriter(isExpanded),
-            null);
+            call, key, ObjectType.PAYMENT_INTENT, writer.getIntentWriter(isExpanded), null);
     submissions.runOrReplay(submission, () -> selectCard(submission, parameters));
   }
 

@@ -140,6 +140,7 @@ final class PaymentIntentEndpoints {
 
   private BiConsumer<JsonGenerator, OperationView> createWriter(
       ApiCall call, String expandableField) {
-    return writer.getIntentWriter(CommonParameters.isExpanded(call.getParameters(), expandableField));
+    return writer.getIntentWriter(
+        CommonParameters.isExpanded(call.getParameters(), expandableField));
   }
 }

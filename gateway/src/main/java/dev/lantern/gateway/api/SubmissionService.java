@@ -1,6 +1,5 @@
 package dev.lantern.gateway.api;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.errors.ApiException;
@@ -19,6 +18,7 @@ import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.Rejection;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** Submits operations under their merchant, idempotency key and fingerprint. */
 final class SubmissionService {

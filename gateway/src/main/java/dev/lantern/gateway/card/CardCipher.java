@@ -1,7 +1,7 @@
 package dev.lantern.gateway.card;
 
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.lantern.common.security.CardKeyRing;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;

@@ -271,7 +271,8 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
             false,
             HttpResponseStatus.valueOf(response.getStatus()).codeAsText(),
             response.getHeaderNamesAndValues().toArray(new AsciiString[0]));
-    responseFrames.writeResponse(stream, headers, exchange.isHeadRequest() ? NO_BODY : response.getBody());
+    responseFrames.writeResponse(
+        stream, headers, exchange.isHeadRequest() ? NO_BODY : response.getBody());
     scheduleFlush();
   }
 

@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class ResponseFrames extends ChannelOutboundHandlerAdapter {
   private static final int INITIAL_BATCH_BYTES = 4 * 1024;
 
-  /** A TLS record. The channel's writability, which stops the flow controller, lags by this much. */
+  /**
+   * A TLS record. The channel's writability, which stops the flow controller, lags by this much.
+   */
   private static final int FULL_BATCH_BYTES = 16 * 1024;
 
   private record Batch(ByteBuf frames, ChannelPromise promise) {}

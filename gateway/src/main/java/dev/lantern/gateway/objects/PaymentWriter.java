@@ -1,6 +1,6 @@
 package dev.lantern.gateway.objects;
 
-import java.util.function.BiConsumer;
+import static dev.lantern.common.JsonDocuments.createTemplate;
 import static dev.lantern.gateway.objects.ObjectFields.parseDetails;
 import static dev.lantern.gateway.objects.ObjectFields.writeNullableString;
 
@@ -17,7 +17,7 @@ import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.PaymentState;
 import java.util.Locale;
-import static dev.lantern.common.JsonDocuments.createTemplate;
+import java.util.function.BiConsumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.SerializableString;
 

@@ -14,8 +14,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommonKeys {
   private static final String[] KEYS = {
-    "amount", "capture_method", "card", "confirm", "currency", "cvc", "description", "exp_month",
-    "exp_year", "metadata", "number", "payment_method", "payment_method_data", "type"
+    "amount",
+    "capture_method",
+    "card",
+    "confirm",
+    "currency",
+    "cvc",
+    "description",
+    "exp_month",
+    "exp_year",
+    "metadata",
+    "number",
+    "payment_method",
+    "payment_method_data",
+    "type"
   };
 
   @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
@@ -28,7 +40,9 @@ final class CommonKeys {
 
   private CommonKeys() {}
 
-  /** Returns the key that {@code bytes} spell from {@code start} to {@code end}, if it is common. */
+  /**
+   * Returns the key that {@code bytes} spell from {@code start} to {@code end}, if it is common.
+   */
   static @Nullable String findKey(byte[] bytes, int start, int end) {
     int length = end - start;
     if (length < ENTRIES_BY_LENGTH.length) {

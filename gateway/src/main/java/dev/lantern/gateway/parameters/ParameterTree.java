@@ -1,10 +1,7 @@
 package dev.lantern.gateway.parameters;
 
-import java.util.Arrays;
 import dev.lantern.gateway.errors.ApiException;
-import java.util.Collections;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**

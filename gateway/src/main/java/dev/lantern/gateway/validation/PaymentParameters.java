@@ -15,7 +15,10 @@ import java.util.Set;
  * @param details everything to be stored but the payment method
  */
 public record PaymentParameters(
-    long amount, CurrencyDefinition currency, boolean isManualCapture, ObjectDetails.Builder details) {
+    long amount,
+    CurrencyDefinition currency,
+    boolean isManualCapture,
+    ObjectDetails.Builder details) {
   private static final Set<String> KEYS =
       Set.of(
           "allowed_payment_method_types",

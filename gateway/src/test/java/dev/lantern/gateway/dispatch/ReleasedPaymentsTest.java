@@ -1,24 +1,25 @@
 package dev.lantern.gateway.dispatch;
 
-import dev.lantern.payments.proto.FindOperationResponse;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
+import dev.lantern.common.runtime.Topology;
+import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.FindOperationResponse;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.Outcome;
+import dev.lantern.testkit.SimulatedWorld;
 import java.io.IOException;
 import java.io.InputStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.lantern.testkit.SimulatedWorld;
-import java.util.stream.Stream;
-import dev.lantern.payments.operation.Operations;
-import dev.lantern.payments.proto.Outcome;
-import java.util.List;
-import dev.lantern.common.runtime.Topology;
-import org.junit.jupiter.params.provider.MethodSource;
-import dev.lantern.payments.operation.References;
-import java.util.concurrent.TimeUnit;
-import dev.lantern.payments.proto.Operation;
 import java.util.HexFormat;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.lantern.common.runtime.Location;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares fingerprints and response bytes with those of release 0.1.0, which wrote {@code
@@ -38,7 +39,8 @@ final class ReleasedPaymentsTest {
 
   /** Each paragraph of the file has one line for each parameter of the test. */
   static Stream<String[]> readPayments() throws IOException {
-    try (InputStream file = ReleasedPaymentsTest.class.getResourceAsStream("/released-payments.txt")) {
+    try (InputStream file =
+        ReleasedPaymentsTest.class.getResourceAsStream("/released-payments.txt")) {
       return Stream.of(new String(file.readAllBytes(), UTF_8).split("\n\n"))
           .map(paragraph -> paragraph.lines().toArray(String[]::new));
     }

@@ -1,6 +1,7 @@
 package dev.lantern.payments.acquirer;
 
 import java.nio.charset.StandardCharsets;
+
 /**
  * The forms in which acquirers see an operation's reference.
  *

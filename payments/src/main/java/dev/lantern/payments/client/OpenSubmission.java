@@ -1,28 +1,28 @@
 package dev.lantern.payments.client;
 
-import dev.lantern.replication.gateway.Lease;
-import dev.lantern.payments.proto.Rejection;
-import dev.lantern.payments.acquirer.proto.AuthorizeCall;
-import dev.lantern.payments.proto.OperationKind;
-import dev.lantern.payments.proto.Operation;
-import dev.lantern.payments.acquirer.proto.AcquirerCall;
-import dev.lantern.payments.proto.OperationView;
-import dev.lantern.replication.gateway.ShardClient;
-import dev.lantern.payments.proto.OutcomeResponse;
-import org.jspecify.annotations.Nullable;
-import java.util.function.BooleanSupplier;
-import dev.lantern.payments.operation.References;
-import dev.lantern.payments.operation.KeyHash;
-import dev.lantern.payments.proto.Outcome;
-import dev.lantern.payments.operation.Operations;
-import dev.lantern.payments.proto.BeginIntentResponse;
-import java.util.function.Consumer;
-import dev.lantern.payments.proto.RecordOutcome;
-import dev.lantern.payments.proto.BeginIntent;
-import java.util.concurrent.TimeUnit;
-import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import com.google.protobuf.Message;
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
+import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.SubmissionResult.Reason;
+import dev.lantern.payments.operation.KeyHash;
+import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.BeginIntent;
+import dev.lantern.payments.proto.BeginIntentResponse;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.OperationView;
+import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.proto.OutcomeResponse;
+import dev.lantern.payments.proto.RecordOutcome;
+import dev.lantern.payments.proto.Rejection;
+import dev.lantern.replication.gateway.Lease;
+import dev.lantern.replication.gateway.ShardClient;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request on its way through an intent, a send and a commit (P1, P8). It is itself the callback
@@ -266,7 +266,8 @@ final class OpenSubmission
         Operations.createView(
             isPending
                 ? operation.build()
-                : Operations.applyDecision(operation, response.getOutcome(), response.getDecision()));
+                : Operations.applyDecision(
+                    operation, response.getOutcome(), response.getDecision()));
     if (payment != null) {
       view = view.toBuilder().setPayment(payment).build();
     }
@@ -322,7 +323,8 @@ final class OpenSubmission
   private void abandonAttempt() {
     client.reporter.reportAbandonment(shard, operation, keyHash);
     if (replacedAttempt != null) {
-      client.reporter.reportAbandonment(shard, operation.setAttemptId(replacedAttempt.id()), keyHash);
+      client.reporter.reportAbandonment(
+          shard, operation.setAttemptId(replacedAttempt.id()), keyHash);
     }
     refuseSubmission(Reason.SHARD_TIMEOUT);
   }
@@ -359,7 +361,8 @@ final class OpenSubmission
 
   private void changeState(State expectedState, State nextState) {
     if (state != expectedState) {
-      throw new IllegalStateException("Cannot enter nextState=" + nextState + " from state=" + state);
+      throw new IllegalStateException(
+          "Cannot enter nextState=" + nextState + " from state=" + state);
     }
     state = nextState;
   }

@@ -3,7 +3,6 @@ package dev.lantern.payments.client;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.AbandonAttempt;
-import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.OperationOrBuilder;
 import dev.lantern.payments.proto.OutcomeResponse;
 import dev.lantern.payments.proto.RecordOutcome;
@@ -12,7 +11,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**

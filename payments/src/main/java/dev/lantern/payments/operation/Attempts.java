@@ -2,8 +2,8 @@ package dev.lantern.payments.operation;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.payments.proto.Operation;
-import dev.lantern.payments.proto.OperationOrBuilder;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.OperationOrBuilder;
 
 /**
  * Facts about the attempts of a capture or refund (P8). The merchant's operation is its own first

@@ -66,8 +66,10 @@ public final class Operations {
   }
 
   /** The same, for a caller that has no further use for {@code intent}. */
-  public static Operation applyDecision(Operation.Builder intent, Outcome outcome, Decision decision) {
-    return intent.clearAttemptId()
+  public static Operation applyDecision(
+      Operation.Builder intent, Outcome outcome, Decision decision) {
+    return intent
+        .clearAttemptId()
         .clearDeferral()
         .setOutcome(outcome)
         .setDecision(decision)

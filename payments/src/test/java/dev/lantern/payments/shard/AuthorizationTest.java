@@ -366,7 +366,8 @@ final class AuthorizationTest {
         .isInstanceOfSatisfying(
             SubmissionResult.Completed.class,
             completed ->
-                assertThat(completed.view().getOperation().getOutcome()).isEqualTo(Outcome.APPROVED));
+                assertThat(completed.view().getOperation().getOutcome())
+                    .isEqualTo(Outcome.APPROVED));
     assertThat(cluster.acquirers.calls).hasSize(1);
   }
 

@@ -183,11 +183,7 @@ public final class ShardClient {
     private long sentTerm;
 
     private OpenRequest(
-        int shard,
-        Message request,
-        Message responsePrototype,
-        long deadlineNanos,
-        Caller caller) {
+        int shard, Message request, Message responsePrototype, long deadlineNanos, Caller caller) {
       this.shard = shard;
       this.type = request.getClass();
       this.deadlineNanos = deadlineNanos;
