@@ -145,7 +145,8 @@ final class LoopNetwork implements Network {
   Link getLink(Address destination) {
     Link link = routes.get(destination);
     if (link == null) {
-      Address reader = selectReader(destination);
+      Address reader =
+          ReadingLoops.selectReader(transport.getTopology(), localAddress, destination);
       link = linksByDestination.get(reader);
       if (link == null) {
         link = new Link(this, reader);
@@ -155,23 +156,6 @@ final class LoopNetwork implements Network {
       routes.put(destination, link);
     }
     return link;
-  }
-
-  /**
-   * A worker loop reaches all workers of a peer over one connection, whose reader passes messages
-   * on. A connection for each pair of loops would leave too few messages to share a socket write.
-   * An edge has one all the same, because it measures and avoids each busy loop of a gateway (I4).
-   */
-  private Address selectReader(Address destination) {
-    if (localAddress.loopIndex() == 0
-        || destination.loopIndex() == 0
-        || transport.isEdge(localAddress.node())
-        || transport.isEdge(destination.node())) {
-      return destination;
-    }
-    return new Address(
-        destination.node(),
-        transport.selectReaderIndex(localAddress.loopIndex(), destination.node()));
   }
 
   Optional<Channel> openConnection(Address destination, Link link) {

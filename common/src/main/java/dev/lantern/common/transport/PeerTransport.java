@@ -139,25 +139,8 @@ public final class PeerTransport {
     return networks.size();
   }
 
-  /**
-   * Returns the loop of {@code peer} that reads what this node's worker {@code loopIndex} sends.
-   * Between replicas it is the one with the same index, which has the same shards. A gateway has
-   * more loops than a store, so each store of a site continues where the previous one ended.
-   */
-  int selectReaderIndex(int loopIndex, String peer) {
-    Topology topology = peers.getTopology();
-    // The link to an unknown peer never connects.
-    if (!(topology.findNode(peer).orElse(null) instanceof Topology.Node reader)) {
-      return 1;
-    }
-    int offset =
-        reader.role() == Role.GATEWAY && node.role() == Role.STORE
-            ? topology.getNodes(Role.STORE, node.location()).stream()
-                .takeWhile(store -> !store.name().equals(node.name()))
-                .mapToInt(Topology.Node::workerCount)
-                .sum()
-            : 0;
-    return 1 + (offset + loopIndex - 1) % Math.max(1, reader.workerCount());
+  Topology getTopology() {
+    return peers.getTopology();
   }
 
   boolean isEdge(String peer) {

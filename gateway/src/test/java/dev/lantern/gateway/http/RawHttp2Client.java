@@ -17,6 +17,8 @@ import java.net.Socket;
 
 /** Writes HTTP/2 frames that no library would, and describes the server's. */
 final class RawHttp2Client implements AutoCloseable {
+  boolean reportsData;
+
   private final Socket socket;
   private final DataInputStream input;
   private final ByteBuf output = Unpooled.buffer();
@@ -66,6 +68,12 @@ final class RawHttp2Client implements AutoCloseable {
       switch (header.getByte(3)) {
         case Http2FrameTypes.HEADERS -> {
           return streamId + " HEADERS";
+        }
+        case Http2FrameTypes.DATA -> {
+          if (reportsData) {
+            boolean isLast = (header.getByte(4) & Http2Flags.END_STREAM) != 0;
+            return streamId + " DATA " + payload.readableBytes() + (isLast ? " END" : "");
+          }
         }
         case Http2FrameTypes.RST_STREAM -> {
           return streamId + " RESET " + Http2Error.valueOf(payload.readInt());
