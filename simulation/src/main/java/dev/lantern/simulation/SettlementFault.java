@@ -27,7 +27,9 @@ public enum SettlementFault {
   /** An acquirer is added, given the weight 0, renamed or removed. */
   CONFIGURATION_CHANGE(15),
   /** The cluster starts with the format of release 0.1.0. */
-  UPGRADE(15);
+  UPGRADE(15),
+  /** A terminal-capture acquirer never accepts the totals of its first batch. */
+  REFUSED_BATCH(10);
 
   private final int percent;
 

@@ -92,6 +92,12 @@ final class SettlementFaultInjector {
           acquirer.getOmittedIds().add(id);
         }
       }
+      case REFUSED_BATCH -> {
+        if (acquirer.getProfile().settlement().captureKind() == CaptureKind.TERMINAL) {
+          cluster.addTrace(acquirer.getProfile().name() + " refuses batch 1");
+          acquirer.getRefusals().refuseBatch(1);
+        }
+      }
       case GATEWAY_LINK -> cutGatewayLinks(acquirer);
       case BACKLOG -> {
         OperationKind kind = random.nextBoolean() ? OperationKind.CANCEL : OperationKind.CAPTURE;

@@ -268,6 +268,10 @@ public final class SettlementSchedule {
     if (drawnFaults.contains(SettlementFault.UPGRADE)) {
       drawnFaults.removeAll(EnumSet.of(RESTORE, CONFIGURATION_CHANGE));
     }
+    // BatchCloser waits for the oldest batch, and so never requests the close that replaces it.
+    if (drawnFaults.contains(MANUAL_CLOSE)) {
+      drawnFaults.remove(SettlementFault.REFUSED_BATCH);
+    }
     return drawnFaults;
   }
 

@@ -1,5 +1,8 @@
 package dev.lantern.simulation;
 
+import com.google.protobuf.Empty;
+import dev.lantern.payments.settlement.proto.SettlementCommand;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
@@ -102,6 +105,13 @@ final class SimulatedOperator {
     ModelAcquirer acquirer =
         cluster.getAcquirerLinks().getAcquirer(exception.getKey().getAcquirer());
     long id = exception.getTransaction().getTransactionId();
+    // A refund that its merchant was told of leaves nothing to recover.
+    if (exception.getKey().getKind() == ExceptionKind.STRAY_REFUND
+        && findApproval(acquirer, acquirer.getTransaction(id)).isPresent()) {
+      cluster.addTrace("CLOSE STRAY_REFUND id=" + id);
+      var command = SettlementCommand.newBuilder().setCloseException(exception.getKey());
+      callShard(shard, command.build(), Empty.getDefaultInstance());
+    }
     Optional<ResolveException.Builder> decision =
         id == 0 ? Optional.empty() : decideAction(exception, acquirer, acquirer.getTransaction(id));
     decision.ifPresent(request -> {

@@ -111,8 +111,7 @@ class LostDecisionTest {
     // The result of a void by id is never hidden.
     Recovery recovery = new Recovery(100, 200, 2_000, ReversalKey.TRANSACTION_ID, 0, false);
     SettlementFixture fixture = new SettlementFixture(contract, recovery, 1, Duration.ofHours(12));
-    ModelTransaction sale = sendPayment(fixture, OperationKind.SALE);
-    fixture.waitUntilResolved(Duration.ofMinutes(1));
+    ModelTransaction sale = sendResolvedSale(fixture);
     Runnable acceptBatchInquiries = rejectCalls(fixture, AcquirerCall.KindCase.INQUIRE_BATCH);
     Runnable acceptInquiries = rejectInquiries(fixture);
     sendRefund(fixture, sale);
@@ -141,8 +140,7 @@ class LostDecisionTest {
       AcquirerContract contract, boolean servesInquiries) {
     SettlementFixture fixture = new SettlementFixture(contract, 1);
     fixture.acquirer.hideReversalResults();
-    ModelTransaction sale = sendPayment(fixture, OperationKind.SALE);
-    fixture.waitUntilResolved(Duration.ofMinutes(1));
+    ModelTransaction sale = sendResolvedSale(fixture);
     Runnable acceptInquiries = rejectInquiries(fixture);
     sendRefund(fixture, sale);
     closeUnrecordedBatch(fixture, 1, true);
@@ -168,6 +166,67 @@ class LostDecisionTest {
     assertThat(findOpenExceptions(fixture)).isEmpty();
     LostHistoryTest.assertBalanceIsSettled(fixture);
     fixture.checkSettlement();
+  }
+
+  @Test
+  void checkerFindsASecondPaymentOfARefundInTheGap() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    sendRefund(fixture, sendResolvedSale(fixture));
+    fixture.waitUntilResolved(Duration.ofMinutes(1));
+    sendUnrecordedCall(
+        fixture, fixture.getSentCalls(AcquirerCall.KindCase.REFUND).getFirst().call().toBuilder());
+    fixture.readOutcomes();
+    closeUnrecordedBatch(fixture, 1, true);
+    FaultHistory history = new FaultHistory();
+    history.setGap(0, fixture.getNowMs());
+    List<Operation> answers = fixture.cluster.getPaymentChecker().getFinalOperations();
+
+    var checker = new SettlementChecker(fixture.acquirer, answers, List.of(), history);
+
+    assertThatThrownBy(checker::checkRecords).hasMessageContaining("a refund is paid once");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"A,SALE", "B,SALE", "E,SALE", "A,AUTHORIZATION", "B,AUTHORIZATION"})
+  void adoptsAWithheldPaymentUnderItsOwnId(AcquirerContract contract, OperationKind kind) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1);
+    Runnable acceptInquiries = rejectInquiries(fixture);
+    ModelTransaction payment = sendPayment(fixture, kind);
+    if (kind == OperationKind.AUTHORIZATION) {
+      sendCapture(fixture, payment);
+    }
+    SettlementException withheld = awaitWithheldVoid(fixture);
+    if (contract == AcquirerContract.A) {
+      assertThat(resolveException(fixture, withheld, Action.ADOPT)).contains("status=rejected");
+      acceptInquiries.run();
+    }
+    fixture.closeBatch();
+    fixture.cluster.restartStores(List.of(fixture.acquirer.getProfile()));
+    fixture.runFor(Duration.ofSeconds(30));
+
+    assertThat(resolveException(fixture, withheld, Action.ADOPT)).isEmpty();
+    assertThat(resolveException(fixture, withheld, Action.ADOPT)).as("a repetition").isEmpty();
+    fixture.closeBatch();
+
+    assertThat(fixture.readOutcomes()).containsExactly(Outcome.APPROVED);
+    assertThat(getFirstAnswer(fixture).getReference()).isEqualTo(payment.getReference());
+    assertThat(fixture.getSentCalls(AcquirerCall.KindCase.AUTHORIZE)).hasSize(1);
+    assertThat(payment.isSettled()).isTrue();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    LostHistoryTest.assertBalanceIsSettled(fixture);
+  }
+
+  @Test
+  void failsAWithheldPaymentWithoutAVoidWhenItsExceptionIsClosed() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    rejectInquiries(fixture);
+    ModelTransaction payment = sendPayment(fixture, OperationKind.SALE);
+
+    SettlementScenarios.closeException(fixture, awaitWithheldVoid(fixture));
+    fixture.closeBatch();
+
+    assertThat(fixture.readOutcomes()).containsExactly(Outcome.VOIDED);
+    assertThat(payment.isLive()).isTrue();
   }
 
   @Test
@@ -222,6 +281,21 @@ class LostDecisionTest {
   private static ModelTransaction sendPayment(SettlementFixture fixture, OperationKind kind) {
     return sendWithoutResponse(
         fixture, Operation.newBuilder().setKind(kind).setAmount(900).setCurrency("usd"));
+  }
+
+  private static SettlementException awaitWithheldVoid(SettlementFixture fixture) {
+    LostHistoryTest.setHold(fixture);
+    releaseHold(fixture);
+    fixture.waitUntilResolved(Duration.ofMinutes(9));
+    SettlementException withheld = findOpenExceptions(fixture).getFirst();
+    assertThat(withheld.getKey().getKind()).isEqualTo(ExceptionKind.VOID_WITHHELD);
+    return withheld;
+  }
+
+  private static ModelTransaction sendResolvedSale(SettlementFixture fixture) {
+    ModelTransaction sale = sendPayment(fixture, OperationKind.SALE);
+    fixture.waitUntilResolved(Duration.ofMinutes(1));
+    return sale;
   }
 
   private static void sendRefund(SettlementFixture fixture, ModelTransaction sale) {

@@ -57,6 +57,23 @@ class PreGapRefundTest {
     assertBalanceIsSettled(fixture);
   }
 
+  @Test
+  void sendsAQueuedRefundOfALostRefundsAmountOnlyOnTheOperatorsStatement() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    queueRefundBeforeGap(fixture, 30, 30);
+    var lostRefund = findOpenExceptions(fixture).getFirst();
+
+    SettlementScenarios.closeException(fixture, lostRefund);
+    fixture.runFor(Duration.ofSeconds(30));
+    assertThat(findOpenExceptions(fixture)).containsExactly(lostRefund);
+    assertThat(findRefundAmounts(fixture)).containsExactly(30L);
+
+    assertThat(resolveException(fixture, lostRefund, ResolveException.Action.MARK_APPROVED))
+        .isEmpty();
+    fixture.runFor(Duration.ofSeconds(30));
+    assertThat(findRefundAmounts(fixture)).containsExactly(30L, 30L);
+  }
+
   /** Returns the sale of both refunds, 30 s after the hold's release. */
   private static Operation queueRefundBeforeGap(
       SettlementFixture fixture, long queuedAmount, long lostAmount) {

@@ -89,6 +89,14 @@ record ExceptionRoutes(
     ExceptionView view =
         SettlementViews.toView(
             reader.callShard(shard, key, ExceptionPage.getDefaultInstance()).getExceptions(0));
+    if (!view.closed()) {
+      throw new AdminException(
+          HTTP_CONFLICT,
+          "Cannot close '"
+              + view.id()
+              + "': a pending refund of the same amount may be this one, and would be paid again."
+              + " Adopt it with its payment or, if it belongs to none, use mark-approved");
+    }
     LOG.info("Closed exception={}: client={}", view.id(), request.getClientAddress());
     return view;
   }

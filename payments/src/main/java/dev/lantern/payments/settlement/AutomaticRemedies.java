@@ -191,6 +191,7 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
       return;
     }
     settlement.reserveReference(acquirer, line.getReference());
+    settlement.getWithheldVoids().recordListing(acquirer, line);
     if (existing == null || existing.getRemedy() == Remedy.ADOPTED) {
       exceptions.raiseException(exception.toBuilder());
     } else if (existing.getBatchId() == 0) {

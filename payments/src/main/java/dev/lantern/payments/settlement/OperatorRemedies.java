@@ -65,8 +65,10 @@ public final class OperatorRemedies {
     if (kind == ExceptionKind.VOID_REFUSED || kind == ExceptionKind.CAPTURE_UNRESOLVED) {
       return List.of(Action.MARK_APPROVED, Action.MARK_FAILED);
     }
-    if (kind == ExceptionKind.VOID_WITHHELD
-        || remedy == Remedy.REFUND_FAILED
+    if (kind == ExceptionKind.VOID_WITHHELD) {
+      return List.of(Action.ADOPT, Action.VOID);
+    }
+    if (remedy == Remedy.REFUND_FAILED
         || remedy == Remedy.REFUND_WITHHELD) {
       return List.of(Action.VOID);
     }
@@ -75,9 +77,12 @@ public final class OperatorRemedies {
       return List.of();
     }
     AcquirerTransaction line = exception.getTransaction();
-    return Transactions.isRefund(line) && line.getIsSettled()
-        ? List.of(Action.ADOPT)
-        : List.of(Action.ADOPT, Action.VOID);
+    if (!Transactions.isRefund(line)) {
+      return List.of(Action.ADOPT, Action.VOID);
+    }
+    return line.getIsSettled()
+        ? List.of(Action.ADOPT, Action.MARK_APPROVED)
+        : List.of(Action.ADOPT, Action.VOID, Action.MARK_APPROVED);
   }
 
   /** Returns why the last applied decision had no effect, or an empty string. */
@@ -92,6 +97,25 @@ public final class OperatorRemedies {
         && command.getKey().getKind() == ExceptionKind.VOID_REFUSED
         && exception != null
         && Transactions.isRefund(exception.getTransaction());
+  }
+
+  /** Has no effect on a lost refund whose exception keeps a pending one from being paid again. */
+  void closeException(ExceptionKey key) {
+    SettlementException exception = exceptions.findException(key);
+    Operation withheldPayment = settlement.getWithheldVoids().findPayment(key);
+    if (withheldPayment != null) {
+      settlement.getWithheldVoids().failPayment(withheldPayment, Remedy.NO_REMEDY);
+    } else if (exception == null || !guardsPendingRefund(exception)) {
+      exceptions.closeException(key, Remedy.NO_REMEDY);
+    }
+  }
+
+  private boolean guardsPendingRefund(SettlementException exception) {
+    ExceptionKey key = exception.getKey();
+    AcquirerTransaction line = exception.getTransaction();
+    return key.getKind() == ExceptionKind.UNRECORDED_TRANSACTION
+        && Transactions.isRefund(line)
+        && settlement.getPreGapRefunds().hasPendingRefund(key.getAcquirer(), line.getAmount());
   }
 
   void resolveException(ResolveException command) {
@@ -173,7 +197,7 @@ public final class OperatorRemedies {
         return "an attempt may still be paid: repeat when its void is confirmed";
       }
       shard.failRefund(refund);
-    } else if (!shard.decideCapture(key.getSubject(), isApproved)) {
+    } else if (key.getKind() == ExceptionKind.CAPTURE_UNRESOLVED && !shard.decideCapture(key.getSubject(), isApproved)) {
       return "the capture has a result";
     }
     exceptions.putException(
@@ -220,10 +244,9 @@ public final class OperatorRemedies {
   }
 
   private String voidTransaction(SettlementException exception) {
-    if (exception.getKey().getKind() == ExceptionKind.VOID_WITHHELD) {
-      settlement.voidByReference(
-          Objects.requireNonNull(shard.findOperation(exception.getKey().getSubject())));
-      exceptions.closeException(exception.getKey(), Remedy.VOIDED);
+    Operation withheldPayment = settlement.getWithheldVoids().findPayment(exception.getKey());
+    if (withheldPayment != null) {
+      settlement.getWithheldVoids().failPayment(withheldPayment, Remedy.VOIDED);
       return NO_REFUSAL;
     }
     String acquirer = exception.getKey().getAcquirer();
@@ -244,7 +267,25 @@ public final class OperatorRemedies {
     return NO_REFUSAL;
   }
 
+  private String adoptWithheldPayment(SettlementException exception, ResolveException command) {
+    SettlementException listing =
+        exceptions.findException(
+            Transactions.createKey(
+                exception.getKey().getAcquirer(),
+                ExceptionKind.UNRECORDED_TRANSACTION,
+                exception.getListedTransactionId()));
+    if (listing == null) {
+      return "the acquirer has reported no approval of it";
+    }
+    return listActions(listing).contains(Action.ADOPT)
+        ? adoptTransaction(listing, command)
+        : "its transaction has been voided, or that exception closed";
+  }
+
   private String adoptTransaction(SettlementException exception, ResolveException command) {
+    if (exception.getKey().getKind() == ExceptionKind.VOID_WITHHELD) {
+      return adoptWithheldPayment(exception, command);
+    }
     String acquirer = exception.getKey().getAcquirer();
     AcquirerTransaction line = exception.getTransaction();
     ShardBatches batches = settlement.openBatches(acquirer);
@@ -294,6 +335,9 @@ public final class OperatorRemedies {
         return "this cluster cannot have issued its reference";
       }
       Operation existing = shard.findOperation(reference);
+      if (existing != null && existing.hasDeferral()) {
+        return approveWithheldPayment(existing);
+      }
       if (existing != null && existing.getKind() != OperationKind.TOMBSTONE) {
         return existing.getOutcome() == Outcome.APPROVED
             ? OTHER_APPROVAL_REFUSAL
@@ -315,6 +359,23 @@ public final class OperatorRemedies {
               .setKind(isSale ? OperationKind.SALE : OperationKind.AUTHORIZATION)
               .setMerchant(command.getMerchant()),
           "the merchant has used the idempotency key for another request");
+    }
+
+    private String approveWithheldPayment(Operation payment) {
+      // A capture's line has the captured amount.
+      boolean hasAmount =
+          line.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
+              ? line.getAmount() <= payment.getAmount()
+              : line.getAmount() == payment.getAmount();
+      if (!hasAmount
+          || !line.getCurrency().equals(payment.getCurrency())
+          || !payment.getAcquirer().equals(acquirer)) {
+        return "the acquirer approved amount=%d currency=%s, which the payment did not request"
+            .formatted(line.getAmount(), line.getCurrency());
+      }
+      batches.adoptApproval(payment.toBuilder(), batchId, line.getTransactionId());
+      settlement.getWithheldVoids().recordAdoption(payment);
+      return NO_REFUSAL;
     }
 
     private String adoptRefund(Operation.Builder request, long paymentReference) {

@@ -1,5 +1,7 @@
 package dev.lantern.payments.settlement;
 
+import java.util.stream.Stream;
+import dev.lantern.payments.shard.OpenOperation;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -38,6 +40,18 @@ final class PreGapRefunds {
     return settlement.hasUnsearchedGap(acquirer)
         || lostRefunds.containsAmount(acquirer, request.getAmount())
         || lostRefunds.sumAmounts(acquirer) > shard.getUnreservedAmount(payment);
+  }
+
+  /** Returns whether a pending refund from before a gap may be the lost one of {@code amount}. */
+  boolean hasPendingRefund(String acquirer, long amount) {
+    return Stream.concat(
+            shard.getDeferredOperations().getOperations().stream(),
+            shard.getOpenOperations().stream().map(OpenOperation::getIntent))
+        .anyMatch(pending ->
+            pending.getKind() == OperationKind.REFUND
+                && pending.getAmount() == amount
+                && pending.getAcquirer().equals(acquirer)
+                && settlement.precedesGap(pending.getReference()));
   }
 
   /**

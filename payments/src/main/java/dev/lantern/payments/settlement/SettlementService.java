@@ -1,5 +1,12 @@
 package dev.lantern.payments.settlement;
 
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import dev.lantern.payments.settlement.proto.RecordDifferences;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.resolution.SingleInquiry;
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile.CaptureKind;
@@ -58,6 +65,7 @@ final class SettlementService implements SettlementLeader {
   private final ShardSettlement state;
   private final ShardLeader leader;
   private final CallDispatcher dispatcher;
+  private final LeaderContext context;
   private final Resolver resolver;
   private final VoidSender voidSender;
   private final Scheduler scheduler;
@@ -76,7 +84,7 @@ final class SettlementService implements SettlementLeader {
     this.leader = leader;
     Leadership leadership = leader.getLeadership();
     this.dispatcher = new CallDispatcher(scheduler, leadership, profiles);
-    var context =
+    this.context =
         new LeaderContext(scheduler, leader, profiles, dispatcher, this::proposeResolution);
     this.resolver = new Resolver(context);
     this.voidSender = new VoidSender(context, state.getShardState(), state.getVoids());
@@ -185,25 +193,73 @@ final class SettlementService implements SettlementLeader {
           responder.accept(
               (exception == null ? resolution : resolution.setException(exception)).build());
         };
-    int keyCount = request.getIdempotencyKey().isEmpty() ? 0 : 1;
+    Operation unlistedPayment = findUnlistedPayment(request);
     if (!isFormatCurrent()) {
       respond.accept("the upgrade of the cluster has not finished");
-    } else if (keyCount > 0 && !isHeld()) {
+    } else if (!request.getIdempotencyKey().isEmpty() && !isHeld()) {
       // A proposed intent may have chosen the key's index slot.
       respond.accept("an idempotency key can be adopted only during a recovery hold");
     } else if (state.getOperatorRemedies().marksRefundPaid(request)
         && !isHostCapture(request.getKey().getAcquirer())) {
       // Replicas can have different profiles, so the application cannot check this.
       respond.accept("the acquirer pays only the refunds that a batch lists: use mark-failed");
+    } else if (unlistedPayment != null) {
+      adoptAfterInquiry(request.toBuilder().clearIdempotencyKey().build(), unlistedPayment, respond);
     } else {
-      proposedKeyCount += keyCount;
-      leader.proposeCommand(
-          SettlementCommand.newBuilder().setResolveException(request).build().toByteString(),
-          () -> {
-            proposedKeyCount -= keyCount;
-            respond.accept(state.getOperatorRemedies().getLastRefusal());
-          });
+      proposeDecision(request, respond);
     }
+  }
+
+  /** Returns the withheld payment that {@code request} adopts, if no report has listed it. */
+  private @Nullable Operation findUnlistedPayment(ResolveException request) {
+    SettlementException exception = state.getExceptions().findException(request.getKey());
+    return request.getAction() == ResolveException.Action.ADOPT
+            && exception != null
+            && exception.getListedTransactionId() == 0
+            && profiles.isConfigured(request.getKey().getAcquirer())
+        ? state.getWithheldVoids().findPayment(request.getKey())
+        : null;
+  }
+
+  private void adoptAfterInquiry(
+      ResolveException request, Operation payment, Consumer<String> respond) {
+    SingleInquiry.inquirePayment(
+        context,
+        payment,
+        result -> {
+          if (result.getStatus() != AcquirerResult.Status.APPROVED) {
+            respond.accept(
+                "the acquirer does not confirm an approval: an inquiry has status="
+                    + result.getStatus().name().toLowerCase(Locale.ROOT));
+            return;
+          }
+          RecordDifferences.Builder listings = RecordDifferences.newBuilder();
+          for (AcquirerTransaction line : result.getTransactionsList()) {
+            listings
+                .addExceptionsBuilder()
+                .setKey(
+                    Transactions.createKey(
+                        payment.getAcquirer(),
+                        ExceptionKind.UNRECORDED_TRANSACTION,
+                        line.getTransactionId()))
+                .setTransaction(line);
+          }
+          leader.proposeCommand(
+              SettlementCommand.newBuilder().setRecordDifferences(listings).build().toByteString(),
+              () -> {});
+          proposeDecision(request, respond);
+        });
+  }
+
+  private void proposeDecision(ResolveException request, Consumer<String> respond) {
+    int keyCount = request.getIdempotencyKey().isEmpty() ? 0 : 1;
+    proposedKeyCount += keyCount;
+    leader.proposeCommand(
+        SettlementCommand.newBuilder().setResolveException(request).build().toByteString(),
+        () -> {
+          proposedKeyCount -= keyCount;
+          respond.accept(state.getOperatorRemedies().getLastRefusal());
+        });
   }
 
   private void proposeResolution(ResolutionCommand command) {

@@ -109,8 +109,7 @@ public final class ShardSettlement implements SettlementState {
       case BATCH -> applyBatchStep(command.getBatch());
       case VOID_STRAYS -> voidStrays(command.getVoidStrays());
       case RECORD_EXCEPTION -> exceptions.recordException(command.getRecordException());
-      case CLOSE_EXCEPTION ->
-          exceptions.closeException(command.getCloseException(), Remedy.NO_REMEDY);
+      case CLOSE_EXCEPTION -> operatorRemedies.closeException(command.getCloseException());
       case RECORD_DIFFERENCES ->
           automaticRemedies.recordDifferences(command.getRecordDifferences());
       case REFUND_ATTEMPT -> automaticRemedies.recordRefundAttempt(command.getRefundAttempt());
@@ -201,6 +200,10 @@ public final class ShardSettlement implements SettlementState {
                 acquirer, ExceptionKind.MISSING_FROM_REPORT, line.getTransactionId()));
     return exception != null
         && (!exception.getIsClosed() || getBatches(acquirer).isResubmissionPending(line));
+  }
+
+  WithheldVoids getWithheldVoids() {
+    return withheldVoids;
   }
 
   PreGapRefunds getPreGapRefunds() {
@@ -377,24 +380,22 @@ public final class ShardSettlement implements SettlementState {
   private void applyResolution(ResolutionCommand command) {
     if (command.hasVoidReference()) {
       Operation intent = shard.findOperation(command.getVoidReference());
-      if (intent != null && command.getIsUnproven()) {
-        withheldVoids.recordUnprovenVoid(intent);
+      if (intent == null || !command.getIsUnproven() || !withheldVoids.withholdVoid(intent)) {
+        shard.voidOperation(command.getVoidReference());
       }
-      shard.voidOperation(command.getVoidReference());
       return;
     }
     applyVoidResult(command.getVoidResult());
   }
 
   private void voidWithoutProof(Operation intent) {
-    withheldVoids.recordUnprovenVoid(intent);
-    if (shard.voidOperation(intent.getReference()) && intent.getKind() == OperationKind.CAPTURE) {
+    if (!withheldVoids.withholdVoid(intent) && shard.voidOperation(intent.getReference()) && intent.getKind() == OperationKind.CAPTURE) {
       stuckItems.recordMovedCapture(intent);
     }
   }
 
   /** Queues a void of every transaction under the reference of the voided {@code operation}. */
-  void voidByReference(Operation operation) {
+  private void voidByReference(Operation operation) {
     voids.addEntry(
         createVoidEntry(operation.getAcquirer(), operation.getReference())
             .setKind(Transactions.getKind(operation.getKind()))

@@ -1,5 +1,9 @@
 package dev.lantern.payments.settlement;
 
+import dev.lantern.payments.shard.ShardState;
+import org.jspecify.annotations.Nullable;
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.Outcome;
@@ -9,29 +13,70 @@ import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
 
 /**
- * Leaves to an operator the void of a payment that was open when journal entries were lost, and
- * that no inquiry decided. The lost history may have given its approval to the merchant (S5).
+ * Leaves to an operator the outcome of a payment that was open when journal entries were lost, and
+ * that no inquiry decided. The lost history may have given its approval to the merchant (S5), so it
+ * stays pending: a failure would be final (P2).
  */
 record WithheldVoids(ShardSettlement settlement, ExceptionTable exceptions) {
-  /** Observes {@code intent} before it is voided without an answer from its acquirer. */
-  void recordUnprovenVoid(Operation intent) {
-    if (settlement.getShardState().isFormatCurrent()
-        && intent.getOutcome() == Outcome.PENDING
-        && mayBeHeld(intent)) {
-      exceptions.raiseException(
-          SettlementException.newBuilder()
-              .setKey(createKey(intent))
-              .setTransaction(Transactions.toTransaction(intent)));
+  /**
+   * Defers {@code intent}, which would otherwise be voided without an answer from its acquirer, if
+   * a merchant may hold it. Returns whether it did.
+   */
+  boolean withholdVoid(Operation intent) {
+    ShardState shard = settlement.getShardState();
+    if (!shard.isFormatCurrent()
+        || intent.getOutcome() != Outcome.PENDING
+        || intent.hasDeferral()
+        || !mayBeHeld(intent)) {
+      return false;
     }
+    exceptions.raiseException(
+        SettlementException.newBuilder()
+            .setKey(createKey(intent))
+            .setTransaction(Transactions.toTransaction(intent)));
+    shard.deferPayment(intent);
+    return true;
   }
 
   /** Closing the exception without the action VOID leaves the payment at the acquirer for good. */
   boolean isWithheld(Operation operation) {
-    if (operation.getOutcome() != Outcome.VOIDED || !mayBeHeld(operation)) {
+    if ((operation.getOutcome() != Outcome.VOIDED && !operation.hasDeferral())
+        || !mayBeHeld(operation)) {
       return false;
     }
     SettlementException exception = exceptions.findException(createKey(operation));
     return exception != null && exception.getRemedy() != Remedy.VOIDED;
+  }
+
+  /** Notes which transaction an adoption takes: of several, the one that a merchant has used. */
+  void recordListing(String acquirer, AcquirerTransaction line) {
+    SettlementException exception =
+        exceptions.findException(
+            Transactions.createKey(acquirer, ExceptionKind.VOID_WITHHELD, line.getReference()));
+    if (exception != null
+        && (exception.getListedTransactionId() == 0
+            || line.getIsSettled()
+            || line.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE)) {
+      exceptions.putException(
+          exception.toBuilder().setListedTransactionId(line.getTransactionId()));
+    }
+  }
+
+  /** Returns the pending payment that the exception with {@code key} withholds, or null. */
+  @Nullable Operation findPayment(ExceptionKey key) {
+    return key.getKind() == ExceptionKind.VOID_WITHHELD && exceptions.findException(key) != null
+        ? settlement.getShardState().getDeferredOperations().findOperation(key.getSubject())
+        : null;
+  }
+
+  /** Closes the exception and fails its payment, which is voided only for the remedy VOIDED. */
+  void failPayment(Operation payment, Remedy remedy) {
+    exceptions.closeException(createKey(payment), remedy);
+    settlement.getShardState().failPayment(payment);
+  }
+
+  void recordAdoption(Operation payment) {
+    exceptions.closeException(createKey(payment), Remedy.ADOPTED);
   }
 
   private boolean mayBeHeld(Operation operation) {

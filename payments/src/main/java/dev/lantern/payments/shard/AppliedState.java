@@ -186,6 +186,19 @@ final class AppliedState implements ShardState {
   }
 
   @Override
+  public void deferPayment(Operation payment) {
+    // No further attempt starts while one is open (P1).
+    Deferral.Builder deferral = Deferral.newBuilder().setOpenReference(payment.getReference());
+    operations.addIntent(payment.toBuilder().clearAttemptId().setDeferral(deferral).build());
+  }
+
+  @Override
+  public void failPayment(Operation payment) {
+    Decision decision = Decision.newBuilder().setSource(DecisionSource.RESOLUTION).build();
+    decideOperation(payment, Outcome.VOIDED, decision);
+  }
+
+  @Override
   public void adoptRefund(long reference, long transactionId) {
     attemptOutcomes.adoptRefund(reference, transactionId);
   }
@@ -217,6 +230,12 @@ final class AppliedState implements ShardState {
 
   @Override
   public @Nullable Operation adoptOperation(Operation request, long transactionId) {
+    Decision.Builder decision =
+        Decision.newBuilder().setTransactionId(transactionId).setSource(DecisionSource.RESOLUTION);
+    if (request.hasDeferral()) {
+      adoptionCount++;
+      return decideOperation(request, Outcome.APPROVED, decision.build());
+    }
     // The key of an attempt needs no index entry, because its parent is decided with it.
     ByteString key = Attempts.hasParent(request) ? ByteString.EMPTY : request.getIdempotencyKey();
     long keyHash = new KeyHash().hashKey(request.getMerchant(), key);
@@ -238,8 +257,6 @@ final class AppliedState implements ShardState {
     auditor.excludeLaterRecord(intent);
     lifecycle.recordIntent(intent);
     listIntent(intent);
-    Decision.Builder decision =
-        Decision.newBuilder().setTransactionId(transactionId).setSource(DecisionSource.RESOLUTION);
     return attemptOutcomes.applyOutcome(intent, Outcome.APPROVED, decision.build(), false);
   }
 

@@ -57,6 +57,12 @@ public interface ShardState {
    */
   boolean voidOperation(long reference);
 
+  /** Takes the open {@code payment} out of its batch. It stays pending and is never sent again. */
+  void deferPayment(Operation payment);
+
+  /** Decides the deferred {@code payment} VOIDED. {@link #adoptOperation} would approve it. */
+  void failPayment(Operation payment);
+
   /** Approves a deferred refund, if {@code reference} is one of its attempts and none is open. */
   void adoptRefund(long reference, long transactionId);
 

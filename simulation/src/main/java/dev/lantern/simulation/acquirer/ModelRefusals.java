@@ -37,11 +37,6 @@ public final class ModelRefusals {
     List.of(refusedBatchIds, miscountedBatchIds, rejectedIds, ignoredIds).forEach(Set::clear);
   }
 
-  /** Returns whether no batch can settle {@code transactionId}. */
-  public boolean refusesLine(long transactionId) {
-    return rejectedIds.contains(transactionId) || ignoresLine(transactionId);
-  }
-
   boolean refusesBatch(long batchId) {
     return refusedBatchIds.contains(batchId);
   }

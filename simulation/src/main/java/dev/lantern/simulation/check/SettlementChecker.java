@@ -86,7 +86,9 @@ public final class SettlementChecker {
   /** Every approval settled once, nothing else did, and no stray authorization remains. */
   public void checkRecords() {
     checkApprovals();
+    var refundChecker = new RefundChecker(acquirer, operations, history, this::hasOpenException);
     for (ModelTransaction transaction : acquirer.getTransactions()) {
+      refundChecker.checkCharge(transaction, settledAmountsById.containsKey(transaction.getId()));
       if (!settledAmountsById.containsKey(transaction.getId()) && !isUndecided(transaction)) {
         checkOtherTransaction(transaction);
       }
