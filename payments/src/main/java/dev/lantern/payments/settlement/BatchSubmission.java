@@ -47,7 +47,7 @@ final class BatchSubmission {
   /** Enough to replace 8 million lines that a lost history uploaded for each shard. */
   private static final int MAX_EMPTY_PART_COUNT_AFTER_GAP = 16_384;
 
-  private static final int MAX_EMPTY_PART_COUNT = 16;
+  private static final int MAX_EMPTY_PART_COUNT = 64;
 
   private final AcquirerSession session;
   private final ShardRequests shards;
@@ -288,13 +288,20 @@ final class BatchSubmission {
               closeCall.clearTotals().addAllTotals(acquirerTotals);
               forceClose.run();
             } else {
-              int maxCount =
-                  progress.hasGap() ? MAX_EMPTY_PART_COUNT_AFTER_GAP : MAX_EMPTY_PART_COUNT;
-              emptyPartCount = Math.clamp(4L * emptyPartCount, 1, maxCount);
+              addEmptyParts(acquirerTotals, progress);
               repeatSubmission(progress);
             }
           });
     }
+  }
+
+  /** Equal totals show that no lines of a lost history remain, but at most empty parts. */
+  private void addEmptyParts(List<BatchTotal> acquirerTotals, BatchProgress progress) {
+    boolean mayHaveLostLines =
+        progress.hasGap()
+            && !Set.copyOf(acquirerTotals).equals(Set.copyOf(closeCall.getTotalsList()));
+    int maxCount = mayHaveLostLines ? MAX_EMPTY_PART_COUNT_AFTER_GAP : MAX_EMPTY_PART_COUNT;
+    emptyPartCount = Math.max(emptyPartCount, Math.clamp(4L * emptyPartCount, 1, maxCount));
   }
 
   private void resetSubmission() {
