@@ -77,7 +77,8 @@ a matter of speed, and no failing seed was traced to a lost `settle` command.
 A payment that is open in the archive and gets no answer has three possible ends. Keeping it pending
 would stop its batch, because only captures and refunds can move to the next one. Voiding it can take
 back an approval that a merchant holds. The ledger therefore fails it, sends no void, and raises
-`void_withheld`. Such a payment cannot be adopted, because a final operation never changes (P2).
+`void_withheld`. Such a payment could not be adopted, because a final operation never changes (P2), so
+it [now stays pending](refused-batches-and-withheld-payments.md).
 
 ## Changed expectations
 

@@ -1,9 +1,7 @@
 package dev.lantern.simulation;
 
-import com.google.protobuf.Empty;
-import dev.lantern.payments.settlement.proto.SettlementCommand;
-import dev.lantern.payments.settlement.proto.ExceptionKind;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
@@ -14,12 +12,14 @@ import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ReadOperations;
 import dev.lantern.payments.settlement.proto.BatchStatus;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ExceptionPage;
 import dev.lantern.payments.settlement.proto.ExceptionResolution;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
 import dev.lantern.payments.settlement.proto.ListExceptions;
 import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
+import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.ModelAcquirer;
 import dev.lantern.simulation.acquirer.ModelTransaction;

@@ -156,6 +156,24 @@ final class IsoCodecTest {
     assertThat(AcquirerReferences.parseApprovalCode("00001Z")).isEqualTo(71);
   }
 
+  @Test
+  void readsEveryApprovalOfAnInquiry() {
+    String document =
+        """
+        {"status":"approved","transaction_id":7,"transactions":[
+         {"kind":"authorization","reference":"00000000035T","transaction_id":7,"amount":900,"currency":"usd"},
+         {"kind":"capture","reference":"00000000035T","transaction_id":8,"amount":700,"currency":"usd"}]}
+        """;
+    IsoMessage response =
+        new IsoMessage(IsoCodes.getResponseType(IsoCodes.ADMINISTRATIVE))
+            .setField(IsoField.RESPONSE_CODE, IsoCodes.SUCCESS)
+            .setField(IsoField.DOCUMENT, document.replace("\n", ""));
+
+    assertThat(IsoCodec.decodeResult(response).getTransactionsList())
+        .extracting(line -> line.getTransactionId() + " " + line.getKind())
+        .containsExactly("7 TRANSACTION_KIND_AUTHORIZATION", "8 TRANSACTION_KIND_CAPTURE");
+  }
+
   @Property(seed = "1")
   void identifiesReferenceByRrnAndByTerminalAndStan(
       @ForAll @LongRange(min = 0, max = AcquirerReferences.MAX_REFERENCE) long reference) {

@@ -120,7 +120,8 @@ abstract class ExceptionCommand implements Callable<Integer> {
   /** {@code lantern settlement resubmit}. */
   @Command(
       name = "resubmit",
-      description = "Put transactions that are missing_from_report into the open batch.")
+      description =
+          "Put transactions that are missing_from_report, or a refused batch, into the open batch.")
   static final class Resubmit extends ExceptionCommand {
     Resubmit() {
       super("resubmit");
@@ -131,7 +132,7 @@ abstract class ExceptionCommand implements Callable<Integer> {
   @Command(
       name = "mark-approved",
       description =
-          "End a refused void or an unresolved capture whose transaction stands at the acquirer.")
+          "State that a transaction stands at the acquirer, or accept its totals of a refused batch.")
   static final class MarkApproved extends ExceptionCommand {
     MarkApproved() {
       super("mark_approved");

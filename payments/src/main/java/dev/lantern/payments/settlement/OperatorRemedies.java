@@ -68,8 +68,7 @@ public final class OperatorRemedies {
     if (kind == ExceptionKind.VOID_WITHHELD) {
       return List.of(Action.ADOPT, Action.VOID);
     }
-    if (remedy == Remedy.REFUND_FAILED
-        || remedy == Remedy.REFUND_WITHHELD) {
+    if (remedy == Remedy.REFUND_FAILED || remedy == Remedy.REFUND_WITHHELD) {
       return List.of(Action.VOID);
     }
     if (kind != ExceptionKind.UNRECORDED_TRANSACTION
@@ -197,7 +196,8 @@ public final class OperatorRemedies {
         return "an attempt may still be paid: repeat when its void is confirmed";
       }
       shard.failRefund(refund);
-    } else if (key.getKind() == ExceptionKind.CAPTURE_UNRESOLVED && !shard.decideCapture(key.getSubject(), isApproved)) {
+    } else if (key.getKind() == ExceptionKind.CAPTURE_UNRESOLVED
+        && !shard.decideCapture(key.getSubject(), isApproved)) {
       return "the capture has a result";
     }
     exceptions.putException(

@@ -1,14 +1,14 @@
 package dev.lantern.payments.settlement;
 
-import java.util.stream.Stream;
-import dev.lantern.payments.shard.OpenOperation;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.shard.OpenOperation;
 import dev.lantern.payments.shard.ShardState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * Guards the refunds that were queued before a journal gap. The lost history may have paid one

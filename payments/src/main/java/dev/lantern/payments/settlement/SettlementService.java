@@ -1,16 +1,11 @@
 package dev.lantern.payments.settlement;
 
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
-import dev.lantern.payments.settlement.proto.RecordDifferences;
-import dev.lantern.payments.settlement.proto.ExceptionKind;
-import dev.lantern.payments.resolution.SingleInquiry;
-import dev.lantern.payments.acquirer.proto.AcquirerResult;
-import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile.CaptureKind;
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
@@ -21,6 +16,7 @@ import dev.lantern.payments.resolution.DeferredOperationSender;
 import dev.lantern.payments.resolution.LeaderContext;
 import dev.lantern.payments.resolution.RecoveryCapacity;
 import dev.lantern.payments.resolution.Resolver;
+import dev.lantern.payments.resolution.SingleInquiry;
 import dev.lantern.payments.resolution.VoidSender;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.resolution.proto.VoidEntry;
@@ -31,6 +27,7 @@ import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.CheckTransactions;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ExceptionResolution;
 import dev.lantern.payments.settlement.proto.FindKnownSequences;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
@@ -40,6 +37,7 @@ import dev.lantern.payments.settlement.proto.ListExceptions;
 import dev.lantern.payments.settlement.proto.ListPendingRefunds;
 import dev.lantern.payments.settlement.proto.ListSettledBatches;
 import dev.lantern.payments.settlement.proto.ReadBatchPage;
+import dev.lantern.payments.settlement.proto.RecordDifferences;
 import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.SettledBatches;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
@@ -54,10 +52,12 @@ import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.LongSummaryStatistics;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the resolver and the void sender, and serves settlement requests, for one term. */
 final class SettlementService implements SettlementLeader {
@@ -204,7 +204,8 @@ final class SettlementService implements SettlementLeader {
       // Replicas can have different profiles, so the application cannot check this.
       respond.accept("the acquirer pays only the refunds that a batch lists: use mark-failed");
     } else if (unlistedPayment != null) {
-      adoptAfterInquiry(request.toBuilder().clearIdempotencyKey().build(), unlistedPayment, respond);
+      adoptAfterInquiry(
+          request.toBuilder().clearIdempotencyKey().build(), unlistedPayment, respond);
     } else {
       proposeDecision(request, respond);
     }

@@ -389,7 +389,9 @@ public final class ShardSettlement implements SettlementState {
   }
 
   private void voidWithoutProof(Operation intent) {
-    if (!withheldVoids.withholdVoid(intent) && shard.voidOperation(intent.getReference()) && intent.getKind() == OperationKind.CAPTURE) {
+    if (!withheldVoids.withholdVoid(intent)
+        && shard.voidOperation(intent.getReference())
+        && intent.getKind() == OperationKind.CAPTURE) {
       stuckItems.recordMovedCapture(intent);
     }
   }

@@ -1,7 +1,5 @@
 package dev.lantern.payments.settlement;
 
-import dev.lantern.payments.shard.ShardState;
-import org.jspecify.annotations.Nullable;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.Operations;
@@ -11,6 +9,8 @@ import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.shard.ShardState;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Leaves to an operator the outcome of a payment that was open when journal entries were lost, and
