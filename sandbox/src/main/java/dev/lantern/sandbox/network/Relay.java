@@ -95,6 +95,11 @@ final class Relay {
             .handler(new SocketHandler(responsePipe, requestPipe));
     ChannelFuture connection = bootstrap.connect(route.target().toSocketAddress());
     Channel channel = connection.channel();
+    if (!(channel instanceof EpollSocketChannel)) {
+      // No socket could be created, as at the open-file limit. Closing the client frees one.
+      closeSockets();
+      return;
+    }
     server = channel;
     configureSocket(channel);
     // A refused connection reaches the client as an immediate end of the stream.
