@@ -147,12 +147,12 @@ function createPayment(sequence) {
  * @param {string} id
  */
 function retrievePayment(payment, id) {
-  const stranger = merchants[payment.merchant === merchants[0] ? 1 : 0];
+  const otherMerchant = merchants[payment.merchant === merchants[0] ? 1 : 0];
   /** @type {Partial<Operation>[]} */
   const variants = [
     { kind: "retrieve", path: `${payment.path}/${id}` },
     { kind: "retrieve", path: `${payment.path}?idempotency_key=${payment.key}` },
-    { kind: "foreign", path: `${payment.path}/${id}`, merchant: stranger },
+    { kind: "foreign", path: `${payment.path}/${id}`, merchant: otherMerchant },
   ];
   sendOnceLater({ ...payment, body: undefined, ...variants[randomInt(variants.length)] }, 8000);
 }

@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  *
  * <p>A network that holds requests delivers them all at once when it heals, on top of whatever the
  * site that has taken over sends. Paced calls therefore stop while an echo is overdue, which keeps
- * that burst within the share of a rate limit that the lanes leave unused (P7).
+ * that burst within the share of a rate limit that the senders leave unused (P7).
  */
 final class EchoMonitor {
   private static final long MARGIN_NANOS = MILLISECONDS.toNanos(25);

@@ -179,9 +179,9 @@ final class LifecycleApiIT {
   @Test
   void pagesThroughAllShardsInBothDirections() {
     List<Response> payments = sendConcurrently(25, _ -> merchant.post(PAYMENTS, SALE));
-    Response wholeList = merchant.get(PAYMENTS + "?limit=100");
-    List<String> ids = wholeList.listTexts("/id");
-    List<String> times = wholeList.listTexts("/created");
+    Response fullList = merchant.get(PAYMENTS + "?limit=100");
+    List<String> ids = fullList.listTexts("/id");
+    List<String> times = fullList.listTexts("/created");
 
     assertThat(ids)
         .containsExactlyInAnyOrderElementsOf(payments.stream().map(Response::getId).toList());
