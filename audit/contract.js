@@ -20,12 +20,16 @@ const readCertificate = () => readFileSync(cluster.readManifest().ca_certificate
 const injectFault = (fault) => cluster.runCommand("dev fault", fault);
 /** @param {string} command */
 const readRows = async (command) => parseJsonLines(await cluster.runCommand(command));
+/** @param {number} pid */
+const readCommandLine = async (pid) => (await readFile(`/proc/${pid}/cmdline`, "utf8")).split("\0");
 /**
- * The result is [""] for a process that has exited, whether or not init has reaped it.
+ * Returns whether every thread has exited, whether or not init has reaped the process.
  * @param {number} pid
  */
-const readCommandLine = async (pid) =>
-  (await readFile(`/proc/${pid}/cmdline`, "utf8").catch(() => "")).split("\0");
+const hasExited = async (pid) => {
+  const status = await readFile(`/proc/${pid}/status`, "utf8").catch(() => "");
+  return status === "" || (/^State:\s+[ZX]/m.test(status) && /^Threads:\s+[01]$/m.test(status));
+};
 /** @param {string} mode */
 const setAcquirerModes = async (mode) => {
   for (const name of ACQUIRERS) await injectFault(`acquirer ${name} ${mode}`);
@@ -254,9 +258,9 @@ describe("a default sandbox", () => {
     let endsAt = Infinity;
     const cut = injectFault("cut-acquirers a").finally(() => (endsAt = Date.now() + 500));
     const responses = [];
-    while (Date.now() < endsAt) {
+    while (responses.length < 100 || Date.now() < endsAt) {
       responses.push(sendPayment(`lost-${responses.length}`).catch(() => undefined));
-      await sleep(50);
+      await sleep(30);
     }
     await Promise.all([cut, ...responses]);
     await waitUntilServingFrom("b");
@@ -313,7 +317,7 @@ describe("a default sandbox", () => {
   it("keeps its data across dev down, and tolerates a repeated dev up", async () => {
     const { url, nodes } = cluster.readManifest();
     await cluster.runCommand("dev down");
-    for (const node of nodes) assert.deepEqual(await readCommandLine(node.pid), [""]);
+    for (const node of nodes) assert.ok(await hasExited(node.pid), node.name);
     assert.notEqual((await cluster.tryCommand("status", "--json")).exitCode, 0);
     await cluster.runCommand("dev up");
     assert.equal(cluster.readManifest().url, url);

@@ -81,6 +81,7 @@ class DeploymentIT {
         .isEqualTo(original.body());
     rotateCardKey();
 
+    long killedAtNanos = System.nanoTime();
     for (NodeConfiguration node : configuration.nodes()) {
       if (node.location() == Location.A) {
         installation.getProcess(node.name()).destroyForcibly();
@@ -93,6 +94,9 @@ class DeploymentIT {
     assertThat(held.headers().firstValue("Lantern-Site")).contains("b");
     assertThat(submitUntilApproved(globalAddress, "after").headers().firstValue("Lantern-Site"))
         .contains("b");
+    assertThat(Duration.ofNanos(System.nanoTime() - killedAtNanos))
+        .as("time until HAProxy serves from site b")
+        .isLessThanOrEqualTo(TAKEOVER_TIMEOUT);
     assertThat(installation.runOperatorCommand("card-key", "activate", "1").errorOutput())
         .contains("a-gateway-1: unreachable", "a-gateway-2: unreachable");
     HttpResponse<String> replay = submitUntilApproved(globalAddress, "before");

@@ -1,9 +1,13 @@
 package dev.lantern.cli.faults;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.sandbox.history.FaultRecord;
 import dev.lantern.sandbox.history.HistoryReader;
+import dev.lantern.sandbox.history.proto.Cause;
 import dev.lantern.sandbox.history.proto.Exchange;
 import dev.lantern.sandbox.history.proto.Operation;
 import dev.lantern.sandbox.history.proto.Result;
@@ -16,7 +20,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** What merchants may see of a fault, beyond the promises that {@code lantern verify} checks. */
 final class FaultAssertions {
@@ -25,6 +31,9 @@ final class FaultAssertions {
 
   /** Outlasts a payment at the slowest acquirer. */
   static final Duration LONGEST_PAYMENT = Duration.ofSeconds(3);
+
+  /** The added latency within which a payment counts as served for the takeover gap. */
+  private static final Duration MAX_TIMELY_LATENCY = Duration.ofMillis(500);
 
   /** The latency target without a fault, plus the 1.5 s that a repair within a site may add. */
   private static final Duration MAX_ADDED_LATENCY = Duration.ofMillis(145 + 1_500);
@@ -48,6 +57,7 @@ final class FaultAssertions {
               finalResponses.stream()
                   .filter(exchange ->
                       exchange.getSubmittedAtUs() >= startUs && exchange.getSubmittedAtUs() < endUs)
+                  .filter(exchange -> faults.stream().noneMatch(f -> isPutInDoubt(exchange, f)))
                   .mapToLong(Tally::getAddedLatencyUs)
                   .max()
                   .orElseThrow();
@@ -58,15 +68,62 @@ final class FaultAssertions {
         });
   }
 
-  /** Requires that new payments were served again before {@code endMs}. */
+  /** Returns whether {@code fault} hit a gateway while the payment was at its acquirer. */
+  private static boolean isPutInDoubt(Exchange finalResponse, FaultRecord fault) {
+    long submittedAtMs = finalResponse.getSubmittedAtUs() / 1000;
+    return fault.describe().contains("gateway")
+        && finalResponse.getAcquirerTimeUs() == 0
+        && submittedAtMs < fault.inForceAtMs()
+        && submittedAtMs > fault.startedAtMs() - LONGEST_PAYMENT.toMillis()
+        && finalResponse.getReceivedAtUs() / 1000 > fault.startedAtMs();
+  }
+
+  /**
+   * Requires that new payments were served again before {@code endMs}. Only payments that were due
+   * by then count, so that a repair at that time cannot affect the result.
+   */
   static void assertServedAgain(Outcome outcome, FaultRecord fault, long endMs) throws IOException {
     Timeline timeline = new Timeline(1000 * outcome.load().getTimeline().getStartMs());
-    readExchanges(outcome).stream()
-        .filter(exchange -> exchange.getSubmittedAtUs() / 1000 < endMs)
-        .forEach(timeline::addExchange);
+    List<Exchange> dueExchanges =
+        readExchanges(outcome).stream()
+            .filter(exchange ->
+                (exchange.getSubmittedAtUs() + exchange.getAcquirerTimeUs()) / 1000
+                    < endMs - MAX_TIMELY_LATENCY.toMillis())
+            .toList();
+    dueExchanges.forEach(timeline::addExchange);
     Optional<Duration> gap = timeline.getTakeoverGap(fault.startedAtMs());
-    assertThat(gap).as("takeover gap after %s", fault.describe()).isPresent();
+    assertThat(gap)
+        .as(() -> "takeover gap after " + fault.describe() + describeSeconds(dueExchanges, fault))
+        .isPresent();
     System.out.println(fault.describe() + ": takeover gap " + gap.orElseThrow().toMillis() + " ms");
+  }
+
+  /** Describes the first requests of each second since {@code fault}, by time of submission. */
+  private static String describeSeconds(List<Exchange> exchanges, FaultRecord fault) {
+    Map<Long, List<Exchange>> exchangesBySecond =
+        exchanges.stream()
+            .filter(it -> it.getCause() == Cause.FIRST_ATTEMPT && !it.getProbe())
+            .filter(it -> it.getSubmittedAtUs() / 1000 >= fault.startedAtMs())
+            .collect(
+                groupingBy(
+                    it -> (it.getSubmittedAtUs() / 1000 - fault.startedAtMs()) / 1000,
+                    TreeMap::new,
+                    toList()));
+    StringBuilder text = new StringBuilder();
+    exchangesBySecond.forEach((second, requests) ->
+        text.append(
+            "%nsecond=%d results=%s lateCount=%d maxAddedMs=%d maxSchedulingLagMs=%d"
+                .formatted(
+                    second,
+                    requests.stream().collect(groupingBy(Exchange::getResult, counting())),
+                    requests.stream()
+                        .filter(it ->
+                            Tally.getAddedLatencyUs(it) / 1000 > MAX_TIMELY_LATENCY.toMillis())
+                        .count(),
+                    requests.stream().mapToLong(Tally::getAddedLatencyUs).max().orElse(0) / 1000,
+                    requests.stream().mapToLong(Exchange::getSchedulingLagUs).max().orElse(0)
+                        / 1000)));
+    return text.toString();
   }
 
   /** Requires that no payment was left pending or was voided. */

@@ -83,8 +83,6 @@ final class NodeFailureIT extends FaultTestBase {
       assertThat(repairCluster(repairs))
           .as("epoch after %s", faults.getLast().describe())
           .isEqualTo(1);
-      // The payments of this episode must end before the next fault can affect them.
-      Thread.sleep(FaultAssertions.LONGEST_PAYMENT);
     }
     return faults;
   }

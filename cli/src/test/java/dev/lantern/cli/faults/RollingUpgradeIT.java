@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -53,7 +55,12 @@ class RollingUpgradeIT extends FaultTestBase {
       exec "$launcher" "$@"
       """;
 
+  /** Unix times: the start of the fault, and when site b was seen to serve. */
+  record Takeover(long startedAtMs, long endedAtMs) {}
+
   @TempDir private static Path directory;
+
+  private final Map<String, Long> gatewayUpgradeTimesMsBySite = new HashMap<>();
 
   /** Release 0.1.0 cannot read a configuration with edges. */
   RollingUpgradeIT() {
@@ -79,8 +86,9 @@ class RollingUpgradeIT extends FaultTestBase {
   @Test
   void keepsEveryPromiseAcrossAnUpgradeWithATakeover() throws Exception {
     upgradeNodes(FIRST_NODES);
-    injectFaults("kill a");
+    long killedAtMs = cluster.injectFault("kill a").startedAtMs();
     getScenario().waitUntilServingFrom("b");
+    Takeover takeover = new Takeover(killedAtMs, System.currentTimeMillis());
     assertThat(repairCluster("restart a")).isEqualTo(2);
     cluster.runCommand("settlement", "close");
     cluster.runCommand("ledger", "check");
@@ -89,22 +97,31 @@ class RollingUpgradeIT extends FaultTestBase {
         new ArrayList<>(cluster.getManifest().nodes().stream().map(ProcessEntry::name).toList());
     otherNodes.removeAll(FIRST_NODES);
     otherNodes.remove("a-store-3");
-    upgradeNodes(otherNodes);
+    for (String node : otherNodes) {
+      upgradeNodes(List.of(node));
+      if (node.contains("gateway")) {
+        gatewayUpgradeTimesMsBySite.put(node.substring(0, 1), System.currentTimeMillis());
+      }
+    }
     assertThat(getStatus().get("upgrade_waiting_for").toString()).isEqualTo("[\"a-store-3\"]");
     cluster.runCommand("ledger", "check");
     upgradeNodes(List.of("a-store-3"));
     await().atMost(TIMEOUT).until(() -> getStatus().get("format_version").asInt() == 2);
-    long upgradedAtUs = 1000 * System.currentTimeMillis();
 
     checkOldReleaseIsRefused("a-store-1");
     checkOldReleaseIsRefused("b-gateway-1");
     Thread.sleep(FaultAssertions.FAULT_DURATION);
-    verifyRun(upgradedAtUs);
+    verifyRun(takeover);
     cluster.runCommand("ledger", "check");
   }
 
-  void verifyRun(long upgradedAtUs) throws IOException, InterruptedException {
+  void verifyRun(Takeover takeover) throws IOException, InterruptedException {
     verifyPromises();
+  }
+
+  /** Returns whether a gateway of {@code site} still ran the old release at {@code timeMs}. */
+  final boolean hadOldGateway(String site, long timeMs) {
+    return timeMs < gatewayUpgradeTimesMsBySite.getOrDefault(site, Long.MIN_VALUE);
   }
 
   private void checkOldReleaseIsRefused(String node) throws IOException {

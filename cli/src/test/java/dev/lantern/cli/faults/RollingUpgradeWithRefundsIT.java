@@ -17,7 +17,8 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 /**
  * The same upgrade with captures, cancellations and refunds. Release 0.1.0 answers a pending
  * capture with {@code outcome: approved}, and fails a refund that a takeover interrupts. Exactly
- * those two violations are permitted, and only until the upgrade is complete.
+ * those two violations are permitted: the first from a site with an old gateway, and the second for
+ * a refund that was open during the takeover.
  */
 @EnabledIfSystemProperty(named = RollingUpgradeIT.OLD_LAUNCHER_PROPERTY, matches = ".+")
 final class RollingUpgradeWithRefundsIT extends RollingUpgradeIT {
@@ -27,21 +28,22 @@ final class RollingUpgradeWithRefundsIT extends RollingUpgradeIT {
   }
 
   @Override
-  void verifyRun(long upgradedAtUs) throws IOException, InterruptedException {
+  void verifyRun(Takeover takeover) throws IOException, InterruptedException {
     Outcome outcome = getScenario().finish();
     cluster.logProgress(outcome.load().format() + outcome.verification().format());
-    List<Exchange> earlyExchanges =
-        FaultAssertions.readExchanges(outcome).stream()
-            .filter(exchange -> exchange.getSentAtUs() < upgradedAtUs)
-            .toList();
+    List<Exchange> exchanges = FaultAssertions.readExchanges(outcome);
+    long interruptedFromMs = takeover.startedAtMs() - FaultAssertions.LONGEST_PAYMENT.toMillis();
     long pendingCaptureCount =
-        earlyExchanges.stream()
+        exchanges.stream()
             .filter(it -> it.getOperation() == Operation.CAPTURE && it.getHttpStatus() == 202)
             .filter(it -> it.getError().startsWith("outcome is 'approved', expected pending"))
+            .filter(it -> hadOldGateway(it.getSite(), it.getSentAtUs() / 1000))
             .count();
     long failedRefundCount =
-        earlyExchanges.stream()
+        exchanges.stream()
             .filter(it -> it.getOperation() == Operation.REFUND && it.getResult() == Result.FAILED)
+            .filter(it -> it.getSubmittedAtUs() / 1000 >= interruptedFromMs)
+            .filter(it -> it.getSubmittedAtUs() / 1000 <= takeover.endedAtMs())
             .map(Exchange::getObjectId)
             .distinct()
             .count();

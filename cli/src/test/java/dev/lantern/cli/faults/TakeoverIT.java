@@ -91,9 +91,7 @@ final class TakeoverIT extends FaultTestBase {
     FaultRecord record = cluster.injectFault(fault);
     getScenario().waitUntilServingFrom("b");
     Thread.sleep(FAULT_DURATION);
-    // The last payments before the repair must end before it can affect them.
     long servedUntilMs = System.currentTimeMillis();
-    Thread.sleep(FaultAssertions.LONGEST_PAYMENT);
     assertThat(repairCluster(repairs)).as("epoch, which never fails back by itself").isEqualTo(2);
     Outcome outcome = verifyPromises();
     FaultAssertions.assertServedAgain(outcome, record, servedUntilMs);
