@@ -49,7 +49,9 @@ public final class SettingsRules {
     return findWorkerConflict(local, cluster)
         .or(() -> role == Role.GATEWAY ? findValueConflict(local, cluster) : Optional.empty())
         .or(() ->
-            role == Role.LOG_REPLICA ? Optional.empty() : findAcquirerConflict(local, cluster));
+            role == Role.LOG_REPLICA
+                ? Optional.empty()
+                : findAcquirerConflict(local, cluster, role == Role.STORE));
   }
 
   private static Optional<String> findWorkerConflict(NodeSettings local, ClusterSettings cluster) {
@@ -90,6 +92,11 @@ public final class SettingsRules {
 
   /** Describes how the acquirers of {@code local} contradict the cluster's, if they do. */
   public static Optional<String> findAcquirerConflict(NodeSettings local, ClusterSettings cluster) {
+    return findAcquirerConflict(local, cluster, false);
+  }
+
+  private static Optional<String> findAcquirerConflict(
+      NodeSettings local, ClusterSettings cluster, boolean isStore) {
     for (ClusterAcquirer entry : cluster.getAcquirersList()) {
       AcquirerIdentity expected = entry.getIdentity();
       Optional<AcquirerIdentity> found = findAcquirer(local, expected.getName());
@@ -100,7 +107,11 @@ public final class SettingsRules {
             "has renamed acquirer %s to %s, but payments and batches are stored under the old name: restore it"
                 .formatted(expected.getName(), newName.get()));
       }
-      if (entry.getState() == ClusterAcquirer.State.IN_USE && !hasAcquirer(local, expected)) {
+      // No gateway serves meanwhile, and a leader leaves the acquirer's work as it is.
+      boolean isExcused = isStore && entry.getIsUnconfigured() && found.isEmpty();
+      if (entry.getState() == ClusterAcquirer.State.IN_USE
+          && !hasAcquirer(local, expected)
+          && !isExcused) {
         String difference =
             found
                 .map(it ->

@@ -61,8 +61,7 @@ final class AcquirerPolicy {
     newNames.removeAll(entriesByName.keySet());
     for (String name : newNames) {
       // A store that is down may have it, as when a site fails while the acquirer is being added.
-      if (isEveryStoreRunning
-          && nodes.stream().allMatch(node -> SettingsRules.findAcquirer(node, name).isEmpty())) {
+      if (isEveryStoreRunning && isUnconfigured(name)) {
         AcquirerIdentity nameOnly = AcquirerIdentity.newBuilder().setName(name).build();
         entriesByName.put(name, createEntry(nameOnly, State.IN_USE));
       }
@@ -77,6 +76,9 @@ final class AcquirerPolicy {
             .ifPresent(identity -> entriesByName.put(name, createEntry(identity, State.IN_USE)));
       }
       settings.clearAcquirers().addAllAcquirers(entriesByName.values());
+    }
+    for (ClusterAcquirer.Builder entry : settings.getAcquirersBuilderList()) {
+      entry.setIsUnconfigured(isUnconfigured(entry.getIdentity().getName()));
     }
   }
 
@@ -96,6 +98,10 @@ final class AcquirerPolicy {
       state = isOnEveryNode ? State.IDLE : State.RETIRED;
     }
     return createEntry(isOnEveryNode ? common.orElse(identity) : identity, state);
+  }
+
+  private boolean isUnconfigured(String name) {
+    return nodes.stream().allMatch(node -> SettingsRules.findAcquirer(node, name).isEmpty());
   }
 
   private boolean isUsed(AcquirerIdentity identity) {

@@ -192,6 +192,32 @@ final class SettingsPolicyTest {
   }
 
   @Test
+  void retiresAnUnneededAcquirerThatEveryNodeDropsAtOnce() {
+    startCluster();
+
+    restartNodes("", REMOVAL);
+    cluster.runFor(10_000);
+
+    assertNoFault();
+    assertThat(cluster.isServing("a")).isTrue();
+    assertThat(SettingsRules.isRetired(cluster.getView(), "e")).isTrue();
+  }
+
+  @Test
+  void stopsEveryGatewayIfEveryNodeDropsANeededAcquirerAtOnce() {
+    cluster.acquirerUsage = AcquirerUsage.newBuilder().addAcquirers("e").build();
+    startCluster();
+
+    restartNodes("", REMOVAL);
+    cluster.runFor(10_000);
+
+    assertThat(listGateways())
+        .allMatch(node -> cluster.findFault(node).contains("lacks acquirer e"));
+    assertThat(cluster.holdsLease("a") || cluster.holdsLease("b")).isFalse();
+    assertThat(SettingsRules.isRetired(cluster.getView(), "e")).isFalse();
+  }
+
+  @Test
   void changesTheKindOfAnIdleAcquirer() {
     startCluster();
     restartOneByOne(WEIGHT_ZERO);
