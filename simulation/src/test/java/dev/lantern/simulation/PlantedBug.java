@@ -92,7 +92,7 @@ enum PlantedBug {
       "outage",
       "a stray is voided before the cutoff",
       new Edit(
-          "payments.settlement.BatchSubmission",
+          "payments.closing.BatchSubmission",
           "this.isListClean = !schedule.hasList();",
           "this.isListClean = true;")),
 

@@ -14,13 +14,13 @@ import dev.lantern.gateway.settlement.SettlementAdminApi.TransactionView;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
+import dev.lantern.payments.closing.Reconciliation.Difference;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.settlement.BatchProgress;
 import dev.lantern.payments.settlement.CutoffSchedule;
 import dev.lantern.payments.settlement.OperatorRemedies;
-import dev.lantern.payments.settlement.Reconciliation;
-import dev.lantern.payments.settlement.Reconciliation.Difference;
 import dev.lantern.payments.settlement.Transactions;
+import dev.lantern.payments.settlement.VerdictRules;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
@@ -119,7 +119,7 @@ final class SettlementViews {
         formatLabel(difference.verdict()),
         toView(line),
         formatObjectId(line),
-        Reconciliation.isUnrecorded(difference.verdict()) ? formatExceptionId(key) : null,
+        VerdictRules.isUnrecorded(difference.verdict()) ? formatExceptionId(key) : null,
         batchId == 0 ? null : batchId);
   }
 

@@ -187,7 +187,7 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
       SettlementException exception, @Nullable SettlementException existing) {
     String acquirer = exception.getKey().getAcquirer();
     AcquirerTransaction line = exception.getTransaction();
-    if (!Reconciliation.isUnrecorded(settlement.checkTransaction(acquirer, line, true))) {
+    if (!VerdictRules.isUnrecorded(settlement.checkTransaction(acquirer, line, true))) {
       return;
     }
     settlement.reserveReference(acquirer, line.getReference());

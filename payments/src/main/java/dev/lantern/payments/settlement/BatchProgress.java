@@ -45,25 +45,25 @@ public record BatchProgress(List<BatchStatus> statuses) {
   }
 
   /** Returns whether {@code shard} has settled the oldest batch. */
-  boolean hasSettled(int shard) {
+  public boolean hasSettled(int shard) {
     return getStatus(shard).getState().getBatchId() > getBatchId();
   }
 
-  OptionalInt findSettledShard() {
+  public OptionalInt findSettledShard() {
     return IntStream.rangeClosed(1, statuses.size()).filter(this::hasSettled).findFirst();
   }
 
   /** Returns whether any shard that has not settled the oldest batch has it at {@code stage}. */
-  boolean isAnyShardAt(BatchStage stage) {
+  public boolean isAnyShardAt(BatchStage stage) {
     return streamUnsettled().anyMatch(status -> status.getState().getStage() == stage);
   }
 
-  boolean isRecovered() {
+  public boolean isRecovered() {
     return streamUnsettled().anyMatch(status -> status.getState().getIsRecovered());
   }
 
   /** Returns whether any shard, even one that is ahead, has skipped the oldest batch. */
-  boolean isSkipped() {
+  public boolean isSkipped() {
     long batchId = getBatchId();
     return streamStates()
         .anyMatch(state ->
@@ -72,11 +72,11 @@ public record BatchProgress(List<BatchStatus> statuses) {
                 : state.getBatchId() - state.getSkippedCount() <= batchId);
   }
 
-  boolean isSkippedEverywhere() {
+  public boolean isSkippedEverywhere() {
     return streamUnsettled().allMatch(status -> status.getState().getIsSkipped());
   }
 
-  boolean isFormatCurrent() {
+  public boolean isFormatCurrent() {
     return statuses.stream().allMatch(BatchStatus::getIsFormatCurrent);
   }
 
@@ -89,7 +89,7 @@ public record BatchProgress(List<BatchStatus> statuses) {
     return getSum(BatchStatus::getUnsearchedGapsCount) > 0;
   }
 
-  boolean hasGap() {
+  public boolean hasGap() {
     return hasUnsearchedGap()
         || streamStates().anyMatch(state -> state.getSearchedGapEndsCount() > 0);
   }
@@ -107,7 +107,7 @@ public record BatchProgress(List<BatchStatus> statuses) {
   }
 
   /** Returns the sum of {@code field} over the shards that have not settled the oldest batch. */
-  long getBatchSum(ToLongFunction<BatchStatus> field) {
+  public long getBatchSum(ToLongFunction<BatchStatus> field) {
     return streamUnsettled().mapToLong(field).sum();
   }
 

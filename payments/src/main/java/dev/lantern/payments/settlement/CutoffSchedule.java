@@ -43,12 +43,12 @@ public record CutoffSchedule(AcquirerProfile profile) {
   }
 
   /** Returns whether {@code nowMs} lies between the start of a drain margin and its cutoff. */
-  boolean isInDrainMargin(long nowMs) {
+  public boolean isInDrainMargin(long nowMs) {
     return getNextCutoffMs(nowMs - CLOCK_ERROR_MS) - nowMs <= profile.settlement().drainMarginMs();
   }
 
   /** Returns whether {@code nowMs} lies in the drain margin of the cutoff at {@code cutoffMs}. */
-  boolean isInDrainMargin(long cutoffMs, long nowMs) {
+  public boolean isInDrainMargin(long cutoffMs, long nowMs) {
     return isInDrainMargin(nowMs) && getNextCutoffMs(nowMs - CLOCK_ERROR_MS) == cutoffMs;
   }
 
@@ -57,7 +57,7 @@ public record CutoffSchedule(AcquirerProfile profile) {
    *
    * @param drainedAtMs the start of the last drain, or 0 if there was none
    */
-  boolean isCloseDue(long drainedAtMs, long nowMs) {
+  public boolean isCloseDue(long drainedAtMs, long nowMs) {
     // A drain in the future was timed by a wrong clock.
     if (drainedAtMs == 0 || drainedAtMs > nowMs + profile.settlement().drainMarginMs()) {
       return isInDrainMargin(nowMs);
@@ -82,11 +82,11 @@ public record CutoffSchedule(AcquirerProfile profile) {
   }
 
   /** Returns the time that voiding {@code operationCount} operations and then closing may take. */
-  long estimateCloseTimeMs(long operationCount) {
+  public long estimateCloseTimeMs(long operationCount) {
     return estimateVoidTimeMs(operationCount) + getSubmissionTimeMs();
   }
 
-  long estimateVoidTimeMs(long operationCount) {
+  public long estimateVoidTimeMs(long operationCount) {
     AcquirerProfile.Recovery limits = profile.recovery();
     int voidsPerSecond =
         limits.reversalKey() == ReversalKey.TRANSACTION_ID
@@ -100,7 +100,7 @@ public record CutoffSchedule(AcquirerProfile profile) {
    * Returns the time from which a close no longer waits for voids. A terminal-capture batch must
    * arrive by the cutoff, whereas a host has nothing left to void after it.
    */
-  long getVoidDeadlineMs(long cutoffMs) {
+  public long getVoidDeadlineMs(long cutoffMs) {
     return isHostCapture() ? cutoffMs + CLOCK_ERROR_MS : cutoffMs - getSubmissionTimeMs();
   }
 
@@ -122,12 +122,12 @@ public record CutoffSchedule(AcquirerProfile profile) {
   }
 
   /** Returns the time that a reconciliation gets when the close is overdue. */
-  long getPassTimeoutNanos() {
+  public long getPassTimeoutNanos() {
     return TimeUnit.MILLISECONDS.toNanos(getSubmissionTimeMs() / 2);
   }
 
   /** Returns whether the acquirer lists its open transactions. */
-  boolean hasList() {
+  public boolean hasList() {
     return profile.settlement().reportKind() != ReportKind.NONE;
   }
 

@@ -11,16 +11,16 @@ import java.util.List;
  * <p>A gap grows with each lost transaction that any acquirer shows. Its search then resumes at the
  * acquirers without a list, which may have had no share in a long run of payments.
  */
-final class JournalGaps {
+public final class JournalGaps {
   /** A gap ends this many sequence numbers after the last one that an acquirer is known to hold. */
-  static final int MAX_MISS_COUNT = 128;
+  public static final int MAX_MISS_COUNT = 128;
 
   /** A reference that is further ahead belongs to another gap, or was never issued. */
   private static final long MAX_GROWTH = 1 << 20;
 
   private final List<GapRange> gaps;
 
-  JournalGaps(SettlementImage image) {
+  public JournalGaps(SettlementImage image) {
     this.gaps = new ArrayList<>(image.getGapsList());
   }
 

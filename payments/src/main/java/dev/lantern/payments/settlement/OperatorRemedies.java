@@ -167,9 +167,9 @@ public final class OperatorRemedies {
       return NO_REFUSAL;
     }
     ShardBatches batches = settlement.openBatches(exception.getKey().getAcquirer());
-    if (!BatchRefusals.canSkip(batches.captureState())) {
+    if (!RefusedBatches.canSkip(batches.captureState())) {
       return "the acquirer has also refused the %d previous batches: have it accept this one"
-          .formatted(BatchRefusals.MAX_SKIPPED_COUNT);
+          .formatted(RefusedBatches.MAX_SKIPPED_COUNT);
     }
     batches.requestClose(exception.getBatchId() + 1);
     exceptions.putException(exception.toBuilder().setRemedy(Remedy.RESUBMITTED));
@@ -252,7 +252,7 @@ public final class OperatorRemedies {
     String acquirer = exception.getKey().getAcquirer();
     AcquirerTransaction line = exception.getTransaction();
     Verdict verdict = settlement.checkTransaction(acquirer, line, true);
-    if (!Reconciliation.isUnrecorded(verdict) && !Reconciliation.isStray(verdict)) {
+    if (!VerdictRules.isUnrecorded(verdict) && !VerdictRules.isStray(verdict)) {
       return "the ledger now holds the transaction";
     }
     boolean isSettled = line.getIsSettled() || exception.getBatchId() != 0;
@@ -296,7 +296,7 @@ public final class OperatorRemedies {
       return "batch=" + batches.getOldestBatchId() + " is closing: repeat when it has settled";
     }
     Verdict verdict = settlement.checkTransaction(acquirer, line, true);
-    if (!Reconciliation.isUnrecorded(verdict)) {
+    if (!VerdictRules.isUnrecorded(verdict)) {
       return OTHER_APPROVAL_REFUSAL;
     }
     long batchId =

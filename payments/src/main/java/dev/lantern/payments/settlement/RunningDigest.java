@@ -4,23 +4,23 @@ import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.settlement.proto.Digest;
 
 /** Accumulates a {@link Digest}, by which two sets of transactions are compared in any order. */
-final class RunningDigest {
+public final class RunningDigest {
   private long count;
   private long hashSum;
 
-  RunningDigest() {}
+  public RunningDigest() {}
 
-  RunningDigest(Digest digest) {
+  public RunningDigest(Digest digest) {
     this.count = digest.getCount();
     this.hashSum = digest.getHashSum();
   }
 
-  void addTransaction(AcquirerTransaction transaction) {
+  public void addTransaction(AcquirerTransaction transaction) {
     count++;
     hashSum += Transactions.computeHash(transaction);
   }
 
-  Digest toDigest() {
+  public Digest toDigest() {
     return Digest.newBuilder().setCount(count).setHashSum(hashSum).build();
   }
 }

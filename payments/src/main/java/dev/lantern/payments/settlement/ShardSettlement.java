@@ -372,7 +372,7 @@ public final class ShardSettlement implements SettlementState {
     batches.applyCommand(step, this::voidWithoutProof);
     if (step.hasMarkSubmitted() || step.hasSettle()) {
       exceptions.closeException(
-          BatchRefusals.createKey(step.getAcquirer(), step.getBatchId()),
+          RefusedBatches.createExceptionKey(step.getAcquirer(), step.getBatchId()),
           batches.captureState().getIsSkipped() ? Remedy.RESUBMITTED : Remedy.RESOLVED);
     }
   }
@@ -427,7 +427,7 @@ public final class ShardSettlement implements SettlementState {
       long reference = transaction.getReference();
       Verdict verdict = checkTransaction(acquirer, transaction, shard.isFormatCurrent());
       VoidEntry.Builder entry = createVoidEntry(acquirer, reference);
-      boolean isStray = Reconciliation.isStray(verdict);
+      boolean isStray = VerdictRules.isStray(verdict);
       // Only a gateway of the previous format proposes this, and its replicas act on it.
       if (verdict == Verdict.UNKNOWN_REFERENCE && !shard.isFormatCurrent()) {
         reserveReference(acquirer, reference);

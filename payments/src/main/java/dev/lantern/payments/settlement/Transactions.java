@@ -40,7 +40,7 @@ public final class Transactions {
         "stray-" + acquirer + "-" + Long.toUnsignedString(transactionId) + "-" + attemptNumber);
   }
 
-  static TransactionKind getKind(OperationKind kind) {
+  public static TransactionKind getKind(OperationKind kind) {
     if (Operations.isRefund(kind)) {
       return TransactionKind.TRANSACTION_KIND_REFUND;
     }
@@ -79,7 +79,7 @@ public final class Transactions {
    * Returns a 64-bit hash of the fields that the ledger and a report must agree on. Checkpoints
    * store sums of it, so it is part of the storage format.
    */
-  static long computeHash(AcquirerTransaction transaction) {
+  public static long computeHash(AcquirerTransaction transaction) {
     long hash = mixBits(transaction.getReference());
     hash = mixBits(hash + transaction.getTransactionId());
     hash = mixBits(hash + getSignedAmount(transaction));

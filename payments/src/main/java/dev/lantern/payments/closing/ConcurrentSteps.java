@@ -1,4 +1,4 @@
-package dev.lantern.payments.settlement;
+package dev.lantern.payments.closing;
 
 import java.util.Collection;
 import java.util.Iterator;

@@ -1,4 +1,4 @@
-package dev.lantern.payments.settlement;
+package dev.lantern.payments.closing;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
@@ -10,6 +10,7 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.resolution.Backoff;
+import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionPage;
 import dev.lantern.payments.settlement.proto.GetRefundVoidStatus;

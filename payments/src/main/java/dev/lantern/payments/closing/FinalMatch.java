@@ -1,8 +1,10 @@
-package dev.lantern.payments.settlement;
+package dev.lantern.payments.closing;
 
 import com.google.protobuf.Message;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.BatchProgress;
+import dev.lantern.payments.settlement.RunningTotals;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.CurrencyAmount;
 import dev.lantern.payments.settlement.proto.ListSettledBatches;

@@ -1,7 +1,9 @@
-package dev.lantern.payments.settlement;
+package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.Transactions;
+import dev.lantern.payments.settlement.VerdictRules;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.Verdict;
@@ -138,10 +140,10 @@ final class DifferenceSearch {
   }
 
   private static ExceptionKind getExceptionKind(AcquirerTransaction line, Verdict verdict) {
-    if (Reconciliation.isUnrecorded(verdict)) {
+    if (VerdictRules.isUnrecorded(verdict)) {
       return ExceptionKind.UNRECORDED_TRANSACTION;
     }
-    if (Reconciliation.isStray(verdict)) {
+    if (VerdictRules.isStray(verdict)) {
       return Transactions.isRefund(line) ? ExceptionKind.STRAY_REFUND : ExceptionKind.STRAY_CHARGE;
     }
     return verdict == Verdict.WRONG_AMOUNT

@@ -1,6 +1,10 @@
-package dev.lantern.payments.settlement;
+package dev.lantern.payments.closing;
 
 import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.BatchProgress;
+import dev.lantern.payments.settlement.CutoffSchedule;
+import dev.lantern.payments.settlement.RefusedBatches;
+import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
@@ -60,7 +64,7 @@ final class BatchCoordinator {
     BatchInquiry.findClosedSuccessor(
         session,
         earlier.getBatchId(),
-        mayBeSkipped ? BatchRefusals.MAX_SKIPPED_COUNT : 0,
+        mayBeSkipped ? RefusedBatches.MAX_SKIPPED_COUNT : 0,
         hasClosedSuccessor ->
             shards.readStatuses(progress -> {
               if (progress.getBatchId() != earlier.getBatchId()

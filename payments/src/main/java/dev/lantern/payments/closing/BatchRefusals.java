@@ -1,10 +1,13 @@
-package dev.lantern.payments.settlement;
+package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.BatchProgress;
+import dev.lantern.payments.settlement.CutoffSchedule;
+import dev.lantern.payments.settlement.RefusedBatches;
+import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
-import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ExceptionPage;
 import dev.lantern.payments.settlement.proto.Remedy;
 import java.util.List;
@@ -16,9 +19,6 @@ import java.util.function.Consumer;
  * repeated, with an exception, until the next one is due. The batch's id is then skipped.
  */
 final class BatchRefusals {
-  /** After a restore, this many ids beyond an unclosed batch are searched for a closed one. */
-  static final int MAX_SKIPPED_COUNT = 3;
-
   private static final int MIN_FAILURE_COUNT = 5;
   private static final long MIN_FAILURE_TIME_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -35,15 +35,7 @@ final class BatchRefusals {
     this.session = session;
     this.clock = clock;
     this.schedule = new CutoffSchedule(session.getProfile());
-    this.key = createKey(session.getProfile().name(), batchId);
-  }
-
-  static ExceptionKey createKey(String acquirer, long batchId) {
-    return Transactions.createKey(acquirer, ExceptionKind.BATCH_REFUSED, batchId);
-  }
-
-  static boolean canSkip(BatchState state) {
-    return state.getSkippedCount() < MAX_SKIPPED_COUNT;
+    this.key = RefusedBatches.createExceptionKey(session.getProfile().name(), batchId);
   }
 
   int getFailureCount() {
@@ -75,7 +67,7 @@ final class BatchRefusals {
     BatchState state = progress.getStatus(Transactions.HOME_SHARD).getState();
     return isRefused
         && !schedule.isHostCapture()
-        && canSkip(state)
+        && RefusedBatches.canSkip(state)
         && (state.getRequestedBatchId() > state.getBatchId()
             || schedule.isCloseDue(state.getDrainedAtMs(), clock.getNowMs()));
   }

@@ -1,10 +1,14 @@
-package dev.lantern.payments.settlement;
+package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.BatchProgress;
+import dev.lantern.payments.settlement.RunningTotals;
+import dev.lantern.payments.settlement.Transactions;
+import dev.lantern.payments.settlement.VerdictRules;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.Verdict;
 import java.util.ArrayList;
@@ -91,16 +95,6 @@ public final class Reconciliation {
     run.readList(run::addLine, () -> run.checkDifferingShards(reportResult));
   }
 
-  /** Returns whether the ledger proves that no merchant was given the approval. */
-  static boolean isStray(Verdict verdict) {
-    return verdict == Verdict.STRAY || verdict == Verdict.LATER_STRAY;
-  }
-
-  /** Returns whether the approval may be one that a merchant holds and that the ledger lost. */
-  public static boolean isUnrecorded(Verdict verdict) {
-    return verdict == Verdict.UNKNOWN_REFERENCE || verdict == Verdict.UNRECORDED_CAPTURE;
-  }
-
   private void readList(Consumer<AcquirerTransaction> lineVisitor, Runnable onEnd) {
     ReportReader.ofOpenTransactions(session)
         .readPages(
@@ -155,11 +149,11 @@ public final class Reconciliation {
             digests.addTransaction(line);
           }
           // A stray that has settled is refunded by the match of the final report.
-          if (isStray(verdict) && !line.getIsSettled()) {
+          if (VerdictRules.isStray(verdict) && !line.getIsSettled()) {
             strays.add(line);
             boolean isHold = line.getKind() == TransactionKind.TRANSACTION_KIND_AUTHORIZATION;
             strayCount += verdict == Verdict.LATER_STRAY || isHold ? 0 : 1;
-          } else if (isUnrecorded(verdict) && batch.isFormatCurrent()) {
+          } else if (VerdictRules.isUnrecorded(verdict) && batch.isFormatCurrent()) {
             unrecordedLines.add(line);
           }
         },

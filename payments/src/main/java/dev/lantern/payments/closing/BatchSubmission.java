@@ -1,4 +1,4 @@
-package dev.lantern.payments.settlement;
+package dev.lantern.payments.closing;
 
 import com.google.protobuf.TextFormat;
 import dev.lantern.common.config.AcquirerProfile.ReversalKey;
@@ -8,6 +8,8 @@ import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.acquirer.proto.CloseBatchCall;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.resolution.Backoff;
+import dev.lantern.payments.settlement.BatchProgress;
+import dev.lantern.payments.settlement.CutoffSchedule;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;

@@ -1,8 +1,10 @@
-package dev.lantern.payments.settlement;
+package dev.lantern.payments.closing;
 
 import com.google.protobuf.Empty;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.BatchProgress;
+import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchPage;
 import dev.lantern.payments.settlement.proto.BatchStatus;

@@ -1,4 +1,4 @@
-package dev.lantern.payments.settlement;
+package dev.lantern.payments.closing;
 
 import static dev.lantern.payments.settlement.JournalGaps.MAX_MISS_COUNT;
 
@@ -11,6 +11,9 @@ import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.InquireCall;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.BatchProgress;
+import dev.lantern.payments.settlement.CutoffSchedule;
+import dev.lantern.payments.settlement.VerdictRules;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.FindKnownSequences;
@@ -91,7 +94,7 @@ final class GapSearch {
           (differences, onHandled) ->
               shards.recordUnrecorded(
                   differences.stream()
-                      .filter(difference -> Reconciliation.isUnrecorded(difference.verdict()))
+                      .filter(difference -> VerdictRules.isUnrecorded(difference.verdict()))
                       .map(Reconciliation.Difference::transaction)
                       .toList(),
                   onHandled),

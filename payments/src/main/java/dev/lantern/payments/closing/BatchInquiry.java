@@ -1,4 +1,4 @@
-package dev.lantern.payments.settlement;
+package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;

@@ -1,4 +1,4 @@
-package dev.lantern.payments.settlement;
+package dev.lantern.payments.closing;
 
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Address;

@@ -1,8 +1,11 @@
-package dev.lantern.payments.settlement;
+package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.CloseBatchCall;
 import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.BatchProgress;
+import dev.lantern.payments.settlement.RunningDigest;
+import dev.lantern.payments.settlement.RunningTotals;
 import dev.lantern.payments.settlement.proto.BatchPage;
 import dev.lantern.payments.settlement.proto.Digest;
 import java.util.ArrayList;
