@@ -21,7 +21,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 /**
  * Kills the active site again as soon as the other has rejoined, while every acquirer takes 2 s
  * (P7). The acquirers have their real lags, and their limits are scaled with the rate. That takes
- * about 15 minutes, so it runs only if {@link #RATE_PROPERTY} gives the payments a second.
+ * about 10 minutes, so it runs only if {@link #RATE_PROPERTY} gives the payments a second.
  */
 @Isolated
 @EnabledIfSystemProperty(named = RepeatedTakeoverIT.RATE_PROPERTY, matches = "[0-9]+")
@@ -30,6 +30,12 @@ final class RepeatedTakeoverIT {
 
   private static final double PEAK_RATE = 12_000;
   private static final int TAKEOVER_COUNT = 8;
+
+  /**
+   * Each takeover leaves 2 s of payments in doubt. From the sixth, those and the payments in flight
+   * exceed the sum of the acquirers' caps, and new ones are refused until there is room.
+   */
+  private static final int TAKEOVER_COUNT_WITHIN_CAPS = 5;
 
   /** Covers the gap, and the payments in flight at the next fault. */
   private static final Duration MIN_FAULT_INTERVAL = Duration.ofSeconds(15);
@@ -61,7 +67,7 @@ final class RepeatedTakeoverIT {
     System.out.println(outcome.load().format() + outcome.verification().format());
     outcome.requirePassed();
     assertThat(findVoidedApprovals(outcome)).as("approvals that were voided").isEmpty();
-    for (FaultRecord fault : faults) {
+    for (FaultRecord fault : faults.subList(0, TAKEOVER_COUNT_WITHIN_CAPS)) {
       Duration servedTime = MIN_FAULT_INTERVAL.minus(FaultAssertions.FAULT_DURATION);
       FaultAssertions.assertServedAgain(
           outcome, fault, fault.startedAtMs() + servedTime.toMillis());
