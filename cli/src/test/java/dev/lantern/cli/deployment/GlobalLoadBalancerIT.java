@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import javax.net.ssl.SSLSocket;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,9 @@ class GlobalLoadBalancerIT {
   private Path secretsDirectory = Path.of("");
   private volatile long siteDelayMillis;
 
+  /** Whether site b is a standby that answers 503 at once, and not site a again. */
+  private boolean hasStandby;
+
   @Test
   void keepsConnectionsToSlowSiteAndClosesThoseToFrozenSite() throws Exception {
     runWithConnection(
@@ -47,6 +51,21 @@ class GlobalLoadBalancerIT {
 
           siteDelayMillis = Long.MAX_VALUE;
           assertThat(requestStatusLine(socket)).isEmpty();
+        });
+  }
+
+  @Test
+  void sendsNewConnectionsToASlowActiveSiteAndNotToTheStandby() throws Exception {
+    hasStandby = true;
+    runWithConnection(
+        Map.of(),
+        socket -> {
+          siteDelayMillis = 600;
+          for (int index = 0; index < 5; index++) {
+            try (SSLSocket other = connect(socket.getPort(), "127.0.0.1")) {
+              assertThat(requestStatusLine(other)).contains("200");
+            }
+          }
         });
   }
 
@@ -69,13 +88,21 @@ class GlobalLoadBalancerIT {
     try (Installation installation = new Installation(directory)) {
       installation.runOperatorCommand("init").requireSuccess();
       secretsDirectory = installation.getSecretsDirectory();
-      HttpsServer site = startSite(TlsIdentity.inDirectory(secretsDirectory, "merchant"));
+      TlsIdentity identity = TlsIdentity.inDirectory(secretsDirectory, "merchant");
+      HttpsServer site = startSite(identity, 200, () -> siteDelayMillis);
+      HttpsServer standby = startSite(identity, 503, () -> 0);
       int port = Installation.findFreePort();
       String siteAddress = "127.0.0.1:" + site.getAddress().getPort();
+      String otherAddress = "127.0.0.1:" + (hasStandby ? standby : site).getAddress().getPort();
       Map<String, String> environment = new HashMap<>(settings);
       environment.putAll(
           Map.of(
-              "GLOBAL_ADDRESS", "127.0.0.1:" + port, "SITE_A", siteAddress, "SITE_B", siteAddress));
+              "GLOBAL_ADDRESS",
+              "127.0.0.1:" + port,
+              "SITE_A",
+              siteAddress,
+              "SITE_B",
+              otherAddress));
       installation.startHaproxy("haproxy-global", "haproxy-global.cfg", environment);
       try (Socket socket =
           await()
@@ -86,11 +113,13 @@ class GlobalLoadBalancerIT {
         test.accept(socket);
       } finally {
         site.stop(0);
+        standby.stop(0);
       }
     }
   }
 
-  private HttpsServer startSite(TlsIdentity identity) throws IOException {
+  private HttpsServer startSite(TlsIdentity identity, int status, LongSupplier delayMillis)
+      throws IOException {
     HttpsServer server =
         HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setHttpsConfigurator(
@@ -98,9 +127,9 @@ class GlobalLoadBalancerIT {
     // The server's executor also performs the TLS handshake.
     server.setExecutor(task ->
         CompletableFuture.delayedExecutor(
-                siteDelayMillis, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+                delayMillis.getAsLong(), TimeUnit.MILLISECONDS, Thread::startVirtualThread)
             .execute(task));
-    server.createContext("/", exchange -> exchange.sendResponseHeaders(200, -1));
+    server.createContext("/", exchange -> exchange.sendResponseHeaders(status, -1));
     server.start();
     return server;
   }
