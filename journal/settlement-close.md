@@ -12,7 +12,7 @@ Most runs used an 8-core virtual machine with one gateway and two stores a site,
 tenth. One ledger of 10.1 million payments was loaded once and copied for each run. The machine cannot
 show the target: 1,000 payments/s already take two thirds of its CPU time, and p99 without any other work
 varied from 142 to 199 ms between runs. Each row is one run, so only large differences count. One run on
-32 cores gave the figures in [performance.md](../docs/performance.md#settlement-listings-and-rebuilds).
+32 cores gave the figures in [earlier-figures.md](earlier-figures.md#settlement-listings-and-rebuilds).
 "p99" is the median of each second's p99, and "worst" their maximum.
 
 ## The close

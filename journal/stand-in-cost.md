@@ -132,7 +132,7 @@ to 20: each is above its budget, and above its cost alone.
 ## Above 120,000/s
 
 At 180,000/s for 60 s, with its counterpart on the same 8 cores, the generator had every payment answered and
-checked at 17 to 20 µs each, and the simulators approved every sale in time at 10 to 11 µs. docs/performance.md
+checked at 17 to 20 µs each, and the simulators approved every sale in time at 10 to 11 µs. earlier-figures.md
 has the details.
 
 Not tried: a hand-written JSON scanner in the generator (Jackson has 16% of its profile), serializing the

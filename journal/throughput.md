@@ -228,7 +228,7 @@ write more, 1,278 to 1,355 bytes a payment a replica against 983 to 1,129.
 
 ### The final commit at high rates
 
-docs/performance.md has the six runs of 0c18cc0, on a machine that ran nothing else; its virtual CPUs waited 1 to 3 s
+earlier-figures.md has the six runs of 0c18cc0, on a machine that ran nothing else; its virtual CPUs waited 1 to 3 s
 for the host in five of them, and 39 s in the sixth. From 90,000/s on they had refusals and a maximum of 2.6 to 4.4 s, with a
 quarter or more of the cores idle. That is worse than the 8-second samples above, which had no refusal and predate
 the last change to admission control (bf4be10). The gateways also took 68 µs a payment there, against about 60.
