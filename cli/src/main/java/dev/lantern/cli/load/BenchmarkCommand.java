@@ -51,12 +51,14 @@ abstract class BenchmarkCommand implements Callable<Integer> {
   @Mixin private FigureOutput output = new FigureOutput();
   @Mixin private LoadProfile profile;
 
-  @Mixin
-  private ClusterSettingsOptions settings =
-      ClusterSettingsOptions.parseArguments("--merchants=40000");
+  @Mixin private ClusterSettingsOptions settings;
 
-  BenchmarkCommand(LoadProfile defaultProfile) {
+  /** A benchmark that cuts no link sets {@code hasDirectLinks}, as a real site has no proxy. */
+  BenchmarkCommand(LoadProfile defaultProfile, boolean hasDirectLinks) {
     profile = defaultProfile;
+    settings =
+        ClusterSettingsOptions.parseArguments(
+            "--merchants=40000", "--direct-links=" + hasDirectLinks);
   }
 
   abstract BenchmarkResult runBenchmark(BenchmarkRun run) throws IOException, InterruptedException;

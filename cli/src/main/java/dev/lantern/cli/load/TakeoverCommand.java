@@ -46,7 +46,8 @@ final class TakeoverCommand extends BenchmarkCommand {
             .withWarmUp(Duration.ofSeconds(40))
             .withDuration(Duration.ofSeconds(50))
             .withRetryStorm(3 * PEAK_RATE, Duration.ofSeconds(10), Duration.ofSeconds(30))
-            .withProbeRate(10));
+            .withProbeRate(10),
+        /* hasDirectLinks= */ false);
   }
 
   @Override

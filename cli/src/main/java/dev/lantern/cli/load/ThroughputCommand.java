@@ -20,7 +20,8 @@ final class ThroughputCommand extends BenchmarkCommand {
             .withIngress(Ingress.SITE_A)
             .withRate(PEAK_RATE)
             .withWarmUp(Duration.ofSeconds(40))
-            .withDuration(Duration.ofSeconds(60)));
+            .withDuration(Duration.ofSeconds(60)),
+        /* hasDirectLinks= */ true);
   }
 
   @Override

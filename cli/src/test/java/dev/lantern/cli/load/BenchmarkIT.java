@@ -21,8 +21,9 @@ final class BenchmarkIT {
 
   @Test
   void measuresThroughputAndCost() {
-    JsonNode figures = runBenchmark("throughput --duration=4 --direct-links=true");
+    JsonNode figures = runBenchmark("throughput --duration=4");
 
+    assertThat(figures.get("direct_links").asBoolean()).isTrue();
     assertThat(figures.get("approved_payments").asLong()).isPositive();
     assertThat(figures.get("cpu_us_per_payment_store_a").asDouble()).isPositive();
   }

@@ -143,7 +143,7 @@ public final class ClusterSettingsOptions {
       paramLabel = "BOOLEAN",
       arity = "1",
       description =
-          "Links inside a site and to the acquirers bypass the link proxy, and cannot be cut. Default: false.")
+          "Links inside a site and to the acquirers bypass the link proxy, and cannot be cut. Default: false, except in bench throughput.")
   private @Nullable Boolean directLinks;
 
   /** Parses {@code arguments} as {@code lantern dev up} does. */
