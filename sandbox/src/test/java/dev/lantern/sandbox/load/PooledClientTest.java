@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -71,6 +72,29 @@ class PooledClientTest {
     assertThat(report.getTotals().getHandshakeCount())
         .isEqualTo(merchantsByConnection.size())
         .isEqualTo(report.getTimeline().getConnections().getOpenCount());
+  }
+
+  @Test
+  void closesIdleConnectionsButNotOneThatWaitsForItsResponse() throws Exception {
+    profile.withDrainTimeout(Duration.ofSeconds(60)).idleTimeoutSeconds = 1;
+    List<Call> firstCalls = new ArrayList<>();
+    CompletableFuture<Void> closed = new CompletableFuture<>();
+    LoadReport report =
+        runLoad(
+            target -> target,
+            call -> {
+              if (firstCalls.isEmpty()) {
+                firstCalls.add(call);
+                // The run cannot end until the client has closed another connection.
+                var _ = closed.thenRun(() -> call.approve(""));
+              } else {
+                call.getConnection().closeFuture().addListener(_ -> closed.complete(null));
+                call.approve("");
+              }
+            });
+
+    assertThat(report.getMissCount()).isZero();
+    assertThat(report.isCorrect()).isTrue();
   }
 
   @Test
