@@ -259,7 +259,8 @@ public final class ConnectionGroup {
     return Math.max(timeoutNanos, limits.receiveTimeout().toNanos());
   }
 
-  private static final class ErrorHandler extends ChannelInboundHandlerAdapter {
+  /** Ends a pipeline. Netty would log each reset that reached its own last handler. */
+  static final class ErrorHandler extends ChannelInboundHandlerAdapter {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       closeOnError(context, cause);

@@ -39,6 +39,8 @@ final class HandshakeQueue {
   }
 
   void addChannel(Channel channel) {
+    // A reset is reported even while the channel is not read.
+    channel.pipeline().addLast(new ConnectionGroup.ErrorHandler());
     waitingChannels.add(new WaitingChannel(channel, loop.ticker().nanoTime()));
     // With others waiting, a timer is already set.
     if (waitingChannels.size() == 1) {
@@ -57,8 +59,12 @@ final class HandshakeQueue {
       nextStartNanos = earliestNanos;
     }
     while (nextStartNanos - nowNanos <= 0 && !waitingChannels.isEmpty()) {
-      nextStartNanos += intervalNanos;
-      handshakeStarter.accept(waitingChannels.removeLast().channel());
+      Channel channel = waitingChannels.removeLast().channel();
+      if (channel.isOpen()) {
+        nextStartNanos += intervalNanos;
+        channel.pipeline().removeLast();
+        handshakeStarter.accept(channel);
+      }
     }
     if (!waitingChannels.isEmpty()) {
       loop.schedule(this::startHandshakes, intervalNanos, TimeUnit.NANOSECONDS);

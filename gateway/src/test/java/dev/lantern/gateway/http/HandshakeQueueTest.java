@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +44,17 @@ final class HandshakeQueueTest {
 
     assertThat(startedChannels).hasSize(201).allMatch(Channel::isOpen);
     assertThat(channels).filteredOn(Channel::isOpen).hasSize(201);
+  }
+
+  @Test
+  void skipsAChannelThatIsResetWhileItWaits() {
+    List<EmbeddedChannel> channels = addChannels(3);
+    channels.getLast().pipeline().fireExceptionCaught(new IOException("Connection reset"));
+    runFor(1);
+
+    // Throws what has reached the end of the pipeline, where Netty would log it.
+    channels.getLast().checkException();
+    assertThat(startedChannels).containsExactly(channels.get(0), channels.get(1));
   }
 
   private List<EmbeddedChannel> addChannels(int count) {
