@@ -38,11 +38,12 @@ const setAcquirerModes = async (mode) => {
 /**
  * Sends one payment over a new HTTP/1.1 connection.
  * @param {string} key
- * @param {{url?: string, json?: boolean, fields?: Record<string, any>}} [options]
+ * @param {{url?: string, json?: boolean, fields?: Record<string, any>, prefer?: string,
+ *   timeoutMs?: number}} [options]
  */
 async function sendPayment(
   key,
-  { url = cluster.readManifest().url, json = false, fields = {} } = {},
+  { url = cluster.readManifest().url, json = false, fields = {}, prefer, timeoutMs = 20_000 } = {},
 ) {
   /** @type {Record<string, any>} */
   const parameters = {
@@ -56,11 +57,12 @@ async function sendPayment(
     method: "POST",
     agent: false,
     ca: readCertificate(),
-    signal: AbortSignal.timeout(20_000),
+    signal: AbortSignal.timeout(timeoutMs),
     headers: {
       authorization: `Bearer ${cluster.readMerchants()[0].api_key}`,
       "content-type": json ? "application/json" : "application/x-www-form-urlencoded",
       ...(key ? { "idempotency-key": key } : {}),
+      ...(prefer ? { prefer } : {}),
     },
   });
   outgoing.end(json ? JSON.stringify(parameters) : new URLSearchParams(parameters).toString());
@@ -236,6 +238,7 @@ describe("a default sandbox", () => {
     await setAcquirerModes("drop-responses");
     const { status, headers, document } = await sendPayment("dropped", {
       fields: { amount: 7001 },
+      prefer: "wait=0",
     });
     await setAcquirerModes("normal");
     assert.deepEqual([status, document.status, document.outcome], [202, "processing", "pending"]);
@@ -252,6 +255,13 @@ describe("a default sandbox", () => {
       events.filter((e) => e.amount === 7001).map((e) => e.responded_at_ms),
       [null],
     );
+  });
+
+  it("lets the first call for a lost response wait for the outcome", async () => {
+    await setAcquirerModes("drop-responses");
+    const { status, document } = await sendPayment("awaited", { timeoutMs: 70_000 });
+    await setAcquirerModes("normal");
+    assert.deepEqual([status, document.status, document.outcome], [200, "succeeded", "approved"]);
   });
 
   it("fails a payment that never reached its acquirer", async () => {
