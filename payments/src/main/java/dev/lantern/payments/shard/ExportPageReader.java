@@ -1,6 +1,7 @@
 package dev.lantern.payments.shard;
 
 import com.google.protobuf.UnsafeByteOperations;
+import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.TableKeys;
@@ -8,10 +9,11 @@ import dev.lantern.payments.proto.ExportOperations;
 import dev.lantern.payments.proto.ExportPage;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.PaymentState;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Reads one page of a ledger export, small enough not to delay the shard's payments. */
 final class ExportPageReader {
@@ -58,19 +60,28 @@ final class ExportPageReader {
     return page.build();
   }
 
+  /** A payment is deferred while its void is withheld. A deferred refund is a follow-up. */
   private List<Operation> findIntents() {
-    List<Operation> intents = new ArrayList<>();
-    for (OpenOperation open : state.getOpenOperations()) {
-      long sequence = References.getSequence(open.getIntent().getReference());
-      if (sequence >= page.getNextSequence() || intents.size() == MAX_RECORD_COUNT) {
-        page.setNextSequence(Math.min(sequence, page.getNextSequence()));
-        break;
-      }
-      if (sequence >= firstSequence) {
-        intents.add(open.getIntent());
-      }
+    Stream<Operation> open = state.getOpenOperations().stream().map(OpenOperation::getIntent);
+    Stream<Operation> withheld =
+        state.getDeferredOperations().getOperations().stream()
+            .filter(operation -> Operations.isPayment(operation.getKind()));
+    List<Operation> intents =
+        Stream.concat(selectCandidates(open), selectCandidates(withheld))
+            .sorted(Comparator.comparingLong(Operation::getReference))
+            .toList();
+    if (intents.size() > MAX_RECORD_COUNT) {
+      page.setNextSequence(References.getSequence(intents.get(MAX_RECORD_COUNT).getReference()));
     }
     return intents;
+  }
+
+  /** Returns the first of the ascending {@code intents} that the page covers, and one more. */
+  private Stream<Operation> selectCandidates(Stream<Operation> intents) {
+    return intents
+        .dropWhile(intent -> References.getSequence(intent.getReference()) < firstSequence)
+        .takeWhile(intent -> References.getSequence(intent.getReference()) < page.getNextSequence())
+        .limit(MAX_RECORD_COUNT + 1);
   }
 
   private boolean visitPaymentState(byte[] key, byte[] value) {
