@@ -21,6 +21,7 @@ final class AccountBuffer {
   private static final int BOUNDARIES_OFFSET = Integer.BYTES;
   private static final int HEADER_BYTES = BOUNDARIES_OFFSET + (SECTION_COUNT + 1) * Integer.BYTES;
   private static final int INITIAL_CAPACITY = 192;
+  private static final int CACHE_LINE_BYTES = 64;
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
   private static final VarHandle LONGS =
@@ -49,6 +50,16 @@ final class AccountBuffer {
 
   static int readMerchant(byte[] bytes) {
     return (int) INTS.get(bytes, 0);
+  }
+
+  /** Loads one byte of each cache line in use, and returns their sum. */
+  static int prefetchArray(byte[] bytes) {
+    int endOffset = (int) INTS.get(bytes, getBoundaryOffset(SECTION_COUNT));
+    int sum = bytes[endOffset - 1];
+    for (int offset = CACHE_LINE_BYTES; offset < endOffset; offset += CACHE_LINE_BYTES) {
+      sum += bytes[offset];
+    }
+    return sum;
   }
 
   /** Returns the array, which is valid until the next {@link #insertBytes}. */

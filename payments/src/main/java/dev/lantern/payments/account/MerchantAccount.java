@@ -35,7 +35,7 @@ public final class MerchantAccount {
    *
    * @param sourceId from {@link MerchantAccounts#getSourceId}
    */
-  public void addFunds(int sourceId, long amount, Predicate<FundsSource> isSettled) {
+  void addFunds(int sourceId, long amount, Predicate<FundsSource> isSettled) {
     if (!addToRow(sourceId, amount)) {
       mergeSettledRows(isSettled);
       appendRow(sourceId, amount);

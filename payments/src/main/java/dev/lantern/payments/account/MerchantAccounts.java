@@ -1,5 +1,8 @@
 package dev.lantern.payments.account;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.TableKeys;
 import dev.lantern.payments.proto.StoredAccount;
@@ -11,9 +14,24 @@ import java.util.BitSet;
  * checkpoint, however many payments changed it. A returned account is valid until the next call.
  *
  * <p>The cache is direct-mapped. Merchant numbers are consecutive, so they rarely share a slot.
+ *
+ * <p>Most accounts are outside the CPU cache. Updates are therefore queued, and their accounts are
+ * fetched together, so that the cache misses overlap (journal/store-cache-misses.md). Every read
+ * applies the queue first.
  */
 public final class MerchantAccounts {
   static final int SLOT_COUNT = 1 << 17;
+
+  static final int MAX_QUEUED_UPDATE_COUNT = 192;
+
+  private record FundsUpdate(
+      int merchant, int sourceId, long amount, Predicate<FundsSource> isSettled)
+      implements AccountUpdate {
+    @Override
+    public void applyTo(MerchantAccount account) {
+      account.addFunds(sourceId, amount, isSettled);
+    }
+  }
 
   private final ShardStorage storage;
   private final FundsSourceTable sources = new FundsSourceTable();
@@ -22,7 +40,13 @@ public final class MerchantAccounts {
   private final byte[][] slots = new byte[SLOT_COUNT][];
 
   private final BitSet dirtySlots = new BitSet(SLOT_COUNT);
+  private final List<AccountUpdate> queuedUpdates = new ArrayList<>();
+  private final int[] queuedSlots = new int[MAX_QUEUED_UPDATE_COUNT];
   private int nextFlushedSlot;
+
+  /** Written only so that the compiler keeps the loads of {@link #prefetchAccounts}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchChecksum;
 
   public MerchantAccounts(ShardStorage storage) {
     this.storage = storage;
@@ -35,13 +59,41 @@ public final class MerchantAccounts {
 
   /** Returns the account for reading, without caching it. */
   public MerchantAccount readAccount(int merchant) {
+    applyUpdates();
     return isCached(merchant)
         ? getCachedAccount(getSlot(merchant))
         : loadAccount(merchant, new byte[1][], 0);
   }
 
-  /** Returns the account for a change, which a later flush writes. */
-  public MerchantAccount getAccountForUpdate(int merchant) {
+  /**
+   * Credits the merchant, or debits it if {@code amount} is negative.
+   *
+   * @param sourceId from {@link #getSourceId}
+   * @param isSettled evaluated later: call {@link #applyUpdates} before its results change
+   */
+  public void addFunds(int merchant, int sourceId, long amount, Predicate<FundsSource> isSettled) {
+    queueUpdate(new FundsUpdate(merchant, sourceId, amount, isSettled));
+  }
+
+  /** Applies the queued updates, in their order. */
+  public void applyUpdates() {
+    prefetchAccounts();
+    for (AccountUpdate update : queuedUpdates) {
+      update.applyTo(getAccountForUpdate(update.merchant()));
+    }
+    queuedUpdates.clear();
+  }
+
+  void queueUpdate(AccountUpdate update) {
+    queuedSlots[queuedUpdates.size()] = getSlot(update.merchant());
+    queuedUpdates.add(update);
+    if (queuedUpdates.size() == MAX_QUEUED_UPDATE_COUNT) {
+      applyUpdates();
+    }
+  }
+
+  /** Returns the account for a change, which a later flush writes. Ignores the queue. */
+  MerchantAccount getAccountForUpdate(int merchant) {
     int slot = getSlot(merchant);
     if (!isCached(merchant)) {
       if (dirtySlots.get(slot)) {
@@ -58,12 +110,28 @@ public final class MerchantAccounts {
    * continue in the order of the keys, in which the storage inserts them fastest.
    */
   public boolean flushAccounts(int maxCount) {
+    applyUpdates();
     for (int count = 0; count < maxCount && !dirtySlots.isEmpty(); count++) {
       int slot = dirtySlots.nextSetBit(nextFlushedSlot);
       nextFlushedSlot = slot >= 0 ? slot : dirtySlots.nextSetBit(0);
       writeAccount(nextFlushedSlot++);
     }
     return dirtySlots.isEmpty();
+  }
+
+  /** Each loop is short and has no dependent iterations, so the CPU runs many of them at once. */
+  private void prefetchAccounts() {
+    int updateCount = queuedUpdates.size();
+    int checksum = 0;
+    for (int index = 0; index < updateCount; index++) {
+      byte[] bytes = slots[queuedSlots[index]];
+      checksum += bytes == null ? 0 : bytes.length;
+    }
+    for (int index = 0; index < updateCount; index++) {
+      byte[] bytes = slots[queuedSlots[index]];
+      checksum += bytes == null ? 0 : AccountBuffer.prefetchArray(bytes);
+    }
+    prefetchChecksum = checksum;
   }
 
   private static int getSlot(int merchant) {

@@ -22,6 +22,22 @@ public final class MerchantListings {
   public static final Comparator<ListCursor> CURSOR_ORDER =
       Comparator.comparingLong(ListCursor::getTimeMs).thenComparingLong(ListCursor::getReference);
 
+  private record ListingUpdate(
+      ShardStorage storage, int merchant, Listing listing, long timeMs, long sequence)
+      implements AccountUpdate {
+    @Override
+    public void applyTo(MerchantAccount account) {
+      ListingTail tail = account.getTail(listing);
+      if (tail.isFullBefore(timeMs)) {
+        byte[] page = tail.copyPage();
+        storage.putEntry(
+            TableKeys.createListingKey(merchant, listing, ListingPage.readFirstTimeMs(page)), page);
+        tail.clearEntries();
+      }
+      tail.appendEntry(timeMs, sequence);
+    }
+  }
+
   private final int shard;
   private final ShardStorage storage;
   private final MerchantAccounts accounts;
@@ -45,14 +61,8 @@ public final class MerchantListings {
 
   /** Adds an entry. {@code timeMs} is never below that of the listing's previous entry. */
   public void appendEntry(int merchant, Listing listing, long timeMs, long reference) {
-    ListingTail tail = accounts.getAccountForUpdate(merchant).getTail(listing);
-    if (tail.isFullBefore(timeMs)) {
-      byte[] page = tail.copyPage();
-      storage.putEntry(
-          TableKeys.createListingKey(merchant, listing, ListingPage.readFirstTimeMs(page)), page);
-      tail.clearEntries();
-    }
-    tail.appendEntry(timeMs, References.getSequence(reference));
+    accounts.queueUpdate(
+        new ListingUpdate(storage, merchant, listing, timeMs, References.getSequence(reference)));
   }
 
   /** Returns the entries that {@code query} selects, and one more if there is one. */

@@ -1,7 +1,6 @@
 package dev.lantern.payments.ledger;
 
 import dev.lantern.payments.account.FundsSource;
-import dev.lantern.payments.account.MerchantAccount;
 import dev.lantern.payments.account.MerchantAccounts;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.operation.Operations;
@@ -101,9 +100,7 @@ public final class Ledger implements SettlementPostings {
       batch.book().postTransfer(Account.RECEIVABLE, Account.CASH, amount);
     } else {
       batch.book().postTransfer(Account.RECEIVABLE, Account.MERCHANT_PAYABLE, amount);
-      accounts
-          .getAccountForUpdate(operation.getMerchant())
-          .addFunds(batch.sourceId(), amount, isSettled);
+      accounts.addFunds(operation.getMerchant(), batch.sourceId(), amount, isSettled);
       highestMerchant = Math.max(highestMerchant, operation.getMerchant());
     }
   }
@@ -120,6 +117,7 @@ public final class Ledger implements SettlementPostings {
 
   @Override
   public void postSettlement(String acquirer, long batchId) {
+    accounts.applyUpdates();
     lastSettledBatchIds.merge(acquirer, batchId, Math::max);
     for (Batch batch : new ArrayList<>(openBatches.values())) {
       if (isSettled(batch.source())) {
@@ -143,9 +141,8 @@ public final class Ledger implements SettlementPostings {
       int previousSourceId =
           accounts.getSourceId(
               new FundsSource(target.currency(), target.acquirer(), previousBatchId));
-      MerchantAccount account = accounts.getAccountForUpdate(merchant);
-      account.addFunds(previousSourceId, -signedAmount, isSettled);
-      account.addFunds(batch.sourceId(), signedAmount, isSettled);
+      accounts.addFunds(merchant, previousSourceId, -signedAmount, isSettled);
+      accounts.addFunds(merchant, batch.sourceId(), signedAmount, isSettled);
     }
   }
 

@@ -111,10 +111,19 @@ final class MerchantAccountsTest {
     });
   }
 
+  @Test
+  void readIncludesQueuedUpdates() {
+    FundsSource source = new FundsSource("usd", "a", 1);
+    long updateCount = 2 * MerchantAccounts.MAX_QUEUED_UPDATE_COUNT + 1;
+    for (int index = 0; index < updateCount; index++) {
+      addFunds(1, source, 1, 0);
+    }
+
+    assertThat(readFunds(1)).isEqualTo(Map.of(source, updateCount));
+  }
+
   private void addFunds(int merchant, FundsSource source, long amount, long lastSettledBatchId) {
-    accounts
-        .getAccountForUpdate(merchant)
-        .addFunds(
+    accounts.addFunds(merchant,
             accounts.getSourceId(source),
             amount,
             held -> !held.isAvailable() && held.batchId() <= lastSettledBatchId);
