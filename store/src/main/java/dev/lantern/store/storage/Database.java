@@ -48,6 +48,7 @@ final class Database implements AutoCloseable {
   private static final Pattern READ_FAILURE = Pattern.compile("While (pread|reading file)");
 
   private static final int IMAGE_PART_BYTES = 256 * 1024;
+  private static final int MAX_RESERVED_BYTES = 64 << 20;
 
   private final Path directory;
   private final DatabaseOptions options;
@@ -204,7 +205,9 @@ final class Database implements AutoCloseable {
     ColumnFamilyHandle family = getFamily(Table.CHECKPOINT);
     int partCount = Math.ceilDiv(image.size(), IMAGE_PART_BYTES);
     addIndexBatch(buffer.sequencesByHash);
-    try (WriteBatch batch = new WriteBatch()) {
+    // A batch that grows is copied, and takes a page fault for each page of each copy.
+    int reservedBytes = (int) Math.min(buffer.getByteCount() + image.size(), MAX_RESERVED_BYTES);
+    try (WriteBatch batch = new WriteBatch(reservedBytes)) {
       buffer.addRowsTo(batch, this);
       for (int number = 1; number <= partCount; number++) {
         int endOffset = Math.min(image.size(), number * IMAGE_PART_BYTES);

@@ -37,6 +37,11 @@ public final class KeyIndex implements AutoCloseable {
   private final ExecutorService mergeThread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("index-merge").factory());
   private long committedBatchCount;
+
+  /** Written only so that the compiler keeps the loads in {@link #findSequence}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchChecksum;
+
   private volatile @Nullable IOException mergeFailure;
   private volatile boolean isClosed;
 
@@ -65,6 +70,11 @@ public final class KeyIndex implements AutoCloseable {
 
   /** Returns the sequence of {@code hash}, or {@link ShardStorage#NO_SEQUENCE}. */
   public synchronized long findSequence(long hash) throws IOException {
+    int checksum = 0;
+    for (Run run : runs) {
+      checksum += run.summary().prefetchLine(hash);
+    }
+    prefetchChecksum = checksum;
     for (Run run : runs) {
       long sequence = run.findSequence(hash, lookupBlock);
       if (sequence != ShardStorage.NO_SEQUENCE) {

@@ -20,6 +20,10 @@ final class RunSummary implements AutoCloseable {
   private final int lineCount;
   private final int blockCount;
 
+  /** Written only so that the compiler keeps the loads in {@link #addBlock}. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchChecksum;
+
   RunSummary(int entryCount) {
     bytes = arena.allocate(getSize(entryCount), LINE_BYTES).asByteBuffer();
     lineCount = getLineCount(entryCount);
@@ -39,6 +43,11 @@ final class RunSummary implements AutoCloseable {
   /** Adds the first {@code entryCount} entries of {@code block}. */
   void addBlock(int blockIndex, ByteBuffer block, int entryCount) {
     bytes.putLong(getFirstHashOffset(blockIndex), block.getLong(0));
+    int checksum = 0;
+    for (int index = 0; index < entryCount; index++) {
+      checksum += prefetchLine(block.getLong(index * RunFile.ENTRY_BYTES));
+    }
+    prefetchChecksum = checksum;
     for (int index = 0; index < entryCount; index++) {
       long hash = block.getLong(index * RunFile.ENTRY_BYTES);
       int lineOffset = getLineOffset(hash);
@@ -49,9 +58,17 @@ final class RunSummary implements AutoCloseable {
     }
   }
 
+  /**
+   * Loads a byte of the filter's line for {@code hash}. A loop of these calls is short enough for
+   * their cache misses to overlap, which a loop of whole lookups or additions is not.
+   */
+  byte prefetchLine(long hash) {
+    return bytes.get(getLineOffset(hash));
+  }
+
   boolean mayContain(long hash) {
     int lineOffset = getLineOffset(hash);
-    // Without an early exit there is no unpredictable branch, so the cache misses of runs overlap.
+    // An early exit would be an unpredictable branch.
     long missingBits = 0;
     for (int word = 0; word < LINE_BYTES / Long.BYTES; word++) {
       missingBits |= getBitMask(hash, word) & ~bytes.getLong(lineOffset + word * Long.BYTES);
