@@ -1,5 +1,6 @@
 package dev.lantern.payments.shard;
 
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.rpc.Rpc;
@@ -53,6 +54,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
 
   private final Environment environment;
   private final AppliedState state;
+  private final IntentPrefetcher prefetcher;
   private final Cancellable auditHandler;
   private @Nullable PaymentShardLeader leader;
 
@@ -66,6 +68,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
             storage,
             MessageTypes.parseMessage(ShardImage.getDefaultInstance(), image),
             environment.settlementLoader());
+    this.prefetcher = new IntentPrefetcher(state.getOperations());
     LedgerAuditor auditor = state.getAuditor();
     this.auditHandler =
         environment
@@ -87,16 +90,24 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
 
   @Override
   public void applyEntry(LogPosition position, long epoch, List<ByteString> commands) {
-    for (ByteString command : commands) {
+    List<ShardCommand> decoded =
+        leader == null ? parseCommands(commands) : leader.peekProposals(commands.size());
+    prefetcher.prefetchIntents(decoded);
+    for (ShardCommand command : decoded) {
       if (leader != null) {
         leader.applyNextProposal(position.getIndex(), epoch);
       } else {
-        state.applyCommand(
-            position.getIndex(),
-            epoch,
-            MessageTypes.parseMessage(ShardCommand.getDefaultInstance(), command));
+        state.applyCommand(position.getIndex(), epoch, command);
       }
     }
+  }
+
+  private static List<ShardCommand> parseCommands(List<ByteString> commands) {
+    List<ShardCommand> decoded = new ArrayList<>(commands.size());
+    for (ByteString command : commands) {
+      decoded.add(MessageTypes.parseMessage(ShardCommand.getDefaultInstance(), command));
+    }
+    return decoded;
   }
 
   @Override

@@ -119,6 +119,11 @@ final class PaymentShardLeader implements ShardLeader {
     outcomes.proposeResult(reference, result, DecisionSource.RESOLUTION, unused -> onApplied.run());
   }
 
+  /** Returns the next {@code commandCount} commands that {@link #applyNextProposal} applies. */
+  List<ShardCommand> peekProposals(int commandCount) {
+    return proposer.peekCommands(commandCount);
+  }
+
   /** Applies this term's oldest proposal, which is already decoded, and runs its callback. */
   void applyNextProposal(long journalIndex, long epoch) {
     Proposer.Proposal proposal = proposer.takeProposal();

@@ -1,5 +1,8 @@
 package dev.lantern.payments.shard;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Iterator;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.ShardCommand;
@@ -49,6 +52,16 @@ final class Proposer {
       baseTimeMs = timeMs;
       baseNanos = scheduler.getMonotonicNanos();
     }
+  }
+
+  /** Returns the commands of the {@code commandCount} oldest proposals. */
+  List<ShardCommand> peekCommands(int commandCount) {
+    List<ShardCommand> commands = new ArrayList<>(commandCount);
+    Iterator<Proposal> iterator = proposals.iterator();
+    while (commands.size() < commandCount) {
+      commands.add(iterator.next().command());
+    }
+    return commands;
   }
 
   /** Returns the oldest proposal, which is the next command that the journal applies. */
