@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** The first steps of R5: seal the old in-sync set, then adopt the best sealed log. */
-final class Election {
+final class Election implements ShardRole {
   private enum Phase {
     SEALING,
     COPYING,
@@ -72,7 +72,8 @@ final class Election {
     configuration = newConfiguration;
   }
 
-  void handleTick() {
+  @Override
+  public void handleTick() {
     if (phase != Phase.SEALING) {
       stallTicks = fetcher.getStallTicks();
       return;

@@ -9,7 +9,7 @@ import dev.lantern.replication.proto.ShardMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts the appends of one term, and acknowledges them once they are fsynced (R1). */
-final class Follower {
+final class Follower implements ShardRole {
   private final ShardContext context;
   private final @Nullable Applier applier;
   private final long term;
@@ -36,7 +36,8 @@ final class Follower {
     return silentTicks >= ReplicationSettings.FAILURE_TIMEOUT_TICKS;
   }
 
-  void handleTick() {
+  @Override
+  public void handleTick() {
     silentTicks = Math.min(silentTicks + 1, ReplicationSettings.FAILURE_TIMEOUT_TICKS);
   }
 

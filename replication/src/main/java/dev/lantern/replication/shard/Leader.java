@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * One term of leadership, from the adopted log on: the last steps of R5, commits (R1) and read
  * confirmations (R7).
  */
-final class Leader implements Leadership {
+final class Leader implements ShardRole, Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
   private static final long MAX_UNCOMMITTED_BYTES = 16L << 20;
   private static final int MAX_ENTRY_BYTES = 256 << 10;
@@ -117,7 +117,8 @@ final class Leader implements Leadership {
     advanceCommit();
   }
 
-  void handleTick() {
+  @Override
+  public void handleTick() {
     roundTimer.handleTick();
     followers.handleTick(ownDurableIndex);
     followers.reviewMembership(ownDurableIndex);

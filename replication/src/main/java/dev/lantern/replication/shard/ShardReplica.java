@@ -14,15 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One node's replica of one shard, and its changes of role.
- *
- * <pre>
- * follower  -> candidate   a view appoints this process in the promised term
- * candidate -> leader      the {@link Election} has adopted the best sealed log
- * any       -> follower    a view or a message carries a higher term
- * </pre>
- */
+/** One node's replica of one shard, and the changes of its {@link ShardRole}. */
 final class ShardReplica {
   private final ShardContext context;
   private final ShardLog log;
@@ -38,9 +30,7 @@ final class ShardReplica {
 
   private ClusterView view = ClusterView.getDefaultInstance();
   private ShardConfiguration configuration = ShardConfiguration.getDefaultInstance();
-  private Follower follower;
-  private @Nullable Election election;
-  private @Nullable Leader leader;
+  private ShardRole role;
 
   ShardReplica(int shard, LoopContext loop, ShardLog log, @Nullable StateMachine stateMachine) {
     this.log = log;
@@ -50,7 +40,7 @@ final class ShardReplica {
     this.fetcher = new Fetcher(context);
     this.fetchServer = new FetchServer(context);
     this.tailCopier = new TailCopier(context, fetcher);
-    this.follower = new Follower(context, applier);
+    this.role = new Follower(context, applier);
   }
 
   void updateView(ClusterView newView) {
@@ -60,12 +50,10 @@ final class ShardReplica {
     if (snapshots != null) {
       snapshots.updateView(newView);
     }
-    if (leader != null) {
-      leader.updateView(newView);
-    } else if (election != null) {
-      election.updateConfiguration(configuration);
-    } else {
-      startElectionIfAppointed();
+    switch (role) {
+      case Leader leader -> leader.updateView(newView);
+      case Election election -> election.updateConfiguration(configuration);
+      case Follower _ -> startElectionIfAppointed();
     }
     if (applier == null && log.getLastIndex() > 0 && isExcluded()) {
       discardLog();
@@ -97,12 +85,8 @@ final class ShardReplica {
 
   void handleTick() {
     fetcher.handleTick();
-    if (leader != null) {
-      leader.handleTick();
-    } else if (election != null) {
-      election.handleTick();
-    } else {
-      follower.handleTick();
+    role.handleTick();
+    if (role instanceof Follower follower) {
       boolean canApply = applier != null && !applier.isSuspended();
       tailCopier.handleTick(configuration, canApply && follower.isLeaderSilent());
       startElectionIfAppointed();
@@ -114,18 +98,6 @@ final class ShardReplica {
   }
 
   ReplicaReport createReport() {
-    int stallTicks = 0;
-    ReplicaRole role = ReplicaRole.REPLICA_ROLE_FOLLOWER;
-    if (leader != null) {
-      stallTicks = leader.getProgress().getStallTicks();
-      role =
-          leader.isServing() ? ReplicaRole.REPLICA_ROLE_LEADER : ReplicaRole.REPLICA_ROLE_CANDIDATE;
-    } else if (election != null && !election.hasFailed()) {
-      stallTicks = election.getStallTicks();
-      role = ReplicaRole.REPLICA_ROLE_CANDIDATE;
-    } else if (isAppointed()) {
-      role = ReplicaRole.REPLICA_ROLE_FAILED_CANDIDATE;
-    }
     ReplicaReport.Builder report = ReplicaReport.newBuilder();
     if (snapshots != null) {
       snapshots.createProgress().ifPresent(report::setRebuild);
@@ -133,13 +105,13 @@ final class ShardReplica {
     return report
         .setShard(context.shard())
         .setTerm(log.getPromisedTerm())
-        .setRole(role)
+        .setRole(getReportedRole())
         .setStartIndex(log.getStart().getIndex())
         .setLast(log.getLast())
         .setCommitIndex(context.replicatedLog().getCommitIndex())
         .setHoldsBase(context.holdsBase(configuration))
-        .setStallMillis(stallTicks * ReplicationSettings.TICK_MILLIS)
-        .setReachesLogReplica(leader != null && leader.getProgress().reachesLogReplica())
+        .setStallMillis(getStallTicks() * ReplicationSettings.TICK_MILLIS)
+        .setReachesLogReplica(role instanceof Leader leader && leader.getProgress().reachesLogReplica())
         .setJournalBytes(log.getByteCount())
         .setNeedsSnapshot(applier != null && applier.needsSnapshot())
         .build();
@@ -181,20 +153,40 @@ final class ShardReplica {
     }
   }
 
+  private ReplicaRole getReportedRole() {
+    return switch (role) {
+      case Leader leader when leader.isServing() -> ReplicaRole.REPLICA_ROLE_LEADER;
+      case Leader _ -> ReplicaRole.REPLICA_ROLE_CANDIDATE;
+      case Election election when !election.hasFailed() -> ReplicaRole.REPLICA_ROLE_CANDIDATE;
+      case Election _, Follower _ ->
+          isAppointed()
+              ? ReplicaRole.REPLICA_ROLE_FAILED_CANDIDATE
+              : ReplicaRole.REPLICA_ROLE_FOLLOWER;
+    };
+  }
+
+  private int getStallTicks() {
+    return switch (role) {
+      case Leader leader -> leader.getProgress().getStallTicks();
+      case Election election -> election.hasFailed() ? 0 : election.getStallTicks();
+      case Follower _ -> 0;
+    };
+  }
+
   private void handleCurrentTermMessage(String senderNode, ShardMessage message) {
-    if (message.hasAppend()) {
+    if (message.hasAppend() && role instanceof Follower follower) {
       if (follower.handleAppend(senderNode, message.getAppend()) && snapshots != null) {
         snapshots.handleAcceptedRange(message.getAppend().getRange());
       }
-    } else if (message.hasAppendResult() && leader != null) {
+    } else if (message.hasAppendResult() && role instanceof Leader leader) {
       leader.handleAppendResult(message.getSender(), message.getAppendResult());
     } else if (message.hasSeal()) {
       sealLog(senderNode);
-    } else if (message.hasSealResult() && election != null) {
+    } else if (message.hasSealResult() && role instanceof Election election) {
       election.handleSealResult(message.getSender(), message.getSealResult());
     } else if (message.hasSnapshotChunk() && snapshots != null) {
       snapshots.handleChunk(senderNode, message.getSnapshotChunk());
-    } else if (message.hasSnapshotResult() && leader != null) {
+    } else if (message.hasSnapshotResult() && role instanceof Leader leader) {
       leader.handleSnapshotResult(message.getSender(), message.getSnapshotResult());
     }
   }
@@ -217,18 +209,15 @@ final class ShardReplica {
     if (term > log.getPromisedTerm()) {
       abandonTerm();
       log.raisePromise(term, 0);
-      follower = new Follower(context, applier);
+      role = new Follower(context, applier);
     }
   }
 
   private void abandonTerm() {
-    if (election != null) {
-      election.abandon();
-      election = null;
-    }
-    if (leader != null) {
-      leader.stop();
-      leader = null;
+    switch (role) {
+      case Leader leader -> leader.stop();
+      case Election election -> election.abandon();
+      case Follower _ -> {}
     }
     if (snapshots != null) {
       snapshots.abandonTerm();
@@ -250,15 +239,17 @@ final class ShardReplica {
     }
     fetcher.cancelRequest();
     Objects.requireNonNull(snapshots).stopReceiving();
-    election =
+    Election election =
         new Election(
             context,
             configuration,
             fetcher,
             () -> {
-              leader = new Leader(context, storeApplier, view);
+              Leader leader = new Leader(context, storeApplier, view);
+              role = leader;
               leader.start();
             });
+    role = election;
     election.start();
   }
 
@@ -272,7 +263,7 @@ final class ShardReplica {
   private void discardLog() {
     fetcher.cancelRequest();
     context.replicatedLog().resetTo(LogPosition.getDefaultInstance());
-    follower = new Follower(context, applier);
+    role = new Follower(context, applier);
   }
 
   /**
@@ -287,7 +278,7 @@ final class ShardReplica {
   }
 
   private long getTrimIndex() {
-    LogPosition leaderBase = follower.getBase();
+    LogPosition leaderBase = role instanceof Follower follower ? follower.getBase() : null;
     if (applier == null) {
       long baseIndex =
           Math.min(
@@ -304,6 +295,6 @@ final class ShardReplica {
     if (leaderBase != null) {
       index = Math.min(index, leaderBase.getIndex());
     }
-    return leader == null ? index : Math.min(index, leader.getRetainedIndex());
+    return role instanceof Leader leader ? Math.min(index, leader.getRetainedIndex()) : index;
   }
 }
