@@ -1,6 +1,6 @@
 package dev.lantern.replication.journal;
 
-import dev.lantern.replication.proto.Entry;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -46,15 +46,14 @@ final class BlockContent {
    * Adds the entries of {@code extent} from {@code fromIndex} on to {@code entries}, and returns
    * whether all of them were here.
    */
-  boolean collectEntries(int shard, Extent extent, long fromIndex, List<Entry> entries)
-      throws IOException {
+  boolean collectEntries(int shard, Extent extent, long fromIndex, List<ByteString> entries) {
     IntArrayList positions = positionsByShard.getOrDefault(shard, new IntArrayList());
     long nextIndex = fromIndex;
     for (int i = 0; i < positions.size() && nextIndex <= extent.lastIndex(); i++) {
       JournalRecord record = JournalRecord.read(bytes.position(positions.getInt(i)));
       // Truncated entries can lie in between, but (index, term) identifies an entry uniquely.
       if (record.term() == extent.term() && record.index() == nextIndex) {
-        entries.add(Entry.parseFrom(record.payload()));
+        entries.add(ByteString.copyFrom(record.payload()));
         nextIndex++;
       }
     }

@@ -1,6 +1,6 @@
 package dev.lantern.replication.journal;
 
-import dev.lantern.replication.proto.Entry;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,8 +17,8 @@ final class EntryRead {
   private final Queue<Extent> remainingExtents;
   private final long fromIndex;
   private final AtomicLong progress;
-  private final Consumer<List<Entry>> onRead;
-  private final List<Entry> entries = new ArrayList<>();
+  private final Consumer<List<ByteString>> onRead;
+  private final List<ByteString> entries = new ArrayList<>();
 
   /**
    * {@code progress} is incremented for each block that the disk delivers while this read waits.
@@ -28,7 +28,7 @@ final class EntryRead {
       List<Extent> extents,
       long fromIndex,
       AtomicLong progress,
-      Consumer<List<Entry>> onRead) {
+      Consumer<List<ByteString>> onRead) {
     this.shard = shard;
     this.remainingExtents = new ArrayDeque<>(extents);
     this.fromIndex = fromIndex;

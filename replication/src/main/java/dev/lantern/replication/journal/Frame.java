@@ -1,10 +1,7 @@
 package dev.lantern.replication.journal;
 
-import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.ByteString;
 import dev.lantern.common.Checksums;
-import dev.lantern.replication.proto.Entry;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,17 +29,12 @@ final class Frame {
     JournalRecord.writeHeader(bytes, type, shard, index, term, 0);
   }
 
-  void addEntry(int shard, long index, Entry entry) {
-    int length = entry.getSerializedSize();
+  void addEntry(int shard, long index, long term, ByteString entry) {
+    int length = entry.size();
     reserveBytes(JournalRecord.HEADER_BYTES + length);
     JournalRecord.writeHeader(
-        bytes, JournalRecord.Type.ENTRY, shard, index, entry.getTerm(), length);
-    try {
-      entry.writeTo(CodedOutputStream.newInstance(bytes.array(), bytes.position(), length));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    bytes.position(bytes.position() + length);
+        bytes, JournalRecord.Type.ENTRY, shard, index, term, length);
+    entry.copyTo(bytes);
   }
 
   /** Completes the header and returns the frame's bytes, valid until {@link #clear}. */

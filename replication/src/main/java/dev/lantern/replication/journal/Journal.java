@@ -1,6 +1,6 @@
 package dev.lantern.replication.journal;
 
-import dev.lantern.replication.proto.Entry;
+import com.google.protobuf.ByteString;
 import dev.lantern.replication.proto.LogPosition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -156,9 +156,10 @@ public final class Journal {
     return isWriting ? Math.max(0, environment.clock().getAsLong() - writeDueNanos) : 0;
   }
 
-  synchronized void appendEntry(int shard, LogIndex index, Entry entry) {
-    index.addEntry(entry.getTerm(), entry.getSerializedSize(), openBlock);
-    openFrame.addEntry(shard, index.getLastIndex(), entry);
+  synchronized void appendEntry(int shard, LogIndex index, ByteString entry) {
+    long term = EncodedEntries.readTerm(entry);
+    index.addEntry(term, entry.size(), openBlock);
+    openFrame.addEntry(shard, index.getLastIndex(), term, entry);
   }
 
   synchronized void rewindLog(int shard, LogIndex index, LogPosition position) {

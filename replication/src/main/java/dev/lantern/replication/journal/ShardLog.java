@@ -1,5 +1,6 @@
 package dev.lantern.replication.journal;
 
+import com.google.protobuf.ByteString;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.LogPosition;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ public final class ShardLog {
   private final long maxCacheBytes;
 
   /** The entries from {@code firstCachedIndex} through the last index. */
-  private final Long2ObjectHashMap<Entry> cache = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<ByteString> cache = new Long2ObjectHashMap<>();
 
   private final AtomicLong readProgress = new AtomicLong();
   private long firstCachedIndex;
@@ -110,10 +111,14 @@ public final class ShardLog {
   }
 
   public void appendEntry(Entry entry) {
+    appendEncodedEntry(entry.toByteString());
+  }
+
+  public void appendEncodedEntry(ByteString entry) {
     changeCount++;
     journal.appendEntry(shard, index, entry);
     cache.put(getLastIndex(), entry);
-    cacheBytes += entry.getSerializedSize();
+    cacheBytes += entry.size();
   }
 
   /** Ends the log at {@code position}. If it does not contain the position, it becomes empty. */
@@ -157,18 +162,18 @@ public final class ShardLog {
   }
 
   /**
-   * Reads a bounded prefix of the entries {@code fromIndex} through {@code toIndex}. {@code onRead}
+   * Reads a bounded prefix of the encoded entries {@code fromIndex} through {@code toIndex}. {@code onRead}
    * runs within this call if they are in memory. Its list is empty if the log was rewound or
    * trimmed during a read from disk.
    */
-  public void readEntries(long fromIndex, long toIndex, Consumer<List<Entry>> onRead) {
+  public void readEntries(long fromIndex, long toIndex, Consumer<List<ByteString>> onRead) {
     if (fromIndex >= firstCachedIndex) {
-      List<Entry> entries = new ArrayList<>();
+      List<ByteString> entries = new ArrayList<>();
       long byteCount = 0;
       for (long i = fromIndex; i <= toIndex && byteCount < MAX_READ_BYTES; i++) {
-        Entry entry = cache.get(i);
+        ByteString entry = cache.get(i);
         entries.add(entry);
-        byteCount += entry.getSerializedSize();
+        byteCount += entry.size();
       }
       onRead.accept(entries);
       return;
@@ -180,7 +185,7 @@ public final class ShardLog {
             .map(Extent::block)
             .toList();
     long initialRewindCount = rewindCount;
-    Consumer<List<Entry>> deliverOnLoop =
+    Consumer<List<ByteString>> deliverOnLoop =
         entries ->
             loop.execute(() -> {
               boolean isCurrent =
@@ -200,6 +205,6 @@ public final class ShardLog {
   }
 
   private void evictEntry(long entryIndex) {
-    cacheBytes -= cache.remove(entryIndex).getSerializedSize();
+    cacheBytes -= cache.remove(entryIndex).size();
   }
 }

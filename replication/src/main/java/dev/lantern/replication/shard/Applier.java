@@ -1,5 +1,7 @@
 package dev.lantern.replication.shard;
 
+import com.google.protobuf.ByteString;
+import dev.lantern.replication.journal.EncodedEntries;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.LogPosition;
@@ -87,10 +89,11 @@ final class Applier {
     isInApplyLoop = false;
   }
 
-  private void applyEntries(long fromIndex, List<Entry> entries) {
+  private void applyEntries(long fromIndex, List<ByteString> entries) {
     isReading = false;
     if (!isSuspended && fromIndex == appliedIndex + 1) {
-      for (Entry entry : entries) {
+      for (ByteString encoded : entries) {
+        Entry entry = EncodedEntries.decodeEntry(encoded);
         LogPosition position =
             LogPosition.newBuilder().setIndex(++appliedIndex).setTerm(entry.getTerm()).build();
         stateMachine.applyEntry(position, entry.getEpoch(), entry.getCommandsList());

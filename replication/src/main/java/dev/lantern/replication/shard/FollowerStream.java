@@ -1,9 +1,9 @@
 package dev.lantern.replication.shard;
 
+import com.google.protobuf.ByteString;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.Append;
 import dev.lantern.replication.proto.AppendResult;
-import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.ShardMessage;
@@ -304,7 +304,7 @@ final class FollowerStream {
         && nextIndex <= offeredIndex;
   }
 
-  private void sendAppend(List<Entry> entries) {
+  private void sendAppend(List<ByteString> entries) {
     EntryRange range =
         EntryRange.newBuilder()
             .setPrevious(context.log().getPositionAt(nextIndex - 1))

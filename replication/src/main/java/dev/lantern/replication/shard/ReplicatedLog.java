@@ -1,7 +1,8 @@
 package dev.lantern.replication.shard;
 
+import dev.lantern.replication.journal.EncodedEntries;
+import com.google.protobuf.ByteString;
 import dev.lantern.replication.journal.ShardLog;
-import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.LogSummary;
@@ -85,17 +86,17 @@ final class ReplicatedLog {
       requireUncommitted(index);
       return false;
     }
-    for (Entry entry : range.getEntriesList()) {
+    for (ByteString entry : range.getEntriesList()) {
       index++;
       if (index <= log.getLastIndex()) {
         if (includesPosition(
-            LogPosition.newBuilder().setIndex(index).setTerm(entry.getTerm()).build())) {
+            LogPosition.newBuilder().setIndex(index).setTerm(EncodedEntries.readTerm(entry)).build())) {
           continue;
         }
         requireUncommitted(index);
         log.rewindTo(log.getPositionAt(index - 1));
       }
-      log.appendEntry(entry);
+      log.appendEncodedEntry(entry);
     }
     commitIndex = Math.max(commitIndex, Math.min(range.getCommitIndex(), index));
     return true;

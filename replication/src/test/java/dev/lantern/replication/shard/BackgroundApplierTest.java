@@ -176,7 +176,7 @@ class BackgroundApplierTest {
   private static EntryRange createRange(long previousIndex, int entryCount, long commitIndex) {
     return EntryRange.newBuilder()
         .setPrevious(LogPosition.newBuilder().setIndex(previousIndex))
-        .addAllEntries(Collections.nCopies(entryCount, Entry.getDefaultInstance()))
+        .addAllEntries(Collections.nCopies(entryCount, Entry.getDefaultInstance().toByteString()))
         .setCommitIndex(commitIndex)
         .build();
   }

@@ -1,5 +1,6 @@
 package dev.lantern.simulation.machine;
 
+import dev.lantern.replication.journal.EncodedEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -286,7 +287,7 @@ class JournalRecoveryTest {
       List<Entry> entries = new ArrayList<>();
       while (startIndex + entries.size() < log.getLastIndex()) {
         int previousCount = entries.size();
-        log.readEntries(startIndex + previousCount + 1L, log.getLastIndex(), entries::addAll);
+        log.readEntries(startIndex + previousCount + 1L, log.getLastIndex(), encoded -> encoded.stream().map(EncodedEntries::decodeEntry).forEach(entries::add));
         assertThat(world.runUntil(() -> entries.size() > previousCount, ONE_MINUTE_NANOS)).isTrue();
       }
       List<State> matchingStates =

@@ -1,5 +1,6 @@
 package dev.lantern.store.backup;
 
+import dev.lantern.replication.journal.EncodedEntries;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
@@ -144,7 +145,7 @@ public final class ShardArchive {
         ? range.getPrevious()
         : LogPosition.newBuilder()
             .setIndex(range.getPrevious().getIndex() + range.getEntriesCount())
-            .setTerm(range.getEntriesList().getLast().getTerm())
+            .setTerm(EncodedEntries.readTerm(range.getEntriesList().getLast()))
             .build();
   }
 
@@ -208,7 +209,8 @@ public final class ShardArchive {
       long index = range.getPrevious().getIndex();
       requireNoGap(journal, index);
       requireSameHistory(journal, index, range.getPrevious().getTerm());
-      for (Entry entry : range.getEntriesList()) {
+      for (ByteString encoded : range.getEntriesList()) {
+        Entry entry = EncodedEntries.decodeEntry(encoded);
         highestEpoch = Math.max(highestEpoch, entry.getEpoch());
         requireSameHistory(journal, ++index, entry.getTerm());
         if (index > last.getIndex()) {
