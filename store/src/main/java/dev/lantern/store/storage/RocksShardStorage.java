@@ -144,15 +144,13 @@ final class RocksShardStorage implements ShardStorage {
 
   @Override
   public byte @Nullable [] findRecord(long sequence) {
-    long blockNumber = RecordBlock.getBlockNumber(sequence);
     for (WriteBuffer buffer : buffers) {
-      RecordBlock block = buffer.blocksByNumber.get(blockNumber);
-      byte[] record = block == null ? null : block.findRecord(sequence);
+      byte[] record = buffer.records.findRecord(sequence);
       if (record != null) {
         return record;
       }
     }
-    return findStoredRecord(getDatabase(), blockNumber, sequence);
+    return findStoredRecord(getDatabase(), RecordBlock.getBlockNumber(sequence), sequence);
   }
 
   /**

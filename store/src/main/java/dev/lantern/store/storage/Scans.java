@@ -39,10 +39,7 @@ final class Scans {
           stored.next();
         }
         for (WriteBuffer buffer : buffers) {
-          RecordBlock block = buffer.blocksByNumber.get(blockNumber);
-          if (block != null) {
-            block.copyRecordsTo(recordsBySlot);
-          }
+          buffer.records.copyRecordsTo(blockNumber, recordsBySlot);
         }
         if (!visitBlock(blockNumber++, recordsBySlot, firstSequence, visitor)) {
           return;
@@ -82,7 +79,7 @@ final class Scans {
   private static long findBufferedBlock(List<WriteBuffer> buffers, long minimumNumber) {
     long lowestNumber = NO_BLOCK;
     for (WriteBuffer buffer : buffers) {
-      Long number = buffer.blockNumbers.ceiling(minimumNumber);
+      Long number = buffer.records.getBlockNumbers().ceiling(minimumNumber);
       lowestNumber = number == null ? lowestNumber : Math.min(lowestNumber, number);
     }
     return lowestNumber;

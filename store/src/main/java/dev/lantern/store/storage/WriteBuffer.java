@@ -3,13 +3,10 @@ package dev.lantern.store.storage;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.Arrays;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.agrona.collections.Hashing;
 import org.agrona.collections.Long2LongHashMap;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
@@ -21,11 +18,7 @@ final class WriteBuffer {
   private static final int INDEX_ENTRY_BYTES = 48;
   private static final int TREE_ENTRY_BYTES = 96;
 
-  final Long2ObjectHashMap<RecordBlock> blocksByNumber = new Long2ObjectHashMap<>();
-
-  /** The keys of {@code blocksByNumber}, for scans. Only a new block pays for the tree. */
-  final NavigableSet<Long> blockNumbers = new TreeSet<>();
-
+  final BufferedRecords records = new BufferedRecords();
   final Long2LongHashMap sequencesByHash;
 
   /** An empty value is a deletion. */
@@ -45,14 +38,7 @@ final class WriteBuffer {
   }
 
   void putRecord(long sequence, byte[] record) {
-    long blockNumber = RecordBlock.getBlockNumber(sequence);
-    RecordBlock block = blocksByNumber.get(blockNumber);
-    if (block == null) {
-      block = new RecordBlock();
-      blocksByNumber.put(blockNumber, block);
-      blockNumbers.add(blockNumber);
-    }
-    block.addRecord(sequence, record);
+    records.addRecord(sequence, record);
     byteCount += record.length;
   }
 
@@ -70,11 +56,11 @@ final class WriteBuffer {
 
   /** Adds the records and entries in key order, in which RocksDB inserts them fastest. */
   void addRowsTo(WriteBatch batch, Database database) throws RocksDBException {
-    for (long blockNumber : blockNumbers) {
+    for (long blockNumber : records.getBlockNumbers()) {
       batch.merge(
           database.getFamily(Table.RECORDS),
           Numbers.encodeKey(blockNumber),
-          blocksByNumber.get(blockNumber).encodeBlock());
+          records.encodeBlock(blockNumber));
     }
     for (var entry : entries.entrySet()) {
       if (entry.getValue().isPresent()) {
