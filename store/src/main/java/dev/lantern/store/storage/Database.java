@@ -1,5 +1,6 @@
 package dev.lantern.store.storage;
 
+import dev.lantern.store.storage.index.IndexBatch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lantern.common.OperationException;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -135,9 +135,9 @@ final class Database implements AutoCloseable {
   }
 
   /** Stores entries of the key index. A restart discards them until {@link #commitHeader}. */
-  void addIndexBatch(Long2LongHashMap sequencesByHash) {
+  void addIndexBatch(IndexBatch batch) {
     try {
-      index.addBatch(sequencesByHash);
+      index.addBatch(batch);
     } catch (IOException e) {
       throw recordFailure(e);
     }
@@ -204,7 +204,7 @@ final class Database implements AutoCloseable {
   void writeCheckpoint(WriteBuffer buffer, LogPosition position, ByteString image) {
     ColumnFamilyHandle family = getFamily(Table.CHECKPOINT);
     int partCount = Math.ceilDiv(image.size(), IMAGE_PART_BYTES);
-    addIndexBatch(buffer.sequencesByHash);
+    addIndexBatch(buffer.indexBatch);
     // A batch that grows is copied, and takes a page fault for each page of each copy.
     int reservedBytes = (int) Math.min(buffer.getByteCount() + image.size(), MAX_RESERVED_BYTES);
     try (WriteBatch batch = new WriteBatch(reservedBytes)) {

@@ -42,10 +42,10 @@ final class RocksShardStorage implements ShardStorage {
   private final List<DatabaseSnapshotReader> readers = new ArrayList<>();
 
   /** The buffer that takes writes, followed by that of the checkpoint in progress, if any. */
-  private List<WriteBuffer> buffers = List.of(new WriteBuffer(0));
+  private List<WriteBuffer> buffers = List.of(new WriteBuffer());
 
   /** Allocated on the storage thread, because that takes a millisecond at a high rate. */
-  private WriteBuffer spareBuffer = new WriteBuffer(0);
+  private WriteBuffer spareBuffer = new WriteBuffer();
 
   private Database database;
   private LogPosition checkpointPosition;
@@ -186,7 +186,7 @@ final class RocksShardStorage implements ShardStorage {
   @Override
   public long findIndexEntry(long hash) {
     for (WriteBuffer buffer : buffers) {
-      long sequence = buffer.sequencesByHash.get(hash);
+      long sequence = buffer.indexBatch.findSequence(hash);
       if (sequence != NO_SEQUENCE) {
         return sequence;
       }
@@ -247,7 +247,7 @@ final class RocksShardStorage implements ShardStorage {
     thread.executeTask(() -> {
       target.writeCheckpoint(frozenBuffer, position, image.get());
       storedBytes = target.getStoredBytes();
-      WriteBuffer nextSpare = new WriteBuffer(frozenBuffer.sequencesByHash.size());
+      WriteBuffer nextSpare = new WriteBuffer(frozenBuffer.indexBatch.createSuccessor());
       completeOnLoop(
           startGeneration,
           () -> {
@@ -338,8 +338,8 @@ final class RocksShardStorage implements ShardStorage {
     readers.forEach(DatabaseSnapshotReader::close);
     database = installed;
     installed.startIndexMerges();
-    buffers = List.of(new WriteBuffer(0));
-    spareBuffer = new WriteBuffer(0);
+    buffers = List.of(new WriteBuffer());
+    spareBuffer = new WriteBuffer();
     checkpointPosition = position;
     thread.executeTask(() -> {
       openDatabases.remove(replaced);

@@ -1,8 +1,7 @@
 package dev.lantern.store.storage;
 
-import dev.lantern.replication.storage.ShardStorage;
+import dev.lantern.store.storage.index.IndexBatch;
 import dev.lantern.store.proto.TableChunk;
-import org.agrona.collections.Long2LongHashMap;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -16,7 +15,7 @@ final class RowImporter {
   private static final int INDEX_BATCH_SIZE = 500_000;
 
   private final Database database;
-  private final Long2LongHashMap sequencesByHash = new Long2LongHashMap(ShardStorage.NO_SEQUENCE);
+  private IndexBatch indexBatch = new IndexBatch();
 
   RowImporter(Database database) {
     this.database = database;
@@ -67,17 +66,17 @@ final class RowImporter {
   }
 
   private void addIndexRow(byte[] key, byte[] value) {
-    sequencesByHash.put(Numbers.decodeNumber(key), Numbers.decodeNumber(value));
-    if (sequencesByHash.size() == INDEX_BATCH_SIZE) {
-      database.addIndexBatch(sequencesByHash);
-      sequencesByHash.clear();
+    indexBatch.addEntry(Numbers.decodeNumber(key), Numbers.decodeNumber(value));
+    if (indexBatch.getEntryCount() == INDEX_BATCH_SIZE) {
+      database.addIndexBatch(indexBatch);
+      indexBatch = indexBatch.createSuccessor();
       // Until the header is written, a restart discards every batch, merged or not.
       database.startIndexMerges();
     }
   }
 
   private void commitRows(WriteBatch batch) throws RocksDBException {
-    database.addIndexBatch(sequencesByHash);
+    database.addIndexBatch(indexBatch);
     database.commitHeader(batch, database.readHeader().toBuilder());
   }
 }

@@ -1,12 +1,10 @@
 package dev.lantern.store.storage;
 
-import dev.lantern.replication.storage.ShardStorage;
+import dev.lantern.store.storage.index.IndexBatch;
 import java.util.Arrays;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.agrona.collections.Hashing;
-import org.agrona.collections.Long2LongHashMap;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
@@ -19,18 +17,19 @@ final class WriteBuffer {
   private static final int TREE_ENTRY_BYTES = 96;
 
   final BufferedRecords records = new BufferedRecords();
-  final Long2LongHashMap sequencesByHash;
+  final IndexBatch indexBatch;
 
   /** An empty value is a deletion. */
   final NavigableMap<byte[], Optional<byte[]>> entries = new TreeMap<>(Arrays::compareUnsigned);
 
   private long byteCount;
 
-  /** Sizes the index for {@code expectedHashCount}, since rehashing would stall the loop. */
-  WriteBuffer(int expectedHashCount) {
-    sequencesByHash =
-        new Long2LongHashMap(
-            2 * expectedHashCount, Hashing.DEFAULT_LOAD_FACTOR, ShardStorage.NO_SEQUENCE, false);
+  WriteBuffer() {
+    this(new IndexBatch());
+  }
+
+  WriteBuffer(IndexBatch indexBatch) {
+    this.indexBatch = indexBatch;
   }
 
   long getByteCount() {
@@ -43,9 +42,7 @@ final class WriteBuffer {
   }
 
   void putIndexEntry(long hash, long sequence) {
-    if (sequencesByHash.put(hash, sequence) != ShardStorage.NO_SEQUENCE) {
-      throw new IllegalStateException("hash=" + hash + " already has an index entry");
-    }
+    indexBatch.addEntry(hash, sequence);
     byteCount += INDEX_ENTRY_BYTES;
   }
 

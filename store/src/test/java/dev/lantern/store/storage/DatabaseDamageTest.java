@@ -101,7 +101,7 @@ final class DatabaseDamageTest {
     Path original = directory.resolve("original");
     try (Database database = Database.createDatabase(original, options)) {
       for (long index = 1; index <= CHECKPOINT_COUNT; index++) {
-        WriteBuffer buffer = new WriteBuffer(0);
+        WriteBuffer buffer = new WriteBuffer();
         for (long row = 1; row <= ROWS_PER_CHECKPOINT; row++) {
           long sequence = (index - 1) * ROWS_PER_CHECKPOINT + row;
           buffer.putRecord(sequence, createValue(sequence));

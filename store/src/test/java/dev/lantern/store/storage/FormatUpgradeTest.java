@@ -1,5 +1,6 @@
 package dev.lantern.store.storage;
 
+import dev.lantern.store.storage.index.IndexBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -13,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import org.agrona.collections.Long2LongHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,8 +86,8 @@ final class FormatUpgradeTest {
 
   @Test
   void repeatsInterruptedUpgrade() throws IOException, RocksDBException {
-    Long2LongHashMap firstBatch = new Long2LongHashMap(ShardStorage.NO_SEQUENCE);
-    firstBatch.put(computeHash(1), 1);
+    IndexBatch firstBatch = new IndexBatch();
+    firstBatch.addEntry(computeHash(1), 1);
     try (Database database = Database.openDatabase(databaseDirectory, new DatabaseOptions())) {
       database.addIndexBatch(firstBatch);
     }

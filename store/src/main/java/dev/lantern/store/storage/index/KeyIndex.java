@@ -8,12 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,22 +83,19 @@ public final class KeyIndex implements AutoCloseable {
   }
 
   /** Stores a batch durably, unless it is empty. Also reports the failure of an earlier merge. */
-  public void addBatch(Long2LongHashMap sequencesByHash) throws IOException {
+  public void addBatch(IndexBatch batch) throws IOException {
     IOException failure = mergeFailure;
     if (failure != null) {
       throw failure;
     }
-    if (sequencesByHash.isEmpty()) {
+    if (batch.getEntryCount() == 0) {
       return;
     }
-    long[] hashes = new long[sequencesByHash.size()];
-    Long2LongHashMap.KeyIterator iterator = sequencesByHash.keySet().iterator();
-    Arrays.setAll(hashes, _ -> iterator.nextValue());
-    Arrays.sort(hashes);
+    long[] entries = batch.sortEntries();
     long number = getBatchCount() + 1;
-    try (RunWriter writer = new RunWriter(directory, new RunRange(number, number), hashes.length)) {
-      for (long hash : hashes) {
-        writer.addEntry(hash, sequencesByHash.get(hash));
+    try (RunWriter writer = new RunWriter(directory, new RunRange(number, number), batch.getEntryCount())) {
+      for (int index = 0; index < entries.length; index += 2) {
+        writer.addEntry(entries[index], entries[index + 1]);
       }
       replaceRuns(List.of(), writer.finishRun());
     }

@@ -53,14 +53,38 @@ final class KeyIndexTest {
   }
 
   @Test
+  void batchFindsEntriesFromBeforeAndAfterItsFirstLookup() {
+    IndexBatch batch = new IndexBatch();
+    for (long sequence = 1; sequence <= 1_000; sequence++) {
+      batch.addEntry(-sequence, sequence);
+    }
+    assertThat(batch.findSequence(5)).isEqualTo(ShardStorage.NO_SEQUENCE);
+    batch.addEntry(5, 1_001);
+
+    assertThat(batch.findSequence(5)).isEqualTo(1_001);
+    assertThat(batch.findSequence(-1)).isEqualTo(1);
+    assertThat(batch.findSequence(-1_000)).isEqualTo(1_000);
+    assertThat(batch.createSuccessor().findSequence(5)).isEqualTo(ShardStorage.NO_SEQUENCE);
+  }
+
+  @Test
+  void refusesToStoreARepeatedHash() {
+    IndexBatch batch = new IndexBatch();
+    batch.addEntry(7, 1);
+    batch.addEntry(7, 2);
+
+    assertThatThrownBy(() -> index.addBatch(batch)).hasMessageContaining("hash=7");
+    assertThat(index.getBatchCount()).isZero();
+  }
+
+  @Test
   void findsExtremeAndAdjacentHashes() throws IOException {
     Long2LongHashMap batch = new Long2LongHashMap(ShardStorage.NO_SEQUENCE);
     for (long hash : new long[] {Long.MIN_VALUE, -1, 0, 1, Long.MAX_VALUE - 1, Long.MAX_VALUE}) {
       batch.put(hash, Long.MAX_VALUE - batch.size());
     }
-    model.putAll(batch);
 
-    index.addBatch(batch);
+    addBatch(batch);
 
     assertMatchesModel();
   }
@@ -160,9 +184,15 @@ final class KeyIndexTest {
     for (int count = 0; count < batchCount; count++) {
       Long2LongHashMap batch = new Long2LongHashMap(ShardStorage.NO_SEQUENCE);
       random.longs(batchSize).forEach(hash -> batch.put(hash, random.nextLong(1, Long.MAX_VALUE)));
-      model.putAll(batch);
-      index.addBatch(batch);
+      addBatch(batch);
     }
+  }
+
+  private void addBatch(Long2LongHashMap sequencesByHash) throws IOException {
+    model.putAll(sequencesByHash);
+    IndexBatch batch = new IndexBatch();
+    sequencesByHash.forEachLong(batch::addEntry);
+    index.addBatch(batch);
   }
 
   private void mergeInto(String fileName) {
