@@ -45,6 +45,11 @@ public final class HttpWebhookSender implements WebhookSender {
 
   @Override
   public void sendEvent(WebhookEndpoint endpoint, Event event, Consumer<Result> onResult) {
+    client.executeTask(() -> postEvent(endpoint, event, onResult));
+  }
+
+  /** Runs on the client's thread: on the loop, a batch of events would delay its payments. */
+  private void postEvent(WebhookEndpoint endpoint, Event event, Consumer<Result> onResult) {
     byte[] body =
         JsonDocuments.renderDocument(
             json -> writer.writeEvent(json, event, endpoint.getApiVersion()));

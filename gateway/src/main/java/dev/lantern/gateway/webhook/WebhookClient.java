@@ -1,5 +1,6 @@
 package dev.lantern.gateway.webhook;
 
+import dev.lantern.common.FatalErrors;
 import dev.lantern.payments.webhook.WebhookSender.Result;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
@@ -77,6 +78,11 @@ public final class WebhookClient implements AutoCloseable {
     this.policy = policy;
     this.tlsContext = tlsContext;
     this.timeout = timeout;
+  }
+
+  /** Runs {@code task} on this client's thread. Its exception halts the process. */
+  void executeTask(Runnable task) {
+    loop.execute(() -> FatalErrors.runOrHalt(task));
   }
 
   /** Posts {@code body} once. Callable from any thread; the result never fails. */

@@ -1,13 +1,13 @@
 package dev.lantern.payments.account;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Predicate;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.TableKeys;
 import dev.lantern.payments.proto.StoredAccount;
 import dev.lantern.replication.storage.ShardStorage;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A write-back cache of one shard's merchant accounts. An account is written about once for each

@@ -1,6 +1,5 @@
 package dev.lantern.payments.shard;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.rpc.Rpc;
@@ -17,6 +16,7 @@ import dev.lantern.replication.shard.Leadership;
 import dev.lantern.replication.shard.StateMachine;
 import dev.lantern.replication.storage.CheckpointedStateMachine;
 import dev.lantern.replication.storage.ShardStorage;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

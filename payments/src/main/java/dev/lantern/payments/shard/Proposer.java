@@ -1,13 +1,13 @@
 package dev.lantern.payments.shard;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Iterator;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

@@ -123,10 +123,11 @@ final class MerchantAccountsTest {
   }
 
   private void addFunds(int merchant, FundsSource source, long amount, long lastSettledBatchId) {
-    accounts.addFunds(merchant,
-            accounts.getSourceId(source),
-            amount,
-            held -> !held.isAvailable() && held.batchId() <= lastSettledBatchId);
+    accounts.addFunds(
+        merchant,
+        accounts.getSourceId(source),
+        amount,
+        held -> !held.isAvailable() && held.batchId() <= lastSettledBatchId);
   }
 
   private Map<FundsSource, Long> readFunds(int merchant) {

@@ -32,8 +32,7 @@ final class Frame {
   void addEntry(int shard, long index, long term, ByteString entry) {
     int length = entry.size();
     reserveBytes(JournalRecord.HEADER_BYTES + length);
-    JournalRecord.writeHeader(
-        bytes, JournalRecord.Type.ENTRY, shard, index, term, length);
+    JournalRecord.writeHeader(bytes, JournalRecord.Type.ENTRY, shard, index, term, length);
     entry.copyTo(bytes);
   }
 

@@ -162,9 +162,9 @@ public final class ShardLog {
   }
 
   /**
-   * Reads a bounded prefix of the encoded entries {@code fromIndex} through {@code toIndex}. {@code onRead}
-   * runs within this call if they are in memory. Its list is empty if the log was rewound or
-   * trimmed during a read from disk.
+   * Reads a bounded prefix of the encoded entries {@code fromIndex} through {@code toIndex}. {@code
+   * onRead} runs within this call if they are in memory. Its list is empty if the log was rewound
+   * or trimmed during a read from disk.
    */
   public void readEntries(long fromIndex, long toIndex, Consumer<List<ByteString>> onRead) {
     if (fromIndex >= firstCachedIndex) {

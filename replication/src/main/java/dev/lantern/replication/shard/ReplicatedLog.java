@@ -1,7 +1,7 @@
 package dev.lantern.replication.shard;
 
-import dev.lantern.replication.journal.EncodedEntries;
 import com.google.protobuf.ByteString;
+import dev.lantern.replication.journal.EncodedEntries;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.LogPosition;
@@ -90,7 +90,10 @@ final class ReplicatedLog {
       index++;
       if (index <= log.getLastIndex()) {
         if (includesPosition(
-            LogPosition.newBuilder().setIndex(index).setTerm(EncodedEntries.readTerm(entry)).build())) {
+            LogPosition.newBuilder()
+                .setIndex(index)
+                .setTerm(EncodedEntries.readTerm(entry))
+                .build())) {
           continue;
         }
         requireUncommitted(index);

@@ -111,7 +111,8 @@ final class ShardReplica {
         .setCommitIndex(context.replicatedLog().getCommitIndex())
         .setHoldsBase(context.holdsBase(configuration))
         .setStallMillis(getStallTicks() * ReplicationSettings.TICK_MILLIS)
-        .setReachesLogReplica(role instanceof Leader leader && leader.getProgress().reachesLogReplica())
+        .setReachesLogReplica(
+            role instanceof Leader leader && leader.getProgress().reachesLogReplica())
         .setJournalBytes(log.getByteCount())
         .setNeedsSnapshot(applier != null && applier.needsSnapshot())
         .build();

@@ -1,9 +1,9 @@
 package dev.lantern.simulation.machine;
 
-import dev.lantern.replication.journal.EncodedEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.replication.journal.EncodedEntries;
 import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.Entry;
@@ -287,7 +287,10 @@ class JournalRecoveryTest {
       List<Entry> entries = new ArrayList<>();
       while (startIndex + entries.size() < log.getLastIndex()) {
         int previousCount = entries.size();
-        log.readEntries(startIndex + previousCount + 1L, log.getLastIndex(), encoded -> encoded.stream().map(EncodedEntries::decodeEntry).forEach(entries::add));
+        log.readEntries(
+            startIndex + previousCount + 1L,
+            log.getLastIndex(),
+            encoded -> encoded.stream().map(EncodedEntries::decodeEntry).forEach(entries::add));
         assertThat(world.runUntil(() -> entries.size() > previousCount, ONE_MINUTE_NANOS)).isTrue();
       }
       List<State> matchingStates =

@@ -1,10 +1,10 @@
 package dev.lantern.store.backup;
 
-import dev.lantern.replication.journal.EncodedEntries;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.common.OperationException;
+import dev.lantern.replication.journal.EncodedEntries;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.LogPosition;

@@ -1,6 +1,5 @@
 package dev.lantern.store.storage;
 
-import dev.lantern.store.storage.index.IndexBatch;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.lantern.common.OperationException;
@@ -8,6 +7,7 @@ import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.store.proto.CheckpointHeader;
 import dev.lantern.store.storage.index.CorruptFileException;
+import dev.lantern.store.storage.index.IndexBatch;
 import dev.lantern.store.storage.index.IndexCursor;
 import dev.lantern.store.storage.index.KeyIndex;
 import dev.lantern.store.storage.index.RunFile;

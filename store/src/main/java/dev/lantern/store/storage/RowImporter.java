@@ -1,7 +1,7 @@
 package dev.lantern.store.storage;
 
-import dev.lantern.store.storage.index.IndexBatch;
 import dev.lantern.store.proto.TableChunk;
+import dev.lantern.store.storage.index.IndexBatch;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;

@@ -1,6 +1,5 @@
 package dev.lantern.store.storage;
 
-import dev.lantern.store.storage.index.IndexBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import dev.lantern.replication.shard.SnapshotReader;
 import dev.lantern.replication.storage.ShardStorage;
 import dev.lantern.store.proto.CheckpointHeader;
 import dev.lantern.store.proto.TableChunk;
+import dev.lantern.store.storage.index.IndexBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -93,7 +93,8 @@ public final class KeyIndex implements AutoCloseable {
     }
     long[] entries = batch.sortEntries();
     long number = getBatchCount() + 1;
-    try (RunWriter writer = new RunWriter(directory, new RunRange(number, number), batch.getEntryCount())) {
+    try (RunWriter writer =
+        new RunWriter(directory, new RunRange(number, number), batch.getEntryCount())) {
       for (int index = 0; index < entries.length; index += 2) {
         writer.addEntry(entries[index], entries[index + 1]);
       }
