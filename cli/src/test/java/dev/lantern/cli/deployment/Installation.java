@@ -6,8 +6,8 @@ import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.sandbox.cluster.Launcher;
+import dev.lantern.sandbox.cluster.SandboxCluster;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -138,13 +138,19 @@ final class Installation implements AutoCloseable {
   @Override
   public void close() {
     processesByName.values().forEach(Process::destroyForcibly);
-    processesByName.values().forEach(process -> process.onExit().join());
+    // onExit waits by process id, which another process may have since an earlier exit.
+    processesByName.values().stream()
+        .filter(Process::isAlive)
+        .forEach(process -> process.onExit().join());
   }
 
-  static int findFreePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0)) {
-      return socket.getLocalPort();
-    }
+  /** Avoids the ephemeral range, which the connections of concurrent tests can use up. */
+  static int findFreePort() {
+    return ThreadLocalRandom.current()
+        .ints(1_000, 10_000, 32_768)
+        .filter(SandboxCluster::isPortFree)
+        .findFirst()
+        .orElseThrow();
   }
 
   static Optional<String> findHaproxy() {

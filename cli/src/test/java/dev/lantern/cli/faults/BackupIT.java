@@ -33,7 +33,7 @@ final class BackupIT extends FaultTestBase {
 
   @AfterEach
   void killArchiver() {
-    if (archiver != null) {
+    if (archiver != null && archiver.isAlive()) {
       archiver.destroyForcibly().onExit().join();
     }
   }
