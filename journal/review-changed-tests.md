@@ -1,0 +1,67 @@
+# Review of loosened tests, and a second reading of the changes
+
+A model-run review by a reviewer that wrote none of the product. It covers the tests whose limits or
+expectations changed, and the code that the three earlier reviews had not read. The machine was shared, at
+load averages of 40 to 190, so no figure here is a measurement of the product.
+
+## Faults found
+
+Each test failed before its fix.
+
+| Harm | Fault | Fix | Test |
+| --- | --- | --- | --- |
+| A refund or capture of 100 times the amount | An adopted payment has no details, so it lacked the mark of converted amounts and was read in the units of 0.1.0. That affects ISK, UGX and MGA | A payment without details has the current units | `countsAnAdoptedPaymentInTheCurrentUnits` |
+| A refund paid twice, or never | 0.1.0 stored `stray_refund` exceptions without counting them. Closing one after the upgrade left a count of -1, which cancels a lost refund of that amount after a later restore, and which differed between replicas | A gap recounts the stored exceptions | `LostRefundsTest` |
+| `ledger export` omits a payment | A payment whose void is withheld had become a deferred operation, which the export did not read | The export merges them with the open intents | `WithheldExportTest` |
+| A sandbox never recovers | At the open-file limit the link proxy kept the client of every connection that it could not forward | It closes that client | A temporary test under `ulimit -n 2000` |
+
+The same reading found that a list request was recorded as a journal gap, which had been fixed minutes
+earlier (940bb1c). Three of these five join two features that were each tested alone.
+
+A wrong guess: the new HTTP/2 response writer throws if HPACK encoding fails, and a client can lower its limit
+on response headers. The encoder ignores that limit, so a client cannot cause it.
+
+## Tests that had been loosened
+
+| Test | Verdict |
+| --- | --- |
+| The witnesses' start-up limit (e3c0b13) | Already restored to 3 s in all three places |
+| The early void in `ResolutionTest` (c6096ea) | Already replaced by one as strict. Responses take up to 2 s, so the original 1 s let sales be approved, and those need no void |
+| The contract check's payments (5d3ba93) | Restored: at least 100 payments 30 ms apart, now also for as long as the fault command runs. A stopped node may be a zombie, but must have no thread left. The check had not run since the edges, and its 202 now needs `Prefer: wait=0`; a new case requires the outcome without it |
+| The 3 s between node faults (70895f9) | Removed. A payment that the next fault puts in doubt at a gateway is not charged to the previous fault. The longest added latencies were 0.7 to 1.1 s, against the limit of 1.645 s |
+| The 3 s before a site's repair (416709e) | Removed. The check of the last second counts only payments that were due before the repair, so the repair cannot affect it, and that second is 0.7 s earlier. All 11 cases passed, with gaps of 1.3 to 2.0 s |
+
+The first attempt at the last one counted every payment submitted before the repair. It ran only at a load
+average above 130, where 8 of 13 cases failed, half of them in that check, and so proved nothing.
+
+That check remains sensitive to the machine: one stall of 0.4 s in a particular second fails it. Requiring
+some timely second, and the documented 1.645 s from then on, would not be, but it permits a stall that the
+present check forbids. It was not adopted, because the cause of the one failure in CI is unknown. A failure
+now prints each second's late payments and the generator's own lag.
+
+## Expectations that changed since 7dee7a3
+
+| Subject | Verdict |
+| --- | --- |
+| `SettlementChecker` | **Looser, tightened** (b431848). A gap or a pending follow-up excused a second charge or refund. A refund that a restore repeats did not have to be paid. Any request that a cut delayed was excused from its void, where 7dee7a3 excused only those after the first close. Any exception excused an unsettled approval |
+| `AdoptedDuplicates` | Justified. It needs a gap, a request that arrived twice, and the same merchant, key, amount and reference, and it never replaces a captured or settled approval |
+| `refund_reference` | Justified. It only links an exception to its payment, and a test pins its value |
+| The simulated close on command, 5 to 15 minutes | **Looser, narrowed.** Only permanent rejections need the 8 minutes before a void. Other schedules have 5 minutes again |
+| 6.4 s a shard after `adopt-survivors` | Justified for refunds and closes: 128 inquiries at 20 a second. **It also gave sales 18.6 minutes** at 128 shards, and they have 5 again |
+| `lantern verify` and deferred operations | **Looser, replaced.** Any fault of any acquirer lifted the 10-minute limit, also for cancellations. The limit now starts when the payment's own acquirer recovers |
+| `refundFailsOnlyAfterTwentyEightVoidedAttempts` | Its replacement is stricter: the refund stays pending through 100 voids, since failing it before a void is confirmed could pay it twice |
+| `DeploymentIT`'s takeover | **Looser, restored.** The edge's request and HAProxy's each had 30 s. Both now have 30 s from the kill |
+| `RollingUpgradeWithRefundsIT` | **Unbounded, now bounded.** A pending capture may read `approved` only from a site that still has an old gateway. A refund may fail only if it was submitted from 3 s before the kill until the takeover |
+
+## Read without a finding
+
+The edge's holding, replay and displacement; deferred captures and refunds in the shards; list cursors;
+webhook queues; the journal's block reader; the archiver; the console's relay; and the commands and messages
+that the two releases exchange.
+
+## Limits that remain
+
+- After a restore, a new refund has no guard against a lost one, and a refund's key cannot be adopted. A merchant's
+  retry of a partial refund that the lost history settled is paid again.
+- A retry under an adopted key gets an idempotency error, whose text suggests another key.
+- One merchant can fill a shard's 16 MiB of deferred operations during an acquirer's outage, and others then get 503.
