@@ -1,5 +1,7 @@
 package dev.lantern.common.runtime;
 
+import java.util.stream.Stream;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,10 +18,25 @@ public final class Topology {
   /** A node that runs a control loop and {@code workerCount} worker loops. */
   public record Node(String name, Role role, Location location, int workerCount) {}
 
+  /** The listed nodes, indexed for the periodic tasks that read them. */
+  private record Listing(List<Node> nodes, Map<Role, List<Node>> nodesByRole, Map<Location, Map<Role, List<Node>>> nodesByLocation) {
+    static Listing create(List<Node> nodes) {
+      Map<Location, Map<Role, List<Node>>> nodesByLocation = new EnumMap<>(Location.class);
+      for (Location location : Location.values()) {
+        nodesByLocation.put(location, groupByRole(nodes.stream().filter(node -> node.location() == location)));
+      }
+      return new Listing(nodes, groupByRole(nodes.stream()), nodesByLocation);
+    }
+
+    private static Map<Role, List<Node>> groupByRole(Stream<Node> nodes) {
+      return nodes.collect(Collectors.groupingBy(Node::role, () -> new EnumMap<>(Role.class), Collectors.toUnmodifiableList()));
+    }
+  }
+
   private final int paymentShardCount;
   private volatile Map<String, Node> nodesByName = Map.of();
   private volatile Set<String> removedNames = Set.of();
-  private volatile List<Node> listedNodes = List.of();
+  private volatile Listing listing = Listing.create(List.of());
 
   public Topology(List<Node> nodes, int paymentShardCount) {
     this.paymentShardCount = paymentShardCount;
@@ -31,7 +48,7 @@ public final class Topology {
     Map<String, Node> merged = new LinkedHashMap<>(nodesByName);
     nodes.forEach(node -> merged.putIfAbsent(node.name(), node));
     nodesByName = merged;
-    listedNodes = List.copyOf(merged.values());
+    listing = Listing.create(List.copyOf(merged.values()));
   }
 
   /**
@@ -40,7 +57,7 @@ public final class Topology {
    */
   public synchronized void updateNodes(List<Node> nodes) {
     Set<String> names = nodes.stream().map(Node::name).collect(Collectors.toSet());
-    if (!listedNodes.stream().map(Node::name).toList().containsAll(names)) {
+    if (!getNodes().stream().map(Node::name).toList().containsAll(names)) {
       addNodes(nodes);
     }
     removedNames =
@@ -52,10 +69,8 @@ public final class Topology {
   /** Leaves out of every list the nodes that the configuration lacks, unless they are in use. */
   public synchronized void unlistRemovedNodes(Predicate<String> isInUse) {
     if (!removedNames.isEmpty()) {
-      listedNodes =
-          nodesByName.values().stream()
-              .filter(node -> !removedNames.contains(node.name()) || isInUse.test(node.name()))
-              .toList();
+      listing = Listing.create(nodesByName.values().stream()
+              .filter(node -> !removedNames.contains(node.name()) || isInUse.test(node.name())).toList());
     }
   }
 
@@ -77,15 +92,15 @@ public final class Topology {
   }
 
   public List<Node> getNodes() {
-    return listedNodes;
+    return listing.nodes();
   }
 
   public List<Node> getNodes(Role role) {
-    return listedNodes.stream().filter(node -> node.role() == role).toList();
+    return listing.nodesByRole().getOrDefault(role, List.of());
   }
 
   public List<Node> getNodes(Role role, Location location) {
-    return getNodes(role).stream().filter(node -> node.location() == location).toList();
+    return listing.nodesByLocation().getOrDefault(location, Map.of()).getOrDefault(role, List.of());
   }
 
   /** Returns the worker loop that owns {@code shard} on a store or log replica. */

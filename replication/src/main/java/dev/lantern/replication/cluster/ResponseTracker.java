@@ -1,5 +1,8 @@
 package dev.lantern.replication.cluster;
 
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,25 +13,29 @@ import java.util.TreeMap;
  */
 public final class ResponseTracker {
   private final int maxUnansweredPeriods;
-  private final Map<String, Integer> unansweredPeriodsByNode = new TreeMap<>();
+  private final Map<String, Integer> unansweredPeriodsByNode = new HashMap<>();
+  private final Set<String> silentNodes = new TreeSet<>();
 
   public ResponseTracker(int maxUnansweredPeriods) {
     this.maxUnansweredPeriods = maxUnansweredPeriods;
   }
 
   public void recordPeriod(String node) {
-    unansweredPeriodsByNode.merge(
-        node, 1, (count, _) -> Math.min(count + 1, maxUnansweredPeriods + 1));
+    int count = unansweredPeriodsByNode.getOrDefault(node, 0);
+    if (count < maxUnansweredPeriods) {
+      unansweredPeriodsByNode.put(node, count + 1);
+    } else {
+      silentNodes.add(node);
+    }
   }
 
   public void recordResponse(String node) {
-    unansweredPeriodsByNode.remove(node);
+    unansweredPeriodsByNode.put(node, 0);
+    silentNodes.remove(node);
   }
 
+  /** Returns the nodes sorted by name. */
   public List<String> getSilentNodes() {
-    return unansweredPeriodsByNode.entrySet().stream()
-        .filter(entry -> entry.getValue() > maxUnansweredPeriods)
-        .map(Map.Entry::getKey)
-        .toList();
+    return silentNodes.isEmpty() ? List.of() : List.copyOf(silentNodes);
   }
 }

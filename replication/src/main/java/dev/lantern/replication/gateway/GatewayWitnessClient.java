@@ -1,5 +1,6 @@
 package dev.lantern.replication.gateway;
 
+import java.util.Arrays;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Network;
@@ -188,11 +189,12 @@ public final class GatewayWitnessClient {
         response.getSentNanos() + response.getLeaseNanos(),
         (first, second) -> first - second > 0 ? first : second);
     long nowNanos = scheduler.getMonotonicNanos();
-    long[] remainingNanos =
-        shareExpiryNanosByWitness.values().stream()
-            .mapToLong(expiryNanos -> expiryNanos - nowNanos)
-            .sorted()
-            .toArray();
+    long[] remainingNanos = new long[shareExpiryNanosByWitness.size()];
+    int shareIndex = 0;
+    for (long expiryNanos : shareExpiryNanosByWitness.values()) {
+      remainingNanos[shareIndex++] = expiryNanos - nowNanos;
+    }
+    Arrays.sort(remainingNanos);
     int majorityIndex = remainingNanos.length - link.getMajorityCount();
     if (majorityIndex >= 0) {
       lease.renew(epoch, nowNanos + remainingNanos[majorityIndex]);

@@ -31,6 +31,11 @@ final class AcquirerExclusions {
     this.getReachableAcquirers = getReachableAcquirers;
   }
 
+  /** Restarts every delay, because the gateways' connectivity agrees with the view. */
+  void cancelPendingChanges() {
+    changeStartMillis.clear();
+  }
+
   /** Sets the exclusions of {@code next}, whose live gateways are already set. */
   void updateExclusions(
       ClusterView.Builder next, ToLongFunction<String> countUnreachableLeaders, long nowMillis) {

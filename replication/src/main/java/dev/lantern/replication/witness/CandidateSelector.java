@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import java.util.ArrayList;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
@@ -41,18 +42,11 @@ final class CandidateSelector {
 
   /** Returns the stores of {@code site} that could lead {@code shard}, best first. */
   List<String> findCandidates(ClusterView view, ShardConfiguration shard, Location site) {
-    List<String> hosts =
-        Stream.of(
-                shard.getReplicasList().stream(),
-                shard.getInSyncList().stream().map(Member::getNode),
-                findBaseHolders(shard))
-            .flatMap(nodes -> nodes)
-            .distinct()
-            .filter(node -> health.getProcessCondition(node) != NodeCondition.FAILED)
-            .toList();
+    List<String> hosts = findLiveHosts(shard);
     Map<Member, Long> lastTermsByProcess = new LinkedHashMap<>();
-    hosts.forEach(
-        n -> lastTermsByProcess.put(getProcess(n), getReplica(n, shard).getLast().getTerm()));
+    for (String host : hosts) {
+      lastTermsByProcess.put(getProcess(host), getReplica(host, shard).getLast().getTerm());
+    }
     if (SealQuorum.evaluate(shard, lastTermsByProcess, topology) == SealQuorum.INSUFFICIENT
         || !hasSecondLocation(view, hosts, site)) {
       return List.of();
@@ -63,13 +57,12 @@ final class CandidateSelector {
           Comparator.comparing(
               (String node) -> getReplica(node, shard).getLast(), LOG_ORDER.reversed());
     }
-    return hosts.stream()
-        .filter(node -> topology.getNode(node).location() == site)
-        .filter(node -> health.getCondition(node) != NodeCondition.FAILED)
-        .filter(node -> !getReplica(node, shard).getNeedsSnapshot())
-        .filter(node -> getStanding(node, shard) != Standing.INELIGIBLE)
-        .sorted(order)
-        .toList();
+    hosts.removeIf(node -> topology.getNode(node).location() != site
+        || health.getCondition(node) == NodeCondition.FAILED
+        || getReplica(node, shard).getNeedsSnapshot()
+        || getStanding(node, shard) == Standing.INELIGIBLE);
+    hosts.sort(order);
+    return hosts;
   }
 
   /** Returns the incarnation that {@code node} last reported. */
@@ -82,23 +75,39 @@ final class CandidateSelector {
   }
 
   boolean hasLiveLogReplica() {
-    return topology.getNodes(Role.LOG_REPLICA).stream()
-        .anyMatch(node -> health.getProcessCondition(node.name()) != NodeCondition.FAILED);
+    for (Topology.Node node : topology.getNodes(Role.LOG_REPLICA)) {
+      if (health.getProcessCondition(node.name()) != NodeCondition.FAILED) {
+        return true;
+      }
+    }
+    return false;
   }
 
-  /** A store that was being replaced can have been the absent site's last member. */
-  private Stream<String> findBaseHolders(ShardConfiguration shard) {
-    return shard.hasBase()
-        ? topology.getNodes(Role.STORE).stream()
-            .map(Topology.Node::name)
-            .filter(node -> getReplica(node, shard).getHoldsBase())
-        : Stream.empty();
+  private List<String> findLiveHosts(ShardConfiguration shard) {
+    List<String> hosts = new ArrayList<>();
+    for (String replica : shard.getReplicasList()) {
+      addLiveHost(hosts, replica);
+    }
+    for (Member member : shard.getInSyncList()) {
+      addLiveHost(hosts, member.getNode());
+    }
+    if (shard.hasBase()) {
+      // A store that was being replaced can have been the absent site's last member.
+      topology.getNodes(Role.STORE).stream()
+          .filter(store -> getReplica(store.name(), shard).getHoldsBase())
+          .forEach(store -> addLiveHost(hosts, store.name()));
+    }
+    return hosts;
+  }
+
+  private void addLiveHost(List<String> hosts, String node) {
+    if (!hosts.contains(node) && health.getProcessCondition(node) != NodeCondition.FAILED) {
+      hosts.add(node);
+    }
   }
 
   private boolean hasSecondLocation(ClusterView view, List<String> hosts, Location site) {
-    return view.getRetiredSite().equals(site.getOtherSite().getLabel())
-        || hosts.stream().anyMatch(node -> topology.getNode(node).location() != site)
-        || hasLiveLogReplica();
+    return view.getRetiredSite().equals(site.getOtherSite().getLabel()) || hasLiveLogReplica() || hosts.stream().anyMatch(node -> topology.getNode(node).location() != site);
   }
 
   private Standing getStanding(String node, ShardConfiguration shard) {

@@ -1,5 +1,8 @@
 package dev.lantern.replication.witness;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Arrays;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
@@ -17,6 +20,7 @@ import java.util.stream.Stream;
  */
 final class ClockQuorum {
   private static final long READING_LIFETIME_MILLIS = 1_000;
+  private static final List<Location> LOCATIONS = List.of(Location.values());
 
   /** A system clock's distance from this witness's monotonic clock. */
   private record Reading(Location location, long offsetMillis, long receivedMillis) {}
@@ -24,7 +28,7 @@ final class ClockQuorum {
   private final Scheduler scheduler;
   private final Topology topology;
   private final String witness;
-  private final Map<String, Reading> readingsByNode = new HashMap<>();
+  private final Map<String, Reading> readingsByNode = new LinkedHashMap<>();
   private OptionalLong agreedOffsetMillis = OptionalLong.empty();
 
   ClockQuorum(Scheduler scheduler, Topology topology, String witness) {
@@ -45,13 +49,17 @@ final class ClockQuorum {
     recordReading(witness, scheduler.getWallClock().sampleSteadyMillis());
     long oldestMillis = getMonotonicMillis() - READING_LIFETIME_MILLIS;
     readingsByNode.values().removeIf(reading -> reading.receivedMillis() < oldestMillis);
-    long[] offsets =
-        Stream.of(Location.values())
-            .flatMapToLong(it -> findMedian(it).stream())
-            .sorted()
-            .toArray();
+    long[] offsets = new long[LOCATIONS.size()];
+    int offsetCount = 0;
+    for (Location location : LOCATIONS) {
+      OptionalLong median = findMedian(location);
+      if (median.isPresent()) {
+        offsets[offsetCount++] = median.getAsLong();
+      }
+    }
+    Arrays.sort(offsets, 0, offsetCount);
     agreedOffsetMillis = OptionalLong.empty();
-    for (int index = 1; index < offsets.length; index++) {
+    for (int index = 1; index < offsetCount; index++) {
       if (offsets[index] - offsets[index - 1] <= WallClock.TOLERANCE_MILLIS) {
         // Every adjacent pair of at most three values includes the one at index 1.
         agreedOffsetMillis = OptionalLong.of(offsets[1]);
@@ -72,15 +80,15 @@ final class ClockQuorum {
   }
 
   private OptionalLong findMedian(Location location) {
-    long[] offsets =
-        readingsByNode.values().stream()
-            .filter(reading -> reading.location() == location)
-            .mapToLong(Reading::offsetMillis)
-            .sorted()
-            .toArray();
-    return offsets.length == 0
-        ? OptionalLong.empty()
-        : OptionalLong.of(offsets[offsets.length / 2]);
+    long[] offsets = new long[readingsByNode.size()];
+    int count = 0;
+    for (Reading reading : readingsByNode.values()) {
+      if (reading.location() == location) {
+        offsets[count++] = reading.offsetMillis();
+      }
+    }
+    Arrays.sort(offsets, 0, count);
+    return count == 0 ? OptionalLong.empty() : OptionalLong.of(offsets[count / 2]);
   }
 
   private long getMonotonicMillis() {

@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import java.util.ArrayList;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
@@ -63,7 +64,8 @@ final class ClusterHealth {
   }
 
   NodeHealth getNode(String node) {
-    return healthByNode.computeIfAbsent(node, _ -> new NodeHealth());
+    NodeHealth known = healthByNode.get(node);
+    return known != null ? known : healthByNode.computeIfAbsent(node, _ -> new NodeHealth());
   }
 
   /** Returns the condition of {@code node} as a follower or as a source of journal entries. */
@@ -94,11 +96,13 @@ final class ClusterHealth {
    * {@code isolatedGateways} take no payments, so they do not count.
    */
   int countReachableAcquirers(Location site, List<String> isolatedGateways) {
-    return getLiveGateways(site).stream()
-        .filter(gateway -> !isolatedGateways.contains(gateway))
-        .mapToInt(gateway -> getNode(gateway).getReport().getGateway().getReachableAcquirersCount())
-        .max()
-        .orElse(0);
+    int count = 0;
+    for (String gateway : getLiveGateways(site)) {
+      if (!isolatedGateways.contains(gateway)) {
+        count = Math.max(count, getNode(gateway).getReport().getGateway().getReachableAcquirersCount());
+      }
+    }
+    return count;
   }
 
   boolean isIngressReachable(Location site) {
@@ -116,16 +120,20 @@ final class ClusterHealth {
    * other site: a few clients may bypass a failed load balancer.
    */
   boolean isMerchantAddressReachable(Location site) {
-    long failedProbeCount =
-        observationsByWitness.values().stream()
-            .filter(this::isFresh)
-            .filter(it -> it.message().getUnreachableSitesList().contains(site.getLabel()))
-            .count();
+    int failedProbeCount = 0;
+    for (Observation observation : observationsByWitness.values()) {
+      if (isFresh(observation) && observation.message().getUnreachableSitesList().contains(site.getLabel())) {
+        failedProbeCount++;
+      }
+    }
     return failedProbeCount < 2 || (receivesRequests(site) && !isTrafficDiverted(site));
   }
 
   /** Returns whether more than half of the running edges reach no gateway of {@code site} (I6). */
   boolean isCutOffFromEdges(Location site) {
+if (topology.getNodes(Role.EDGE).isEmpty()) {
+return false;
+}
     List<String> gateways =
         topology.getNodes(Role.GATEWAY, site).stream().map(Topology.Node::name).toList();
     List<EdgeReport> reports = listEdgeReports();
@@ -176,11 +184,12 @@ final class ClusterHealth {
    * the group's newest, more than one witness has lost its disk.
    */
   Optional<String> findLaterState(ClusterView view) {
-    return topology.getNodes().stream()
-        .map(Topology.Node::name)
-        .filter(node -> getNode(node).hasSeenLaterState(view))
-        .findFirst()
-        .map(node -> node + " has seen a later state than revision " + view.getRevision());
+    for (Topology.Node node : topology.getNodes()) {
+      if (getNode(node.name()).hasSeenLaterState(view)) {
+        return Optional.of(node.name() + " has seen a later state than revision " + view.getRevision());
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns whether {@code witness} has recovered and is in contact with this one. */
@@ -213,12 +222,13 @@ final class ClusterHealth {
   }
 
   private void refreshGateways(Location site) {
-    List<String> gateways =
-        topology.getNodes(Role.GATEWAY, site).stream()
-            .map(Topology.Node::name)
-            .filter(gateway -> getCondition(gateway) != NodeCondition.FAILED)
-            .sorted()
-            .toList();
+    List<String> gateways = new ArrayList<>();
+    for (Topology.Node gateway : topology.getNodes(Role.GATEWAY, site)) {
+      if (getCondition(gateway.name()) != NodeCondition.FAILED) {
+        gateways.add(gateway.name());
+      }
+    }
+    Collections.sort(gateways);
     liveGatewaysBySite.put(site, gateways);
     Map<String, Integer> gatewayCountsByStore = new HashMap<>();
     for (String gateway : gateways) {

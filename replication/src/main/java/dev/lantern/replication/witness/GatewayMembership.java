@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import dev.lantern.replication.proto.GatewayReport;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
@@ -29,8 +30,29 @@ final class GatewayMembership {
 
   void updateGateways(ClusterView.Builder next) {
     List<String> gateways = health.getLiveGateways(Location.parseLabel(next.getActiveSite()));
-    Set<String> leaders =
-        next.getShardsList().stream().map(s -> s.getLeader().getNode()).collect(Collectors.toSet());
+    next.clearLiveGateways().addAllLiveGateways(gateways).clearIsolatedGateways();
+    if (next.getAcquirerExclusionsCount() == 0 && areEquallyConnected(gateways)) {
+      isolationStartMillisByGateway.clear();
+      acquirerExclusions.cancelPendingChanges();
+    } else {
+      compareGateways(next, gateways);
+    }
+  }
+
+  private boolean areEquallyConnected(List<String> gateways) {
+    for (int index = 1; index < gateways.size(); index++) {
+      GatewayReport first = getReport(gateways.getFirst());
+      GatewayReport other = getReport(gateways.get(index));
+      if (!first.getUnreachableStoresList().equals(other.getUnreachableStoresList())
+          || !first.getReachableAcquirersList().equals(other.getReachableAcquirersList())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void compareGateways(ClusterView.Builder next, List<String> gateways) {
+    Set<String> leaders = next.getShardsList().stream().map(s -> s.getLeader().getNode()).collect(Collectors.toSet());
     long bestCount = gateways.stream().mapToLong(g -> countUnreachable(g, leaders)).min().orElse(0);
     boolean canAnyServe =
         gateways.stream()
@@ -43,7 +65,6 @@ final class GatewayMembership {
                     || (canAnyServe && getReachableAcquirers(gateway).isEmpty()))
             .toList();
     isolationStartMillisByGateway.keySet().retainAll(laggingGateways);
-    next.clearLiveGateways().addAllLiveGateways(gateways).clearIsolatedGateways();
     long nowMillis = health.getNowMillis();
     for (String gateway : laggingGateways) {
       long startMillis = isolationStartMillisByGateway.computeIfAbsent(gateway, _ -> nowMillis);
@@ -56,12 +77,16 @@ final class GatewayMembership {
     }
   }
 
-  private List<String> getReachableAcquirers(String gateway) {
-    return health.getNode(gateway).getReport().getGateway().getReachableAcquirersList();
+  private GatewayReport getReport(String gateway) {
+return health.getNode(gateway).getReport().getGateway();
+}
+
+private List<String> getReachableAcquirers(String gateway) {
+return getReport(gateway).getReachableAcquirersList();
   }
 
   private long countUnreachable(String gateway, Set<String> stores) {
-    return health.getNode(gateway).getReport().getGateway().getUnreachableStoresList().stream()
+    return getReport(gateway).getUnreachableStoresList().stream()
         .filter(stores::contains)
         .count();
   }

@@ -17,6 +17,7 @@ final class NodeHealth {
   private static final long FAILED_DISK_STALL_MILLIS = 800;
   private static final double REQUEST_DECAY_MILLIS = 500;
 
+  /** An index of {@link #report}, filled on first use. */
   private final Map<Integer, ReplicaReport> replicasByShard = new HashMap<>();
   private final RecentResponses recentResponses = new RecentResponses();
   private NodeReport report = NodeReport.getDefaultInstance();
@@ -52,13 +53,14 @@ final class NodeHealth {
     if (getProcessCondition(nowMillis) == NodeCondition.FAILED) {
       failureMillis = nowMillis;
     }
-    if (next.getStore().getReplicasList().stream().anyMatch(this::hasCopiedEntries)) {
-      copyMillis = nowMillis;
+    for (ReplicaReport replica : next.getStore().getReplicasList()) {
+      if (hasCopiedEntries(replica)) {
+        copyMillis = nowMillis;
+      }
     }
     report = next;
     reportMillis = nowMillis;
     replicasByShard.clear();
-    next.getStore().getReplicasList().forEach(r -> replicasByShard.put(r.getShard(), r));
   }
 
   /**
@@ -84,11 +86,12 @@ final class NodeHealth {
   }
 
   boolean hasSeenLaterState(ClusterView view) {
-    return report.getViewRevision() > view.getRevision()
-        || report.getStore().getReplicasList().stream()
-            .anyMatch(replica ->
-                replica.getShard() >= view.getShardsCount()
-                    || replica.getTerm() > view.getShards(replica.getShard()).getTerm());
+    for (ReplicaReport replica : report.getStore().getReplicasList()) {
+      if (replica.getShard() >= view.getShardsCount() || replica.getTerm() > view.getShards(replica.getShard()).getTerm()) {
+        return true;
+      }
+    }
+    return report.getViewRevision() > view.getRevision();
   }
 
   RecentResponses getRecentResponses() {
@@ -107,6 +110,11 @@ final class NodeHealth {
 
   /** Returns the node's replica of {@code shard}; one that it does not report is empty. */
   ReplicaReport getReplica(int shard) {
+    if (replicasByShard.isEmpty()) {
+      for (ReplicaReport replica : report.getStore().getReplicasList()) {
+        replicasByShard.put(replica.getShard(), replica);
+      }
+    }
     return replicasByShard.getOrDefault(shard, ReplicaReport.getDefaultInstance());
   }
 

@@ -1,5 +1,7 @@
 package dev.lantern.replication.witness;
 
+import dev.lantern.replication.proto.ShardConfiguration;
+import org.jspecify.annotations.Nullable;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.proto.ClusterSettings;
@@ -26,14 +28,19 @@ final class SettingsPolicy {
   /** Without a majority of the configured nodes, the time that the others get to start. */
   private static final long START_GRACE_MILLIS = 5_000;
 
-  /** One running node. */
-  record Voter(Topology.Node node, NodeSettings settings) {}
+  /** One running node. It is starting for {@link #START_GRACE_MILLIS} after its first report. */
+  record Voter(Topology.Node node, NodeSettings settings, boolean isStarting, boolean hasServed) {}
+
+  /** Everything that the next settings depend on. */
+  private record Inputs(ClusterSettings settings, String activeSite, List<ShardConfiguration> shards, List<Topology.Node> nodes, List<Voter> voters) {}
 
   private record Ballot(long incarnation, NodeSettings settings) {}
 
   private final Topology topology;
   private final ClusterHealth health;
   private final Map<String, Ballot> ballotsByNode = new HashMap<>();
+  private @Nullable Inputs lastInputs;
+  private ClusterSettings lastSettings = ClusterSettings.getDefaultInstance();
 
   SettingsPolicy(Topology topology, ClusterHealth health) {
     this.topology = topology;
@@ -52,23 +59,37 @@ final class SettingsPolicy {
   void updateSettings(ClusterView.Builder next) {
     List<Voter> voters = new ArrayList<>();
     for (Topology.Node node : topology.getNodes()) {
+      NodeHealth nodeHealth = health.getNode(node.name());
       if (node.role() != Role.EDGE
-          && health.getProcessCondition(node.name()) != NodeCondition.FAILED) {
+          && nodeHealth.getProcessCondition(health.getNowMillis()) != NodeCondition.FAILED) {
         Ballot ballot = ballotsByNode.get(node.name());
-        if (ballot == null
-            || ballot.incarnation() != health.getNode(node.name()).getReport().getIncarnation()) {
+        NodeReport report = nodeHealth.getReport();
+        if (ballot == null || ballot.incarnation() != report.getIncarnation()) {
           return;
         }
-        voters.add(new Voter(node, ballot.settings()));
+        voters.add(new Voter(node, ballot.settings(),
+            health.getNowMillis() - nodeHealth.getFailureMillis() < START_GRACE_MILLIS,
+            report.getSettingsConflict().isEmpty() && report.getGateway().getMerchantRequestCount() > 0));
       }
     }
     if (!voters.isEmpty()) {
-      ClusterSettings.Builder settings = next.getSettings().toBuilder();
-      updateGatewayValues(settings, voters, next.getActiveSite());
-      updateWorkerCounts(settings, voters, next.getActiveSite());
-      new AcquirerPolicy(topology, next.getShardsList(), voters).updateAcquirers(settings);
-      next.setSettings(settings);
+      Inputs inputs = new Inputs(next.getSettings(), next.getActiveSite(), List.copyOf(next.getShardsList()), topology.getNodes(), voters);
+      // The elections take time quadratic in the nodes, and their inputs rarely change.
+      if (!inputs.equals(lastInputs)) {
+        ClusterSettings elected = electSettings(inputs);
+        lastSettings = elected.equals(inputs.settings()) ? inputs.settings() : elected;
+      }
+      lastInputs = inputs;
+      next.setSettings(lastSettings);
     }
+  }
+
+  private ClusterSettings electSettings(Inputs inputs) {
+    ClusterSettings.Builder settings = inputs.settings().toBuilder();
+    updateGatewayValues(settings, inputs.voters(), inputs.activeSite());
+    updateWorkerCounts(settings, inputs.voters(), inputs.activeSite());
+    new AcquirerPolicy(topology, inputs.shards(), inputs.voters()).updateAcquirers(settings);
+    return settings.build();
   }
 
   private void updateGatewayValues(
@@ -89,7 +110,7 @@ final class SettingsPolicy {
               .filter(voter -> voter.settings().getActiveNamesList().contains(name))
               .filter(voter -> value.equals(voter.settings().getGatewayValuesMap().get(name)))
               .toList();
-      if (gateways.isConfiguredMajority(users) || users.stream().anyMatch(this::hasServed)) {
+      if (gateways.isConfiguredMajority(users) || users.stream().anyMatch(Voter::hasServed)) {
         settings.addPermanentNames(name);
       }
     }
@@ -110,24 +131,13 @@ final class SettingsPolicy {
     settings.clearWorkerCounts().putAllWorkerCounts(counts);
   }
 
-  private boolean hasServed(Voter gateway) {
-    NodeReport report = health.getNode(gateway.node().name()).getReport();
-    return report.getSettingsConflict().isEmpty()
-        && report.getGateway().getMerchantRequestCount() > 0;
-  }
-
   private Electorate createElectorate(
       List<Voter> voters, Predicate<Role> roles, String activeSite) {
     List<Voter> members = voters.stream().filter(voter -> roles.test(voter.node().role())).toList();
-    long lastStartMillis =
-        members.stream()
-            .mapToLong(voter -> health.getNode(voter.node().name()).getFailureMillis())
-            .max()
-            .orElse(0);
     return new Electorate(
         members,
         topology.getNodes().stream().filter(node -> roles.test(node.role())).count(),
-        health.getNowMillis() - lastStartMillis >= START_GRACE_MILLIS,
+        members.stream().noneMatch(Voter::isStarting),
         activeSite);
   }
 

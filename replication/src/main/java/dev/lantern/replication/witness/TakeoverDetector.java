@@ -68,7 +68,11 @@ final class TakeoverDetector {
     wasAdopting = isAdopting;
     Location activeSite = Location.parseLabel(view.getActiveSite());
     SiteAssessment active = assessSite(view, activeSite);
-    standbySamples.add(new Sample(assessSite(view, activeSite.getOtherSite()), nowMillis));
+    SiteAssessment latest = assessSite(view, activeSite.getOtherSite());
+    if (!standbySamples.isEmpty() && standbySamples.getLast().assessment().equals(latest)) {
+      standbySamples.removeLast();
+    }
+    standbySamples.add(new Sample(latest, nowMillis));
     while (nowMillis - standbySamples.getFirst().timeMillis() >= STANDBY_STABILITY_MILLIS) {
       standbySamples.removeFirst();
     }
