@@ -1,5 +1,6 @@
 package dev.lantern.simulation;
 
+import java.util.Objects;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Location;
@@ -21,17 +22,21 @@ final class FaultyNetwork implements SimulatedWorld.LinkModel {
   private static final long BETWEEN_SITES_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final long MAX_STRAY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  private record Link(String source, String destination) {}
+  /** A node, and the time of the last arrival on each of its outgoing links. */
+  private record Endpoint(Topology.Node node, int index, long[] lastArrivalNanos) {}
 
   private final SimulatedWorld world;
-  private final Topology topology;
+  
   private final List<BiPredicate<Topology.Node, Topology.Node>> cuts = new ArrayList<>();
-  private final Map<Link, long[]> lastArrivalNanosByLink = new HashMap<>();
+  private final Map<String, Endpoint> endpointsByName = new HashMap<>();
   private double anomalyProbability;
 
   FaultyNetwork(SimulatedWorld world, Topology topology) {
     this.world = world;
-    this.topology = topology;
+    List<Topology.Node> nodes = topology.getNodes();
+    for (Topology.Node node : nodes) {
+      endpointsByName.put(node.name(), new Endpoint(node, endpointsByName.size(), new long[nodes.size()]));
+    }
   }
 
   /** Drops the messages for which {@code cut} holds, until the returned action runs. */
@@ -47,10 +52,10 @@ final class FaultyNetwork implements SimulatedWorld.LinkModel {
 
   @Override
   public long[] getDelaysNanos(Address source, Address destination, Message message) {
-    Topology.Node from = topology.getNode(source.node());
-    Topology.Node to = topology.getNode(destination.node());
+    Endpoint from = Objects.requireNonNull(endpointsByName.get(source.node()));
+Endpoint to = Objects.requireNonNull(endpointsByName.get(destination.node()));
     for (BiPredicate<Topology.Node, Topology.Node> cut : cuts) {
-      if (!from.equals(to) && cut.test(from, to)) {
+      if (from.index() != to.index() && cut.test(from.node(), to.node())) {
         return DROPPED;
       }
     }
@@ -67,18 +72,18 @@ final class FaultyNetwork implements SimulatedWorld.LinkModel {
     };
   }
 
-  private long drawOrderedDelay(Topology.Node from, Topology.Node to) {
+  private long drawOrderedDelay(Endpoint from, Endpoint to) {
+    Location source = from.node().location();
+    Location destination = to.node().location();
     long latencyNanos = BETWEEN_SITES_NANOS;
-    if (from.location() == to.location()) {
+    if (source == destination) {
       latencyNanos = LOCAL_NANOS;
-    } else if (from.location() == Location.THIRD || to.location() == Location.THIRD) {
+    } else if (source == Location.THIRD || destination == Location.THIRD) {
       latencyNanos = THIRD_LOCATION_NANOS;
     }
-    long[] lastArrivalNanos =
-        lastArrivalNanosByLink.computeIfAbsent(new Link(from.name(), to.name()), _ -> new long[1]);
-    long arrivalNanos =
-        world.getNowNanos() + latencyNanos + world.getRandom().nextLong(latencyNanos / 4);
-    lastArrivalNanos[0] = Math.max(lastArrivalNanos[0], arrivalNanos);
-    return lastArrivalNanos[0] - world.getNowNanos();
+    long arrivalNanos = Math.max(from.lastArrivalNanos()[to.index()],
+        world.getNowNanos() + latencyNanos + world.getRandom().nextLong(latencyNanos / 4));
+    from.lastArrivalNanos()[to.index()] = arrivalNanos;
+    return arrivalNanos - world.getNowNanos();
   }
 }

@@ -1,5 +1,6 @@
 package dev.lantern.simulation;
 
+import java.util.concurrent.atomic.AtomicReference;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Location;
@@ -272,10 +273,9 @@ final class SimulatedCluster {
     NodeSettings settings = LocalSettings.describeNode(topology, storeProfiles).build();
     Map<Integer, AcquirerUsage> usageByShard = getUsage(node.name());
     usageByShard.clear();
-    return () ->
-        usageByShard.isEmpty()
-            ? settings
-            : settings.toBuilder().putAllUsageByShard(usageByShard).build();
+    AtomicReference<NodeSettings> latest = new AtomicReference<>(settings);
+    return () -> latest.updateAndGet(previous -> previous.getUsageByShardMap().equals(usageByShard)
+        ? previous : settings.toBuilder().putAllUsageByShard(usageByShard).build());
   }
 
   private Map<Integer, AcquirerUsage> getUsage(String store) {

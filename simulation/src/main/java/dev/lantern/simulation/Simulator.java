@@ -1,5 +1,6 @@
 package dev.lantern.simulation;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.lantern.simulation.check.InvariantViolation;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -19,6 +20,7 @@ public final class Simulator {
   private static final int MAX_PRINTED_SEEDS = 12;
 
   private final ScheduleRunner runner;
+ 
 
   private final Map<Long, RuntimeException> failuresBySeed = new ConcurrentSkipListMap<>();
   private final LongAdder passedCount = new LongAdder();
@@ -59,7 +61,13 @@ public final class Simulator {
   }
 
   void runSchedules(long firstSeed, long count) {
-    LongStream.range(firstSeed, firstSeed + count).parallel().forEach(this::recordSchedule);
+    // Schedules differ in cost, so fixed shares of the range would leave cores idle at the end.
+    AtomicLong nextSeed = new AtomicLong(firstSeed);
+    LongStream.range(0, Runtime.getRuntime().availableProcessors()).parallel().forEach(_ -> {
+      for (long seed = nextSeed.getAndIncrement(); seed < firstSeed + count; seed = nextSeed.getAndIncrement()) {
+        recordSchedule(seed);
+      }
+    });
   }
 
   Map<Long, RuntimeException> getFailuresBySeed() {
@@ -151,6 +159,7 @@ public final class Simulator {
       operatorCount.add(result.neededOperator() ? 1 : 0);
     } catch (RuntimeException e) {
       failuresBySeed.put(seed, e);
+      System.err.println("Failed: seed=" + seed + " " + describeCause(e));
     }
   }
 }

@@ -1,5 +1,8 @@
 package dev.lantern.testkit;
 
+import java.util.IdentityHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Cancellable;
@@ -15,13 +18,13 @@ import java.util.random.RandomGenerator;
 
 /** One incarnation of a node: the scheduler of all its loops, and a network for each of them. */
 public final class SimulatedProcess implements Scheduler {
-  private record HandlerKey(int loopIndex, Class<?> messageClass) {}
+  
 
   private final SimulatedWorld world;
   private final String node;
   private final long monotonicOriginNanos;
   private final WallClock wallClock;
-  private final Map<HandlerKey, BiConsumer<Address, Message>> handlers = new HashMap<>();
+  private final List<Map<Class<?>, BiConsumer<Address, Message>>> handlersByLoop = new ArrayList<>();
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private long wallClockErrorMillis;
   private boolean isAlive = true;
@@ -103,10 +106,23 @@ public final class SimulatedProcess implements Scheduler {
   }
 
   void deliverMessage(Address source, Address destination, Message message) {
-    var handler = handlers.get(new HandlerKey(destination.loopIndex(), message.getClass()));
-    if (handler != null) {
+    var handler = getHandlers(destination.loopIndex()).get(message.getClass());
+    if (handler != null && isRunning()) {
+      handler.accept(source, message);
+    } else if (handler != null) {
       runTask(() -> handler.accept(source, message));
     }
+  }
+
+  private Map<Class<?>, BiConsumer<Address, Message>> getHandlers(int loopIndex) {
+    while (handlersByLoop.size() <= loopIndex) {
+      handlersByLoop.add(new IdentityHashMap<>());
+    }
+    return handlersByLoop.get(loopIndex);
+  }
+
+  private boolean isRunning() {
+    return isAlive && !isPaused;
   }
 
   private void runTask(Runnable task) {
@@ -120,7 +136,7 @@ public final class SimulatedProcess implements Scheduler {
     }
   }
 
-  private final class Timer implements Cancellable {
+  private final class Timer implements Cancellable, Runnable {
     private final Runnable task;
     private final long delayNanos;
     private final boolean isPeriodic;
@@ -137,8 +153,17 @@ public final class SimulatedProcess implements Scheduler {
       isCancelled = true;
     }
 
+    @Override
+    public void run() {
+      if (isRunning()) {
+        expire();
+      } else {
+        runTask(this::expire);
+      }
+    }
+
     private void start() {
-      world.schedule(delayNanos, () -> runTask(this::expire));
+      world.schedule(isPeriodic ? world.getEffectivePeriodNanos(delayNanos) : delayNanos, this);
     }
 
     private void expire() {
@@ -171,9 +196,9 @@ public final class SimulatedProcess implements Scheduler {
     @Override
     @SuppressWarnings("unchecked")
     public <M extends Message> void register(M prototype, BiConsumer<Address, M> handler) {
-      HandlerKey key = new HandlerKey(localAddress.loopIndex(), prototype.getClass());
-      if (handlers.put(key, (BiConsumer<Address, Message>) handler) != null) {
-        throw new IllegalStateException(localAddress + " already has a handler for " + key);
+      Class<?> type = prototype.getClass();
+      if (getHandlers(localAddress.loopIndex()).put(type, (BiConsumer<Address, Message>) handler) != null) {
+        throw new IllegalStateException(localAddress + " already has a handler for " + type);
       }
     }
   }

@@ -25,22 +25,15 @@ public final class SimulatedWorld {
   private static final long WALL_CLOCK_ORIGIN_MILLIS = 1_800_000_000_000L;
 
   private static final long MAX_DELAY_AFTER_SKIP_NANOS = 10_000_000_000L;
+  private static final long MAX_TICK_PERIOD_NANOS = 100_000_000;
 
-  private record Event(long timeNanos, long sequence, Runnable task) implements Comparable<Event> {
-    @Override
-    public int compareTo(Event other) {
-      int timeOrder = Long.compare(timeNanos, other.timeNanos);
-      return timeOrder != 0 ? timeOrder : Long.compare(sequence, other.sequence);
-    }
-  }
-
-  private final PriorityQueue<Event> events = new PriorityQueue<>();
-  private final Map<String, SimulatedProcess> processesByNode = new HashMap<>();
+    private final Map<String, SimulatedProcess> processesByNode = new HashMap<>();
   private final SplittableRandom random;
   private LinkModel linkModel = (source, destination, message) -> new long[] {100_000};
   private UnaryOperator<Message> messageRewriter = UnaryOperator.identity();
+  private EventQueue events = new EventQueue();
   private long nowNanos;
-  private long nextSequence;
+  private boolean hasCoarseTicks;
 
   public SimulatedWorld(long seed) {
     this.random = new SplittableRandom(seed);
@@ -73,6 +66,14 @@ public final class SimulatedWorld {
     messageRewriter = rewriter;
   }
 
+  /**
+   * Doubles the periods of up to 100 ms, as late timers would. This halves the heartbeats and
+   * reports, and doubles each timeout that a node counts in ticks.
+   */
+  public void setCoarseTicks(boolean isCoarse) {
+    hasCoarseTicks = isCoarse;
+  }
+
   /** Starts a new incarnation of {@code node}, killing the previous one. */
   public SimulatedProcess startProcess(String node) {
     findProcess(node).ifPresent(SimulatedProcess::kill);
@@ -88,7 +89,7 @@ public final class SimulatedWorld {
 
   /** Runs {@code task} after {@code delayNanos}, outside any process. */
   public void schedule(long delayNanos, Runnable task) {
-    events.add(new Event(nowNanos + Math.max(0, delayNanos), nextSequence++, task));
+    events.addEvent(nowNanos + Math.max(0, delayNanos), task);
   }
 
   /** Advances virtual time by {@code durationNanos}. */
@@ -101,29 +102,32 @@ public final class SimulatedWorld {
    * the network were suspended. Each pending event keeps its remaining delay, up to ten seconds.
    */
   public void skipTime(long durationNanos) {
-    List<Event> pendingEvents = events.stream().sorted().toList();
-    events.clear();
+    EventQueue pendingEvents = events;
+    events = new EventQueue();
     long startNanos = nowNanos;
     nowNanos += durationNanos;
-    pendingEvents.forEach(event ->
-        schedule(
-            Math.min(event.timeNanos() - startNanos, MAX_DELAY_AFTER_SKIP_NANOS), event.task()));
+    for (EventQueue.Event event = pendingEvents.pollEvent(Long.MAX_VALUE); event != null; event = pendingEvents.pollEvent(Long.MAX_VALUE)) {
+      schedule(Math.min(event.timeNanos - startNanos, MAX_DELAY_AFTER_SKIP_NANOS), event.task);
+    }
   }
 
   /** Runs events until {@code condition} holds or the timeout passes, and returns the condition. */
   public boolean runUntil(BooleanSupplier condition, long timeoutNanos) {
     long deadlineNanos = nowNanos + timeoutNanos;
     while (!condition.getAsBoolean()) {
-      Event event = events.peek();
-      if (event == null || event.timeNanos() > deadlineNanos) {
+      EventQueue.Event event = events.pollEvent(deadlineNanos);
+      if (event == null) {
         nowNanos = deadlineNanos;
         return false;
       }
-      events.remove();
-      nowNanos = event.timeNanos();
-      event.task().run();
+      nowNanos = event.timeNanos;
+      event.task.run();
     }
     return true;
+  }
+
+  long getEffectivePeriodNanos(long periodNanos) {
+    return hasCoarseTicks && periodNanos <= MAX_TICK_PERIOD_NANOS ? 2 * periodNanos : periodNanos;
   }
 
   void sendMessage(Address source, Address destination, Message original) {
