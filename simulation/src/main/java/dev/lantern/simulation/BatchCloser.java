@@ -19,18 +19,24 @@ final class BatchCloser {
 
   private final SimulatedCluster cluster;
   private final List<Close> openCloses = new ArrayList<>();
+  private long firstRequestMs = Long.MAX_VALUE;
 
   BatchCloser(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
 
-  boolean isFinished() {
+  long getFirstRequestMs() {
+return firstRequestMs;
+}
+
+boolean isFinished() {
     return openCloses.isEmpty();
   }
 
   /** Closes the open batch of every acquirer. */
   void startClose() {
     cluster.addTrace("Closing batches");
+firstRequestMs = Math.min(firstRequestMs, cluster.getWorld().getWallClockMillis());
 
     for (AcquirerProfile profile : cluster.getAcquirerLinks().getProfiles()) {
       Close close = new Close(profile.name());

@@ -12,7 +12,7 @@ final class ClusterWaiter {
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long OPERATOR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(15);
   private static final long REDUNDANCY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(90);
-  private static final long RESOLUTION_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
+  static final long RESOLUTION_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   /** 128 inquiries at 20 a second. A refund from before the gap waits for the search. */
   private static final long GAP_SEARCH_NANOS_PER_SHARD = TimeUnit.MILLISECONDS.toNanos(6_400);

@@ -28,6 +28,7 @@ final class Merchants {
   private static final long MEAN_ARRIVAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int MERCHANT_COUNT = 3;
+  private static final int PAYMENTS_PER_LIST = 8;
   private static final int BACKLOG_MERCHANT = MERCHANT_COUNT + 1;
   private static final long MAX_BACKLOG_DELAY_NANOS = TimeUnit.SECONDS.toNanos(17);
 
@@ -108,6 +109,9 @@ final class Merchants {
             .setMerchant(1 + random.nextInt(MERCHANT_COUNT))
             .setAmount(random.nextLong(100, 10_000))
             .setCurrency(random.nextBoolean() ? "usd" : "jpy"));
+    if (random.nextInt(PAYMENTS_PER_LIST) == 0) {
+      new ListPoller(cluster).pollList(1 + random.nextInt(MERCHANT_COUNT));
+    }
     world.schedule(
         (long) (MEAN_ARRIVAL_GAP_NANOS * random.nextExponential()), this::submitPayments);
   }
@@ -115,6 +119,11 @@ final class Merchants {
   /** Submits no new key. */
   void stop() {
     isStopped = true;
+  }
+
+  /** Returns whether every sale and authorization has a final answer. */
+  boolean arePaymentsFinished() {
+    return requests.stream().allMatch(request -> request.isAnswered || request.operation.getPaymentReference() != 0);
   }
 
   boolean isFinished() {

@@ -83,6 +83,7 @@ public final class Schedule {
     faults.stop();
     merchants.stop();
     waiter.restoreRedundancy();
+    waiter.requireWithin("every payment gets an outcome", merchants::arePaymentsFinished, ClusterWaiter.RESOLUTION_TIMEOUT_NANOS);
     waiter.requireCondition("every key gets an outcome", merchants::isFinished);
     merchants.replayAllKeys();
     waiter.requireCondition("every key is replayed", merchants::isFinished);
@@ -99,10 +100,12 @@ public final class Schedule {
     waiter.requireCondition("batches close", closer::isFinished);
     closer.startClose();
     waiter.requireCondition("batches close", closer::isFinished);
+    FaultHistory history = new FaultHistory();
+ history.addCloseRequest(closer.getFirstRequestMs());
     // No acquirer refuses anything for good and no cutoff passes, so no exception is an excuse.
     for (ModelAcquirer acquirer : cluster.getAcquirerLinks().getAcquirers()) {
       SettlementChecker checker =
-          new SettlementChecker(acquirer, answers.get(), List.of(), new FaultHistory());
+          new SettlementChecker(acquirer, answers.get(), List.of(), history);
       checker.checkRecords();
       checker.checkOperations();
     }

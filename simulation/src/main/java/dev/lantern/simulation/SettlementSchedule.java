@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  * in which only the permanent faults remain.
  *
  * <p>Only the minute around each cutoff is simulated. The hours in between are skipped, which the
- * product sees as a suspension of every machine.
+ * product sees as a suspension of every machine. Idle ticks and heartbeats are most of the events, so
+ * their periods are doubled except while nodes fail and recover; see journal/simulation-cost.md.
  */
 public final class SettlementSchedule {
   private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
@@ -48,6 +49,9 @@ public final class SettlementSchedule {
   private static final long MAX_REVIEW_MS = 10_000;
   private static final long MAX_PENDING_NANOS = TimeUnit.MINUTES.toNanos(15);
 
+  /** Multiples of this seed have exact ticks on the days with faults. Odd, for the kind "both". */
+  private static final int EXACT_TICK_INTERVAL = 15;
+
   private final SimulatedWorld world;
   private final RandomGenerator random;
   private final Set<SettlementFault> faults;
@@ -57,6 +61,8 @@ public final class SettlementSchedule {
   private final ClusterWaiter waiter;
   private final SimulatedOperator operator;
   private final SettlementFaultInjector injector;
+  
+  private final boolean hasCoarseFaultyDays;
   private long cutoffMs;
   private @Nullable SimulatedArchive archive;
 
@@ -72,6 +78,8 @@ public final class SettlementSchedule {
     waiter = new ClusterWaiter(cluster);
     operator = new SimulatedOperator(cluster, history);
     injector = new SettlementFaultInjector(cluster, merchants, history);
+hasCoarseFaultyDays = seed % EXACT_TICK_INTERVAL != 0;
+
   }
 
   /**
@@ -89,11 +97,12 @@ public final class SettlementSchedule {
       scheduleAtMs(drawFaultTimeMs(), new RollingUpgrade(cluster, history)::finishUpgrade);
     }
     runUntilMs(getNowMs() + START_UP_MS);
+ world.setCoarseTicks(hasCoarseFaultyDays);
     for (int dayCount = random.nextInt(4) == 0 ? 2 : 1; dayCount > 0; dayCount--) {
       runFaultyDay(dayCount == 1);
     }
-    resolveExceptions();
-    if (faults.contains(MANUAL_CLOSE)) {
+    world.setCoarseTicks(true);
+resolveExceptions(); if (faults.contains(MANUAL_CLOSE)) {
       closeManually();
     }
     long firstCalmCutoffMs = cutoffMs;
@@ -164,6 +173,7 @@ public final class SettlementSchedule {
     long drainMs = cutoffMs - DRAIN_MARGIN_MS;
     skipUntilMs(drainMs - timeBeforeDrainMs);
     history.addCutoff(cutoffMs);
+history.addCloseRequest(drainMs);
     if (hasTraffic) {
       merchants.start();
       scheduleAtMs(drainMs + TRAFFIC_IN_DRAIN_MS, merchants::stop);
@@ -190,7 +200,7 @@ public final class SettlementSchedule {
     BatchCloser closer = new BatchCloser(cluster);
     closer.startClose();
     // An operation whose inquiries are refused is voided only after eight minutes.
-    waiter.requireWithin("a close on command ends", closer::isFinished, MAX_PENDING_NANOS);
+    waiter.requireWithin("a close on command ends", closer::isFinished, faults.contains(SettlementFault.PERMANENT_REJECTIONS) ? MAX_PENDING_NANOS : ClusterWaiter.RESOLUTION_TIMEOUT_NANOS);
   }
 
   private void injectClusterFaults() {
@@ -225,8 +235,10 @@ public final class SettlementSchedule {
 
   private void runDisruption(Runnable disruption) {
     long startMs = getNowMs();
-    disruption.run();
-    waiter.restoreRedundancy();
+    world.setCoarseTicks(false);
+disruption.run();
+waiter.restoreRedundancy();
+ world.setCoarseTicks(hasCoarseFaultyDays);
     history.addDisruption(startMs, getNowMs());
   }
 
@@ -237,7 +249,7 @@ public final class SettlementSchedule {
   }
 
   private List<SettlementChecker> createCheckers(List<Operation> answers) {
-    operator.traceBatches();
+    operator.checkBatches(/* mayHaveGap= */ archive != null || waiter.hasAdoptedSurvivors());
     List<SettlementException> exceptions = operator.readExceptions();
     exceptions.forEach(exception ->
         cluster.addTrace("Exception: " + exception.toString().replaceAll("\\s+", " ")));

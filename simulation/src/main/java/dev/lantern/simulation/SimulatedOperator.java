@@ -67,7 +67,8 @@ final class SimulatedOperator {
         : page.getViews(0).getOperation();
   }
 
-  void traceBatches() {
+  /** Traces each batch, and requires that no shard has recorded a gap unless {@code mayHaveGap}. */
+  void checkBatches(boolean mayHaveGap) {
     for (AcquirerProfile profile : cluster.getAcquirerLinks().getProfiles()) {
       for (int shard = 1; shard <= cluster.getTopology().getPaymentShardCount(); shard++) {
         BatchStatus status =
@@ -76,14 +77,17 @@ final class SimulatedOperator {
                 GetBatchStatus.newBuilder().setAcquirer(profile.name()).build(),
                 BatchStatus.getDefaultInstance());
         cluster.addTrace(
-            "Status: acquirer=%s shard=%d batch=%d stage=%s open=%d voids=%d"
+            "Status: acquirer=%s shard=%d batch=%d stage=%s open=%d voids=%d inDoubt=%d gapEnds=%s unsearchedGaps=%d"
                 .formatted(
                     profile.name(),
                     shard,
                     status.getState().getBatchId(),
                     status.getState().getStage(),
                     status.getOpenCount(),
-                    status.getVoidCount()));
+                    status.getVoidCount(), status.getInDoubtCount(), status.getState().getSearchedGapEndsList(), status.getUnsearchedGapsCount()));
+        if (!mayHaveGap && status.getUnsearchedGapsCount() + status.getState().getSearchedGapEndsCount() > 0) {
+          throw new InvariantViolation("only a loss of data leaves a gap", status.toString());
+        }
       }
     }
   }

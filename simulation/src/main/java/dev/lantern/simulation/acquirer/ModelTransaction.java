@@ -60,7 +60,12 @@ public final class ModelTransaction {
     return operation.getReference();
   }
 
-  /** Returns whether {@code reference} is that of the request or of its capture. */
+  /** Returns 0 unless the transaction was captured. */
+public long getCaptureReference() {
+return captureReference;
+}
+
+/** Returns whether {@code reference} is that of the request or of its capture. */
   public boolean hasReference(long reference) {
     return reference != 0 && (reference == getReference() || reference == captureReference);
   }

@@ -19,6 +19,7 @@ public final class FaultHistory {
   private final List<Long> cutoffTimesMs = new ArrayList<>();
   private Interval gap = new Interval(0, 0);
   private long upgradedAtMs;
+  private long firstCloseMs = Long.MAX_VALUE;
 
   /** Records a period in which no node may have been able to work with an acquirer. */
   public void addDisruption(long startMs, long endMs) {
@@ -50,6 +51,15 @@ public final class FaultHistory {
 
   boolean isVoidedByOperator(ModelTransaction transaction) {
     return voidsByOperator.contains(transaction);
+  }
+
+  /** Records that a drain or a close on command may start at {@code timeMs}. */
+  public void addCloseRequest(long timeMs) {
+    firstCloseMs = Math.min(firstCloseMs, timeMs);
+  }
+
+  boolean isAfterFirstClose(long timeMs) {
+    return timeMs >= firstCloseMs;
   }
 
   public void addCutoff(long timeMs) {

@@ -78,14 +78,22 @@ public final class SettlementChecker {
     heldIds.removeAll(releasedIds);
   }
 
-  /** Every approval settled once, or has an open exception. */
+  /**
+   * Every approval settled once, or has an open exception. A search by inquiries takes longer than
+   * the simulated part of a day, so only {@link #checkRecords} requires its results.
+   */
   public void checkApprovals() {
-    settledAmountsById.forEach((id, amount) -> checkApproval(acquirer.getTransaction(id), amount));
+    checkApprovals(/* hasSearchEnded= */ false);
+  }
+
+  private void checkApprovals(boolean hasSearchEnded) {
+    settledAmountsById.forEach((id, amount) -> checkApproval(acquirer.getTransaction(id), amount, hasSearchEnded));
   }
 
   /** Every approval settled once, nothing else did, and no stray authorization remains. */
   public void checkRecords() {
-    checkApprovals();
+checkApprovals(/* hasSearchEnded= */ true);
+    checkSingleCharges();
     var refundChecker = new RefundChecker(acquirer, operations, history, this::hasOpenException);
     for (ModelTransaction transaction : acquirer.getTransactions()) {
       refundChecker.checkCharge(transaction, settledAmountsById.containsKey(transaction.getId()));
@@ -95,8 +103,21 @@ public final class SettlementChecker {
     }
   }
 
+  /** Neither a gap nor a pending follow-up excuses a second charge for one key. */
+  private void checkSingleCharges() {
+    Set<String> chargedKeys = new HashSet<>();
+    for (ModelTransaction charge : acquirer.getTransactions()) {
+      if (charge.isSettled() && charge.getOriginalId() == 0 && sumLiveRefunds(charge) < charge.getAmount() && !hasOpenException(charge)) {
+        requireInvariant(chargedKeys.add(charge.getCardNumber()), "a key is charged once", charge);
+      }
+    }
+  }
+
   private void checkOtherTransaction(ModelTransaction transaction) {
     if (transaction.isSettled()) {
+      requireInvariant(
+          !heldIds.contains(transaction.getId()) || isInGap(transaction),
+          "an uncaptured authorization does not settle", transaction);
       checkSettledStray(transaction);
     } else if (heldIds.contains(transaction.getId())) {
       requireInvariant(
@@ -119,14 +140,19 @@ public final class SettlementChecker {
     operations.forEach(this::checkOperation);
   }
 
-  private void checkApproval(ModelTransaction transaction, long expectedAmount) {
+  private void checkApproval(ModelTransaction transaction, long expectedAmount, boolean hasSearchEnded) {
     requireInvariant(transaction.isLive(), "no approval is voided", transaction);
+    if (transaction.isSettled() && transaction.getAmount() == expectedAmount) {
+      return;
+    }
+    
     requireInvariant(
-        (transaction.isSettled() && transaction.getAmount() == expectedAmount)
-            || hasOpenException(transaction)
-            || (isInGap(transaction) && !hasReport()),
-        "every approval settles",
-        transaction);
+        hasOpenException(transaction) || (isInGap(transaction) && !hasReport() && (!hasSearchEnded || isHiddenFromSearch(transaction))),
+        "every approval settles", transaction);
+    requireInvariant(
+        acquirer.hasFailedCallAbout(transaction) || isInGap(transaction) || acquirer.getOmittedIds().contains(transaction.getId())
+            || acquirer.hasFailedBatchCall(transaction.getReceivedAtMs(), Long.MAX_VALUE),
+        "only a fault leaves an approval to an exception", transaction);
   }
 
   private void checkSettledStray(ModelTransaction stray) {
@@ -134,11 +160,7 @@ public final class SettlementChecker {
     if (isRefund && isCompensation(stray)) {
       return;
     }
-    long refundedAmount =
-        findRefunds(stray)
-            .filter(ModelTransaction::isLive)
-            .mapToLong(ModelTransaction::getAmount)
-            .sum();
+    long refundedAmount = sumLiveRefunds(stray);
     requireInvariant(refundedAmount <= stray.getAmount(), "a stray is refunded once", stray);
     if (isUnknowable(stray)) {
       return;
@@ -182,6 +204,19 @@ public final class SettlementChecker {
         && !history.isBeforeUpgrade(operation.getCreatedAtMs())) {
       throw createViolation("an accepted refund is paid", operation);
     }
+    if (isRepeatedRefund(operation) && !isPaidOrHeld(operation)) {
+      throw createViolation("a refund that a restore repeats is paid", operation);
+    }
+  }
+
+  /** A refund from before a gap waits while an open exception names a refund that may be it. */
+  private boolean isPaidOrHeld(Operation refund) {
+    return findRefunds(acquirer.getTransaction(refund.getOriginalTransactionId()))
+            .anyMatch(paid -> paid.isSettled() && paid.getAmount() == refund.getAmount())
+        || isHiddenFromSearch(acquirer.getTransaction(refund.getDecision().getTransactionId()))
+        || hasOpenExceptionAboutPayment(refund)
+        || acquirer.getTransactions().stream()
+            .anyMatch(other -> other.getOriginalId() != 0 && isInGap(other) && hasOpenException(other));
   }
 
   private InvariantViolation createViolation(String invariant, Operation operation) {
@@ -244,7 +279,7 @@ public final class SettlementChecker {
    * that the network made and whose response was lost. Neither can settle.
    */
   private boolean isUndetectable(ModelTransaction stray) {
-    return !hasReport() && (stray.isDelayed() || acquirer.hasReceivedCopyOf(stray));
+    return !hasReport() && ((stray.isDelayed() && history.isAfterFirstClose(stray.getReceivedAtMs())) || acquirer.hasReceivedCopyOf(stray));
   }
 
   /**
@@ -253,6 +288,11 @@ public final class SettlementChecker {
   private boolean isUnknowable(ModelTransaction stray) {
     return isInGap(stray) && !history.isVoidedByOperator(stray);
   }
+
+  
+  private boolean isHiddenFromSearch(ModelTransaction transaction) {
+    return !hasReport() && new GapSearchLimits(acquirer).isHidden(transaction);
+}
 
   /** The refund of a stray follows a close, and settles with the next. */
   private boolean isRecentCompensation(ModelTransaction refund) {
@@ -277,6 +317,10 @@ public final class SettlementChecker {
 
   private Stream<ModelTransaction> findRefunds(ModelTransaction charge) {
     return acquirer.getTransactions().stream().filter(t -> t.getOriginalId() == charge.getId());
+  }
+
+  private long sumLiveRefunds(ModelTransaction charge) {
+    return findRefunds(charge).filter(ModelTransaction::isLive).mapToLong(ModelTransaction::getAmount).sum();
   }
 
   private boolean hasOpenExceptionAboutPayment(Operation operation) {
