@@ -1,5 +1,6 @@
 package dev.lantern.simulation.check;
 
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.proto.Operation;
@@ -195,7 +196,7 @@ checkApprovals(/* hasSearchEnded= */ true);
     long originalId = operation.getOriginalTransactionId();
 
     if (operation.getOutcome() == Outcome.PENDING
-        && (originalId == 0 || !hasOpenExceptionAboutPayment(operation))) {
+        && !(originalId == 0 ? isWithheld(operation) : hasOpenExceptionAboutPayment(operation))) {
       throw createViolation("every key gets an outcome", operation);
     }
     if (operation.getKind() == OperationKind.REFUND
@@ -321,6 +322,13 @@ checkApprovals(/* hasSearchEnded= */ true);
 
   private long sumLiveRefunds(ModelTransaction charge) {
     return findRefunds(charge).filter(ModelTransaction::isLive).mapToLong(ModelTransaction::getAmount).sum();
+  }
+
+  /** A payment that was open at a gap, and whose inquiries failed, waits for an operator. */
+  private boolean isWithheld(Operation payment) {
+    return exceptions.stream().anyMatch(exception -> !exception.getIsClosed()
+        && exception.getKey().getKind() == ExceptionKind.VOID_WITHHELD
+        && exception.getKey().getSubject() == payment.getReference());
   }
 
   private boolean hasOpenExceptionAboutPayment(Operation operation) {
