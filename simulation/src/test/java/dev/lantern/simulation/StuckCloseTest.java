@@ -196,6 +196,28 @@ class StuckCloseTest {
   }
 
   @Test
+  void keepsACaptureInDoubtPendingWhileItsRepetitionsAreRejected() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    Operation authorization = fixture.createAuthorizations(3).getFirst();
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    submitFollowUps(fixture, OperationKind.CAPTURE, List.of(authorization));
+    fixture.runFor(Duration.ofSeconds(10));
+fixture.acquirer.addCallFault( new CallFault(CallFault.Effect.REJECTION, Set.of(AcquirerCall.KindCase.CAPTURE, AcquirerCall.KindCase.INQUIRE), 1, false));
+fixture.acquirer.setMode(Mode.NORMAL);
+    fixture.closeBatch();
+    fixture.runFor(Duration.ofMinutes(10));
+
+    assertThat(fixture.getSentCalls(AcquirerCall.KindCase.CAPTURE)).hasSizeGreaterThan(16);
+    SettlementException capture = findOpenExceptions(fixture).getFirst();
+    assertThat(capture.getKey().getKind()).isEqualTo(ExceptionKind.CAPTURE_UNRESOLVED);
+    assertThat(resolveException(fixture, capture, Action.MARK_APPROVED)).isEmpty();
+
+    fixture.closeBatch();
+    assertThat(fixture.acquirer.getTransaction(authorization.getDecision().getTransactionId()).isSettled()).isTrue();
+    fixture.checkSettlement();
+  }
+
+  @Test
   void refundsStrayChargesAfterATenSecondOutage() {
     SettlementFixture fixture = createFixtureWithUnvoidableSales(30);
     fixture.setCallListener(call -> {

@@ -125,6 +125,11 @@ public final class ShardSettlement implements SettlementState {
   }
 
   @Override
+  public void recordUnresolvedCapture(Operation attempt) {
+    stuckItems.recordUnresolvedCapture(attempt);
+  }
+
+  @Override
   public void recordDecision(Operation operation) {
     OperationKind kind = operation.getKind();
     if (kind == OperationKind.AUTHORIZATION) {
@@ -392,7 +397,7 @@ public final class ShardSettlement implements SettlementState {
     if (!withheldVoids.withholdVoid(intent)
         && shard.voidOperation(intent.getReference())
         && intent.getKind() == OperationKind.CAPTURE) {
-      stuckItems.recordMovedCapture(intent);
+      stuckItems.recordUnresolvedCapture(intent);
     }
   }
 

@@ -60,8 +60,8 @@ record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) 
         .build();
   }
 
-  /** Observes an open capture that leaves its batch without a result. Once is no exception. */
-  void recordMovedCapture(Operation attempt) {
+  /** Observes an attempt that leaves its capture in doubt. The first one raises no exception. */
+  void recordUnresolvedCapture(Operation attempt) {
     if (Attempts.hasParent(attempt)) {
       raiseException(createKey(attempt), attempt.getBatchId(), Transactions.toTransaction(attempt));
     }

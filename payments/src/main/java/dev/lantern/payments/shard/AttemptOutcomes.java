@@ -40,14 +40,19 @@ final class AttemptOutcomes {
             || decision.getDeclineReason() == DeclineReason.DECLINE_REASON_STALE_REQUEST;
     Operation parent = getParent(intent);
     Deferral.Builder deferral = parent.getDeferral().toBuilder().clearOpenReference();
-    if (isFailure) {
+    if (intent.getKind() == OperationKind.CAPTURE
+    && (outcome == Outcome.VOIDED || (isFailure && decision.getSource() == DecisionSource.RESOLUTION))) {
+      deferral.setIsInDoubt(true);
+    }
+    if (isFailure && countRejections(deferral) < MAX_REJECTION_COUNT) {
       deferral
           .addFailedReferences(intent.getReference())
           .setVoidedCount(deferral.getVoidedCount() + (isVoidedRefund ? 1 : 0));
     }
+    // A rejection says nothing about an earlier attempt, which may have charged the customer.
     boolean isFinal =
         isFailure
-            ? deferral.getFailedReferencesCount() - deferral.getVoidedCount() >= MAX_REJECTION_COUNT
+            ? countRejections(deferral) >= MAX_REJECTION_COUNT && !deferral.getIsInDoubt()
             : outcome == Outcome.APPROVED || outcome == Outcome.DECLINED;
     if (hasParent) {
       Operation attempt = state.decideOperation(intent, outcome, decision);
@@ -59,6 +64,9 @@ final class AttemptOutcomes {
             deferral);
       } else {
         deferOperation(parent, deferral);
+        if (isFailure && deferral.getIsInDoubt()) {
+          state.getSettlement().recordUnresolvedCapture(attempt);
+        }
       }
       return attempt;
     }
@@ -143,6 +151,10 @@ final class AttemptOutcomes {
     Operation deferred = parent.toBuilder().clearAttemptId().setDeferral(deferral).build();
     state.getOperations().addIntent(deferred);
     return deferred;
+  }
+
+  private static int countRejections(Deferral.Builder deferral) {
+    return deferral.getFailedReferencesCount() - deferral.getVoidedCount();
   }
 
   private Operation getParent(Operation attempt) {

@@ -87,7 +87,10 @@ final class TestSettlement implements SettlementState, SettlementLeader {
   }
 
   @Override
-  public void recordDecision(Operation operation) {
+public void recordUnresolvedCapture(Operation attempt) {}
+
+@Override
+public void recordDecision(Operation operation) {
     decisions.add(operation);
   }
 
