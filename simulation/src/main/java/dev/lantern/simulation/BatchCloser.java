@@ -26,17 +26,17 @@ final class BatchCloser {
   }
 
   long getFirstRequestMs() {
-return firstRequestMs;
-}
+    return firstRequestMs;
+  }
 
-boolean isFinished() {
+  boolean isFinished() {
     return openCloses.isEmpty();
   }
 
   /** Closes the open batch of every acquirer. */
   void startClose() {
     cluster.addTrace("Closing batches");
-firstRequestMs = Math.min(firstRequestMs, cluster.getWorld().getWallClockMillis());
+    firstRequestMs = Math.min(firstRequestMs, cluster.getWorld().getWallClockMillis());
 
     for (AcquirerProfile profile : cluster.getAcquirerLinks().getProfiles()) {
       Close close = new Close(profile.name());

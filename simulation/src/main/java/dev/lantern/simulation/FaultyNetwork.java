@@ -1,6 +1,5 @@
 package dev.lantern.simulation;
 
-import java.util.Objects;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Location;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
@@ -26,7 +26,7 @@ final class FaultyNetwork implements SimulatedWorld.LinkModel {
   private record Endpoint(Topology.Node node, int index, long[] lastArrivalNanos) {}
 
   private final SimulatedWorld world;
-  
+
   private final List<BiPredicate<Topology.Node, Topology.Node>> cuts = new ArrayList<>();
   private final Map<String, Endpoint> endpointsByName = new HashMap<>();
   private double anomalyProbability;
@@ -35,7 +35,8 @@ final class FaultyNetwork implements SimulatedWorld.LinkModel {
     this.world = world;
     List<Topology.Node> nodes = topology.getNodes();
     for (Topology.Node node : nodes) {
-      endpointsByName.put(node.name(), new Endpoint(node, endpointsByName.size(), new long[nodes.size()]));
+      endpointsByName.put(
+          node.name(), new Endpoint(node, endpointsByName.size(), new long[nodes.size()]));
     }
   }
 
@@ -53,7 +54,7 @@ final class FaultyNetwork implements SimulatedWorld.LinkModel {
   @Override
   public long[] getDelaysNanos(Address source, Address destination, Message message) {
     Endpoint from = Objects.requireNonNull(endpointsByName.get(source.node()));
-Endpoint to = Objects.requireNonNull(endpointsByName.get(destination.node()));
+    Endpoint to = Objects.requireNonNull(endpointsByName.get(destination.node()));
     for (BiPredicate<Topology.Node, Topology.Node> cut : cuts) {
       if (from.index() != to.index() && cut.test(from.node(), to.node())) {
         return DROPPED;
@@ -81,8 +82,10 @@ Endpoint to = Objects.requireNonNull(endpointsByName.get(destination.node()));
     } else if (source == Location.THIRD || destination == Location.THIRD) {
       latencyNanos = THIRD_LOCATION_NANOS;
     }
-    long arrivalNanos = Math.max(from.lastArrivalNanos()[to.index()],
-        world.getNowNanos() + latencyNanos + world.getRandom().nextLong(latencyNanos / 4));
+    long arrivalNanos =
+        Math.max(
+            from.lastArrivalNanos()[to.index()],
+            world.getNowNanos() + latencyNanos + world.getRandom().nextLong(latencyNanos / 4));
     from.lastArrivalNanos()[to.index()] = arrivalNanos;
     return arrivalNanos - world.getNowNanos();
   }

@@ -27,13 +27,19 @@ record ListPoller(SimulatedCluster cluster) {
     cluster
         .pickGateway()
         .useShardClient(client ->
-            client.call(shard, query, ListEntries.getDefaultInstance(), TIMEOUT_NANOS,
-                entries -> checkEntries(query, entries), () -> {}));
+            client.call(
+                shard,
+                query,
+                ListEntries.getDefaultInstance(),
+                TIMEOUT_NANOS,
+                entries -> checkEntries(query, entries),
+                () -> {}));
   }
 
   private static void checkEntries(ListOperations query, ListEntries entries) {
     if (entries.getJournalTimeMs() < query.getMinJournalTimeMs()) {
-      throw new InvariantViolation("a list is final up to its requested time", query + " " + entries);
+      throw new InvariantViolation(
+          "a list is final up to its requested time", query + " " + entries);
     }
   }
 }

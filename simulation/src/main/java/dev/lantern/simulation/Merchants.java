@@ -123,7 +123,8 @@ final class Merchants {
 
   /** Returns whether every sale and authorization has a final answer. */
   boolean arePaymentsFinished() {
-    return requests.stream().allMatch(request -> request.isAnswered || request.operation.getPaymentReference() != 0);
+    return requests.stream()
+        .allMatch(request -> request.isAnswered || request.operation.getPaymentReference() != 0);
   }
 
   boolean isFinished() {

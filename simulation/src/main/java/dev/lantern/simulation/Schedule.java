@@ -83,7 +83,10 @@ public final class Schedule {
     faults.stop();
     merchants.stop();
     waiter.restoreRedundancy();
-    waiter.requireWithin("every payment gets an outcome", merchants::arePaymentsFinished, ClusterWaiter.RESOLUTION_TIMEOUT_NANOS);
+    waiter.requireWithin(
+        "every payment gets an outcome",
+        merchants::arePaymentsFinished,
+        ClusterWaiter.RESOLUTION_TIMEOUT_NANOS);
     waiter.requireCondition("every key gets an outcome", merchants::isFinished);
     merchants.replayAllKeys();
     waiter.requireCondition("every key is replayed", merchants::isFinished);
@@ -101,7 +104,7 @@ public final class Schedule {
     closer.startClose();
     waiter.requireCondition("batches close", closer::isFinished);
     FaultHistory history = new FaultHistory();
- history.addCloseRequest(closer.getFirstRequestMs());
+    history.addCloseRequest(closer.getFirstRequestMs());
     // No acquirer refuses anything for good and no cutoff passes, so no exception is an excuse.
     for (ModelAcquirer acquirer : cluster.getAcquirerLinks().getAcquirers()) {
       SettlementChecker checker =

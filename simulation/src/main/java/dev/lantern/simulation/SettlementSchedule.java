@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * in which only the permanent faults remain.
  *
  * <p>Only the minute around each cutoff is simulated. The hours in between are skipped, which the
- * product sees as a suspension of every machine. Idle ticks and heartbeats are most of the events, so
- * their periods are doubled except while nodes fail and recover; see journal/simulation-cost.md.
+ * product sees as a suspension of every machine. Idle ticks and heartbeats are most of the events,
+ * so their periods are doubled except while nodes fail and recover; see journal/simulation-cost.md.
  */
 public final class SettlementSchedule {
   private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
@@ -61,7 +61,7 @@ public final class SettlementSchedule {
   private final ClusterWaiter waiter;
   private final SimulatedOperator operator;
   private final SettlementFaultInjector injector;
-  
+
   private final boolean hasCoarseFaultyDays;
   private long cutoffMs;
   private @Nullable SimulatedArchive archive;
@@ -78,8 +78,7 @@ public final class SettlementSchedule {
     waiter = new ClusterWaiter(cluster);
     operator = new SimulatedOperator(cluster, history);
     injector = new SettlementFaultInjector(cluster, merchants, history);
-hasCoarseFaultyDays = seed % EXACT_TICK_INTERVAL != 0;
-
+    hasCoarseFaultyDays = seed % EXACT_TICK_INTERVAL != 0;
   }
 
   /**
@@ -97,12 +96,13 @@ hasCoarseFaultyDays = seed % EXACT_TICK_INTERVAL != 0;
       scheduleAtMs(drawFaultTimeMs(), new RollingUpgrade(cluster, history)::finishUpgrade);
     }
     runUntilMs(getNowMs() + START_UP_MS);
- world.setCoarseTicks(hasCoarseFaultyDays);
+    world.setCoarseTicks(hasCoarseFaultyDays);
     for (int dayCount = random.nextInt(4) == 0 ? 2 : 1; dayCount > 0; dayCount--) {
       runFaultyDay(dayCount == 1);
     }
     world.setCoarseTicks(true);
-resolveExceptions(); if (faults.contains(MANUAL_CLOSE)) {
+    resolveExceptions();
+    if (faults.contains(MANUAL_CLOSE)) {
       closeManually();
     }
     long firstCalmCutoffMs = cutoffMs;
@@ -173,7 +173,7 @@ resolveExceptions(); if (faults.contains(MANUAL_CLOSE)) {
     long drainMs = cutoffMs - DRAIN_MARGIN_MS;
     skipUntilMs(drainMs - timeBeforeDrainMs);
     history.addCutoff(cutoffMs);
-history.addCloseRequest(drainMs);
+    history.addCloseRequest(drainMs);
     if (hasTraffic) {
       merchants.start();
       scheduleAtMs(drainMs + TRAFFIC_IN_DRAIN_MS, merchants::stop);
@@ -200,7 +200,12 @@ history.addCloseRequest(drainMs);
     BatchCloser closer = new BatchCloser(cluster);
     closer.startClose();
     // An operation whose inquiries are refused is voided only after eight minutes.
-    waiter.requireWithin("a close on command ends", closer::isFinished, faults.contains(SettlementFault.PERMANENT_REJECTIONS) ? MAX_PENDING_NANOS : ClusterWaiter.RESOLUTION_TIMEOUT_NANOS);
+    waiter.requireWithin(
+        "a close on command ends",
+        closer::isFinished,
+        faults.contains(SettlementFault.PERMANENT_REJECTIONS)
+            ? MAX_PENDING_NANOS
+            : ClusterWaiter.RESOLUTION_TIMEOUT_NANOS);
   }
 
   private void injectClusterFaults() {
@@ -236,9 +241,9 @@ history.addCloseRequest(drainMs);
   private void runDisruption(Runnable disruption) {
     long startMs = getNowMs();
     world.setCoarseTicks(false);
-disruption.run();
-waiter.restoreRedundancy();
- world.setCoarseTicks(hasCoarseFaultyDays);
+    disruption.run();
+    waiter.restoreRedundancy();
+    world.setCoarseTicks(hasCoarseFaultyDays);
     history.addDisruption(startMs, getNowMs());
   }
 

@@ -1,6 +1,5 @@
 package dev.lantern.simulation;
 
-import java.util.concurrent.atomic.AtomicReference;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Location;
@@ -44,6 +43,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -274,8 +274,11 @@ final class SimulatedCluster {
     Map<Integer, AcquirerUsage> usageByShard = getUsage(node.name());
     usageByShard.clear();
     AtomicReference<NodeSettings> latest = new AtomicReference<>(settings);
-    return () -> latest.updateAndGet(previous -> previous.getUsageByShardMap().equals(usageByShard)
-        ? previous : settings.toBuilder().putAllUsageByShard(usageByShard).build());
+    return () ->
+        latest.updateAndGet(previous ->
+            previous.getUsageByShardMap().equals(usageByShard)
+                ? previous
+                : settings.toBuilder().putAllUsageByShard(usageByShard).build());
   }
 
   private Map<Integer, AcquirerUsage> getUsage(String store) {

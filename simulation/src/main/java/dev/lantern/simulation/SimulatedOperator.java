@@ -84,8 +84,12 @@ final class SimulatedOperator {
                     status.getState().getBatchId(),
                     status.getState().getStage(),
                     status.getOpenCount(),
-                    status.getVoidCount(), status.getInDoubtCount(), status.getState().getSearchedGapEndsList(), status.getUnsearchedGapsCount()));
-        if (!mayHaveGap && status.getUnsearchedGapsCount() + status.getState().getSearchedGapEndsCount() > 0) {
+                    status.getVoidCount(),
+                    status.getInDoubtCount(),
+                    status.getState().getSearchedGapEndsList(),
+                    status.getUnsearchedGapsCount()));
+        if (!mayHaveGap
+            && status.getUnsearchedGapsCount() + status.getState().getSearchedGapEndsCount() > 0) {
           throw new InvariantViolation("only a loss of data leaves a gap", status.toString());
         }
       }

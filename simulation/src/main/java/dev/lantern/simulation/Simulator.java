@@ -1,6 +1,5 @@
 package dev.lantern.simulation;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.lantern.simulation.check.InvariantViolation;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -20,7 +20,6 @@ public final class Simulator {
   private static final int MAX_PRINTED_SEEDS = 12;
 
   private final ScheduleRunner runner;
- 
 
   private final Map<Long, RuntimeException> failuresBySeed = new ConcurrentSkipListMap<>();
   private final LongAdder passedCount = new LongAdder();
@@ -63,11 +62,15 @@ public final class Simulator {
   void runSchedules(long firstSeed, long count) {
     // Schedules differ in cost, so fixed shares of the range would leave cores idle at the end.
     AtomicLong nextSeed = new AtomicLong(firstSeed);
-    LongStream.range(0, Runtime.getRuntime().availableProcessors()).parallel().forEach(_ -> {
-      for (long seed = nextSeed.getAndIncrement(); seed < firstSeed + count; seed = nextSeed.getAndIncrement()) {
-        recordSchedule(seed);
-      }
-    });
+    LongStream.range(0, Runtime.getRuntime().availableProcessors())
+        .parallel()
+        .forEach(_ -> {
+          for (long seed = nextSeed.getAndIncrement();
+              seed < firstSeed + count;
+              seed = nextSeed.getAndIncrement()) {
+            recordSchedule(seed);
+          }
+        });
   }
 
   Map<Long, RuntimeException> getFailuresBySeed() {

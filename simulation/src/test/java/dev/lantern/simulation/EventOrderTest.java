@@ -35,12 +35,14 @@ class EventOrderTest {
     long delayNanos = drawDelayNanos();
     int sequence = scheduledEvents.size();
     scheduledEvents.add(new Event(world.getNowNanos() + delayNanos, sequence));
-    world.schedule(delayNanos, () -> {
-      executedEvents.add(new Event(world.getNowNanos(), sequence));
-      if (scheduledEvents.size() < EVENT_COUNT) {
-        scheduleEvent();
-      }
-    });
+    world.schedule(
+        delayNanos,
+        () -> {
+          executedEvents.add(new Event(world.getNowNanos(), sequence));
+          if (scheduledEvents.size() < EVENT_COUNT) {
+            scheduleEvent();
+          }
+        });
   }
 
   /** Returns 0 to 13 s, with few distinct values so that events often have equal times. */

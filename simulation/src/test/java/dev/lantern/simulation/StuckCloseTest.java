@@ -202,8 +202,13 @@ class StuckCloseTest {
     fixture.acquirer.setMode(Mode.DROP_RESPONSES);
     submitFollowUps(fixture, OperationKind.CAPTURE, List.of(authorization));
     fixture.runFor(Duration.ofSeconds(10));
-fixture.acquirer.addCallFault( new CallFault(CallFault.Effect.REJECTION, Set.of(AcquirerCall.KindCase.CAPTURE, AcquirerCall.KindCase.INQUIRE), 1, false));
-fixture.acquirer.setMode(Mode.NORMAL);
+    fixture.acquirer.addCallFault(
+        new CallFault(
+            CallFault.Effect.REJECTION,
+            Set.of(AcquirerCall.KindCase.CAPTURE, AcquirerCall.KindCase.INQUIRE),
+            1,
+            false));
+    fixture.acquirer.setMode(Mode.NORMAL);
     fixture.closeBatch();
     fixture.runFor(Duration.ofMinutes(10));
 
@@ -213,7 +218,12 @@ fixture.acquirer.setMode(Mode.NORMAL);
     assertThat(resolveException(fixture, capture, Action.MARK_APPROVED)).isEmpty();
 
     fixture.closeBatch();
-    assertThat(fixture.acquirer.getTransaction(authorization.getDecision().getTransactionId()).isSettled()).isTrue();
+    assertThat(
+            fixture
+                .acquirer
+                .getTransaction(authorization.getDecision().getTransactionId())
+                .isSettled())
+        .isTrue();
     fixture.checkSettlement();
   }
 

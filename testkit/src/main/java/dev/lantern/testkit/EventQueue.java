@@ -42,7 +42,8 @@ final class EventQueue {
   /** {@code timeNanos} must not be before the time of an event that was removed. */
   void addEvent(long timeNanos, Runnable task) {
     Event event = new Event(timeNanos, nextSequence++, task);
-    if ((timeNanos >> BUCKET_NANOS_LOG2) - (removedTimeNanos >> BUCKET_NANOS_LOG2) >= BUCKET_COUNT) {
+    if ((timeNanos >> BUCKET_NANOS_LOG2) - (removedTimeNanos >> BUCKET_NANOS_LOG2)
+        >= BUCKET_COUNT) {
       distantEvents.add(event);
       return;
     }

@@ -1,8 +1,5 @@
 package dev.lantern.testkit;
 
-import java.util.IdentityHashMap;
-import java.util.ArrayList;
-import java.util.List;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Cancellable;
@@ -10,7 +7,9 @@ import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.WallClock;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiConsumer;
@@ -18,13 +17,13 @@ import java.util.random.RandomGenerator;
 
 /** One incarnation of a node: the scheduler of all its loops, and a network for each of them. */
 public final class SimulatedProcess implements Scheduler {
-  
 
   private final SimulatedWorld world;
   private final String node;
   private final long monotonicOriginNanos;
   private final WallClock wallClock;
-  private final List<Map<Class<?>, BiConsumer<Address, Message>>> handlersByLoop = new ArrayList<>();
+  private final List<Map<Class<?>, BiConsumer<Address, Message>>> handlersByLoop =
+      new ArrayList<>();
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private long wallClockErrorMillis;
   private boolean isAlive = true;
@@ -197,7 +196,8 @@ public final class SimulatedProcess implements Scheduler {
     @SuppressWarnings("unchecked")
     public <M extends Message> void register(M prototype, BiConsumer<Address, M> handler) {
       Class<?> type = prototype.getClass();
-      if (getHandlers(localAddress.loopIndex()).put(type, (BiConsumer<Address, Message>) handler) != null) {
+      if (getHandlers(localAddress.loopIndex()).put(type, (BiConsumer<Address, Message>) handler)
+          != null) {
         throw new IllegalStateException(localAddress + " already has a handler for " + type);
       }
     }

@@ -3,10 +3,8 @@ package dev.lantern.testkit;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Address;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -27,7 +25,7 @@ public final class SimulatedWorld {
   private static final long MAX_DELAY_AFTER_SKIP_NANOS = 10_000_000_000L;
   private static final long MAX_TICK_PERIOD_NANOS = 100_000_000;
 
-    private final Map<String, SimulatedProcess> processesByNode = new HashMap<>();
+  private final Map<String, SimulatedProcess> processesByNode = new HashMap<>();
   private final SplittableRandom random;
   private LinkModel linkModel = (source, destination, message) -> new long[] {100_000};
   private UnaryOperator<Message> messageRewriter = UnaryOperator.identity();
@@ -106,7 +104,9 @@ public final class SimulatedWorld {
     events = new EventQueue();
     long startNanos = nowNanos;
     nowNanos += durationNanos;
-    for (EventQueue.Event event = pendingEvents.pollEvent(Long.MAX_VALUE); event != null; event = pendingEvents.pollEvent(Long.MAX_VALUE)) {
+    for (EventQueue.Event event = pendingEvents.pollEvent(Long.MAX_VALUE);
+        event != null;
+        event = pendingEvents.pollEvent(Long.MAX_VALUE)) {
       schedule(Math.min(event.timeNanos - startNanos, MAX_DELAY_AFTER_SKIP_NANOS), event.task);
     }
   }

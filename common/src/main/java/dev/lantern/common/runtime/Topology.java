@@ -1,6 +1,5 @@
 package dev.lantern.common.runtime;
 
-import java.util.stream.Stream;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The nodes and shard count of a cluster. Readable from any thread. */
 public final class Topology {
@@ -19,17 +19,23 @@ public final class Topology {
   public record Node(String name, Role role, Location location, int workerCount) {}
 
   /** The listed nodes, indexed for the periodic tasks that read them. */
-  private record Listing(List<Node> nodes, Map<Role, List<Node>> nodesByRole, Map<Location, Map<Role, List<Node>>> nodesByLocation) {
+  private record Listing(
+      List<Node> nodes,
+      Map<Role, List<Node>> nodesByRole,
+      Map<Location, Map<Role, List<Node>>> nodesByLocation) {
     static Listing create(List<Node> nodes) {
       Map<Location, Map<Role, List<Node>>> nodesByLocation = new EnumMap<>(Location.class);
       for (Location location : Location.values()) {
-        nodesByLocation.put(location, groupByRole(nodes.stream().filter(node -> node.location() == location)));
+        nodesByLocation.put(
+            location, groupByRole(nodes.stream().filter(node -> node.location() == location)));
       }
       return new Listing(nodes, groupByRole(nodes.stream()), nodesByLocation);
     }
 
     private static Map<Role, List<Node>> groupByRole(Stream<Node> nodes) {
-      return nodes.collect(Collectors.groupingBy(Node::role, () -> new EnumMap<>(Role.class), Collectors.toUnmodifiableList()));
+      return nodes.collect(
+          Collectors.groupingBy(
+              Node::role, () -> new EnumMap<>(Role.class), Collectors.toUnmodifiableList()));
     }
   }
 
@@ -69,8 +75,11 @@ public final class Topology {
   /** Leaves out of every list the nodes that the configuration lacks, unless they are in use. */
   public synchronized void unlistRemovedNodes(Predicate<String> isInUse) {
     if (!removedNames.isEmpty()) {
-      listing = Listing.create(nodesByName.values().stream()
-              .filter(node -> !removedNames.contains(node.name()) || isInUse.test(node.name())).toList());
+      listing =
+          Listing.create(
+              nodesByName.values().stream()
+                  .filter(node -> !removedNames.contains(node.name()) || isInUse.test(node.name()))
+                  .toList());
     }
   }
 

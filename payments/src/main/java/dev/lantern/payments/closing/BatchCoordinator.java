@@ -180,7 +180,9 @@ final class BatchCoordinator {
           if (state.getStage() != BatchStage.OPEN
               || state.getBatchId() != previous.getState().getBatchId()
               || status.getIsFormatCurrent() != previous.getIsFormatCurrent()
-              || status.getIsHeld() != previous.getIsHeld()) {
+              || status.getIsHeld() != previous.getIsHeld()
+              // A whole recovery hold can pass between two answers.
+              || status.getUnsearchedGapsCount() > previous.getUnsearchedGapsCount()) {
             inspectOldestBatch();
           } else if (status.getIsHeld()) {
             // Each shard records its gap when it learns of the hold.

@@ -41,7 +41,8 @@ final class AttemptOutcomes {
     Operation parent = getParent(intent);
     Deferral.Builder deferral = parent.getDeferral().toBuilder().clearOpenReference();
     if (intent.getKind() == OperationKind.CAPTURE
-    && (outcome == Outcome.VOIDED || (isFailure && decision.getSource() == DecisionSource.RESOLUTION))) {
+        && (outcome == Outcome.VOIDED
+            || (isFailure && decision.getSource() == DecisionSource.RESOLUTION))) {
       deferral.setIsInDoubt(true);
     }
     if (isFailure && countRejections(deferral) < MAX_REJECTION_COUNT) {

@@ -87,10 +87,10 @@ final class TestSettlement implements SettlementState, SettlementLeader {
   }
 
   @Override
-public void recordUnresolvedCapture(Operation attempt) {}
+  public void recordUnresolvedCapture(Operation attempt) {}
 
-@Override
-public void recordDecision(Operation operation) {
+  @Override
+  public void recordDecision(Operation operation) {
     decisions.add(operation);
   }
 

@@ -1,11 +1,10 @@
 package dev.lantern.replication.cluster;
 
-import java.util.TreeSet;
-import java.util.Set;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Finds peers that stopped responding. It counts the owner's timer periods instead of elapsed time,

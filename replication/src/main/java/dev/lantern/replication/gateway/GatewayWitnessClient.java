@@ -1,6 +1,5 @@
 package dev.lantern.replication.gateway;
 
-import java.util.Arrays;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Network;
@@ -16,6 +15,7 @@ import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.NodeReportResponse;
 import dev.lantern.replication.proto.StoreProbe;
 import dev.lantern.replication.proto.StoreProbeResponse;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.lantern.replication.witness;
 
-import java.util.ArrayList;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
@@ -10,11 +9,11 @@ import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.shard.SealQuorum;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /**
  * Predicts from the nodes' reports which stores could win a new term (R4 to R6). A wrong prediction
@@ -57,10 +56,11 @@ final class CandidateSelector {
           Comparator.comparing(
               (String node) -> getReplica(node, shard).getLast(), LOG_ORDER.reversed());
     }
-    hosts.removeIf(node -> topology.getNode(node).location() != site
-        || health.getCondition(node) == NodeCondition.FAILED
-        || getReplica(node, shard).getNeedsSnapshot()
-        || getStanding(node, shard) == Standing.INELIGIBLE);
+    hosts.removeIf(node ->
+        topology.getNode(node).location() != site
+            || health.getCondition(node) == NodeCondition.FAILED
+            || getReplica(node, shard).getNeedsSnapshot()
+            || getStanding(node, shard) == Standing.INELIGIBLE);
     hosts.sort(order);
     return hosts;
   }
@@ -107,7 +107,9 @@ final class CandidateSelector {
   }
 
   private boolean hasSecondLocation(ClusterView view, List<String> hosts, Location site) {
-    return view.getRetiredSite().equals(site.getOtherSite().getLabel()) || hasLiveLogReplica() || hosts.stream().anyMatch(node -> topology.getNode(node).location() != site);
+    return view.getRetiredSite().equals(site.getOtherSite().getLabel())
+        || hasLiveLogReplica()
+        || hosts.stream().anyMatch(node -> topology.getNode(node).location() != site);
   }
 
   private Standing getStanding(String node, ShardConfiguration shard) {

@@ -1,18 +1,16 @@
 package dev.lantern.replication.witness;
 
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Arrays;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.common.runtime.WallClock;
 import dev.lantern.replication.proto.NodeReport;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /**
  * Finds the time on which the system clocks of two locations agree. A location's time is the median

@@ -1,6 +1,5 @@
 package dev.lantern.replication.witness;
 
-import java.util.ArrayList;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
@@ -8,6 +7,7 @@ import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EdgeReport;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.WitnessObservation;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -99,7 +99,8 @@ final class ClusterHealth {
     int count = 0;
     for (String gateway : getLiveGateways(site)) {
       if (!isolatedGateways.contains(gateway)) {
-        count = Math.max(count, getNode(gateway).getReport().getGateway().getReachableAcquirersCount());
+        count =
+            Math.max(count, getNode(gateway).getReport().getGateway().getReachableAcquirersCount());
       }
     }
     return count;
@@ -122,7 +123,8 @@ final class ClusterHealth {
   boolean isMerchantAddressReachable(Location site) {
     int failedProbeCount = 0;
     for (Observation observation : observationsByWitness.values()) {
-      if (isFresh(observation) && observation.message().getUnreachableSitesList().contains(site.getLabel())) {
+      if (isFresh(observation)
+          && observation.message().getUnreachableSitesList().contains(site.getLabel())) {
         failedProbeCount++;
       }
     }
@@ -131,9 +133,9 @@ final class ClusterHealth {
 
   /** Returns whether more than half of the running edges reach no gateway of {@code site} (I6). */
   boolean isCutOffFromEdges(Location site) {
-if (topology.getNodes(Role.EDGE).isEmpty()) {
-return false;
-}
+    if (topology.getNodes(Role.EDGE).isEmpty()) {
+      return false;
+    }
     List<String> gateways =
         topology.getNodes(Role.GATEWAY, site).stream().map(Topology.Node::name).toList();
     List<EdgeReport> reports = listEdgeReports();
@@ -186,7 +188,8 @@ return false;
   Optional<String> findLaterState(ClusterView view) {
     for (Topology.Node node : topology.getNodes()) {
       if (getNode(node.name()).hasSeenLaterState(view)) {
-        return Optional.of(node.name() + " has seen a later state than revision " + view.getRevision());
+        return Optional.of(
+            node.name() + " has seen a later state than revision " + view.getRevision());
       }
     }
     return Optional.empty();

@@ -1,9 +1,9 @@
 package dev.lantern.replication.witness;
 
-import dev.lantern.replication.proto.GatewayReport;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.GatewayReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +52,8 @@ final class GatewayMembership {
   }
 
   private void compareGateways(ClusterView.Builder next, List<String> gateways) {
-    Set<String> leaders = next.getShardsList().stream().map(s -> s.getLeader().getNode()).collect(Collectors.toSet());
+    Set<String> leaders =
+        next.getShardsList().stream().map(s -> s.getLeader().getNode()).collect(Collectors.toSet());
     long bestCount = gateways.stream().mapToLong(g -> countUnreachable(g, leaders)).min().orElse(0);
     boolean canAnyServe =
         gateways.stream()
@@ -78,16 +79,14 @@ final class GatewayMembership {
   }
 
   private GatewayReport getReport(String gateway) {
-return health.getNode(gateway).getReport().getGateway();
-}
+    return health.getNode(gateway).getReport().getGateway();
+  }
 
-private List<String> getReachableAcquirers(String gateway) {
-return getReport(gateway).getReachableAcquirersList();
+  private List<String> getReachableAcquirers(String gateway) {
+    return getReport(gateway).getReachableAcquirersList();
   }
 
   private long countUnreachable(String gateway, Set<String> stores) {
-    return getReport(gateway).getUnreachableStoresList().stream()
-        .filter(stores::contains)
-        .count();
+    return getReport(gateway).getUnreachableStoresList().stream().filter(stores::contains).count();
   }
 }

@@ -19,6 +19,7 @@ final class NodeHealth {
 
   /** An index of {@link #report}, filled on first use. */
   private final Map<Integer, ReplicaReport> replicasByShard = new HashMap<>();
+
   private final RecentResponses recentResponses = new RecentResponses();
   private NodeReport report = NodeReport.getDefaultInstance();
   private long previousIncarnation;
@@ -87,7 +88,8 @@ final class NodeHealth {
 
   boolean hasSeenLaterState(ClusterView view) {
     for (ReplicaReport replica : report.getStore().getReplicasList()) {
-      if (replica.getShard() >= view.getShardsCount() || replica.getTerm() > view.getShards(replica.getShard()).getTerm()) {
+      if (replica.getShard() >= view.getShardsCount()
+          || replica.getTerm() > view.getShards(replica.getShard()).getTerm()) {
         return true;
       }
     }

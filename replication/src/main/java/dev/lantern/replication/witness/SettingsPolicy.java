@@ -1,13 +1,12 @@
 package dev.lantern.replication.witness;
 
-import dev.lantern.replication.proto.ShardConfiguration;
-import org.jspecify.annotations.Nullable;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.proto.ClusterSettings;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.NodeSettings;
+import dev.lantern.replication.proto.ShardConfiguration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +17,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives the cluster's settings from those of the running nodes. A value follows the majority
@@ -32,7 +32,12 @@ final class SettingsPolicy {
   record Voter(Topology.Node node, NodeSettings settings, boolean isStarting, boolean hasServed) {}
 
   /** Everything that the next settings depend on. */
-  private record Inputs(ClusterSettings settings, String activeSite, List<ShardConfiguration> shards, List<Topology.Node> nodes, List<Voter> voters) {}
+  private record Inputs(
+      ClusterSettings settings,
+      String activeSite,
+      List<ShardConfiguration> shards,
+      List<Topology.Node> nodes,
+      List<Voter> voters) {}
 
   private record Ballot(long incarnation, NodeSettings settings) {}
 
@@ -67,13 +72,23 @@ final class SettingsPolicy {
         if (ballot == null || ballot.incarnation() != report.getIncarnation()) {
           return;
         }
-        voters.add(new Voter(node, ballot.settings(),
-            health.getNowMillis() - nodeHealth.getFailureMillis() < START_GRACE_MILLIS,
-            report.getSettingsConflict().isEmpty() && report.getGateway().getMerchantRequestCount() > 0));
+        voters.add(
+            new Voter(
+                node,
+                ballot.settings(),
+                health.getNowMillis() - nodeHealth.getFailureMillis() < START_GRACE_MILLIS,
+                report.getSettingsConflict().isEmpty()
+                    && report.getGateway().getMerchantRequestCount() > 0));
       }
     }
     if (!voters.isEmpty()) {
-      Inputs inputs = new Inputs(next.getSettings(), next.getActiveSite(), List.copyOf(next.getShardsList()), topology.getNodes(), voters);
+      Inputs inputs =
+          new Inputs(
+              next.getSettings(),
+              next.getActiveSite(),
+              List.copyOf(next.getShardsList()),
+              topology.getNodes(),
+              voters);
       // The elections take time quadratic in the nodes, and their inputs rarely change.
       if (!inputs.equals(lastInputs)) {
         ClusterSettings elected = electSettings(inputs);

@@ -61,11 +61,11 @@ public final class ModelTransaction {
   }
 
   /** Returns 0 unless the transaction was captured. */
-public long getCaptureReference() {
-return captureReference;
-}
+  public long getCaptureReference() {
+    return captureReference;
+  }
 
-/** Returns whether {@code reference} is that of the request or of its capture. */
+  /** Returns whether {@code reference} is that of the request or of its capture. */
   public boolean hasReference(long reference) {
     return reference != 0 && (reference == getReference() || reference == captureReference);
   }

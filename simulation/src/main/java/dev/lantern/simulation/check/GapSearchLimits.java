@@ -12,14 +12,17 @@ record GapSearchLimits(ModelAcquirer acquirer) {
   /** Returns whether its inquiry was refused, or too many unknown references precede it. */
   boolean isHidden(ModelTransaction transaction) {
     return acquirer.hasFailedCallAbout(transaction)
-        || followsUnknownRun(Math.max(transaction.getReference(), transaction.getCaptureReference()));
+        || followsUnknownRun(
+            Math.max(transaction.getReference(), transaction.getCaptureReference()));
   }
 
   private boolean followsUnknownRun(long target) {
     long[] knownSequences =
         acquirer.getTransactions().stream()
-            .flatMapToLong(known -> LongStream.of(known.getReference(), known.getCaptureReference()))
-            .filter(known -> known <= target && References.getShard(known) == References.getShard(target))
+            .flatMapToLong(
+                known -> LongStream.of(known.getReference(), known.getCaptureReference()))
+            .filter(known ->
+                known <= target && References.getShard(known) == References.getShard(target))
             .map(References::getSequence)
             .sorted()
             .toArray();

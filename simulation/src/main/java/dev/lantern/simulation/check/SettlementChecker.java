@@ -1,11 +1,11 @@
 package dev.lantern.simulation.check;
 
-import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.ModelAcquirer;
@@ -88,12 +88,13 @@ public final class SettlementChecker {
   }
 
   private void checkApprovals(boolean hasSearchEnded) {
-    settledAmountsById.forEach((id, amount) -> checkApproval(acquirer.getTransaction(id), amount, hasSearchEnded));
+    settledAmountsById.forEach(
+        (id, amount) -> checkApproval(acquirer.getTransaction(id), amount, hasSearchEnded));
   }
 
   /** Every approval settled once, nothing else did, and no stray authorization remains. */
   public void checkRecords() {
-checkApprovals(/* hasSearchEnded= */ true);
+    checkApprovals(/* hasSearchEnded= */ true);
     checkSingleCharges();
     var refundChecker = new RefundChecker(acquirer, operations, history, this::hasOpenException);
     for (ModelTransaction transaction : acquirer.getTransactions()) {
@@ -108,7 +109,10 @@ checkApprovals(/* hasSearchEnded= */ true);
   private void checkSingleCharges() {
     Set<String> chargedKeys = new HashSet<>();
     for (ModelTransaction charge : acquirer.getTransactions()) {
-      if (charge.isSettled() && charge.getOriginalId() == 0 && sumLiveRefunds(charge) < charge.getAmount() && !hasOpenException(charge)) {
+      if (charge.isSettled()
+          && charge.getOriginalId() == 0
+          && sumLiveRefunds(charge) < charge.getAmount()
+          && !hasOpenException(charge)) {
         requireInvariant(chargedKeys.add(charge.getCardNumber()), "a key is charged once", charge);
       }
     }
@@ -118,7 +122,8 @@ checkApprovals(/* hasSearchEnded= */ true);
     if (transaction.isSettled()) {
       requireInvariant(
           !heldIds.contains(transaction.getId()) || isInGap(transaction),
-          "an uncaptured authorization does not settle", transaction);
+          "an uncaptured authorization does not settle",
+          transaction);
       checkSettledStray(transaction);
     } else if (heldIds.contains(transaction.getId())) {
       requireInvariant(
@@ -141,19 +146,27 @@ checkApprovals(/* hasSearchEnded= */ true);
     operations.forEach(this::checkOperation);
   }
 
-  private void checkApproval(ModelTransaction transaction, long expectedAmount, boolean hasSearchEnded) {
+  private void checkApproval(
+      ModelTransaction transaction, long expectedAmount, boolean hasSearchEnded) {
     requireInvariant(transaction.isLive(), "no approval is voided", transaction);
     if (transaction.isSettled() && transaction.getAmount() == expectedAmount) {
       return;
     }
-    
+
     requireInvariant(
-        hasOpenException(transaction) || (isInGap(transaction) && !hasReport() && (!hasSearchEnded || isHiddenFromSearch(transaction))),
-        "every approval settles", transaction);
+        hasOpenException(transaction)
+            || (isInGap(transaction)
+                && !hasReport()
+                && (!hasSearchEnded || isHiddenFromSearch(transaction))),
+        "every approval settles",
+        transaction);
     requireInvariant(
-        acquirer.hasFailedCallAbout(transaction) || isInGap(transaction) || acquirer.getOmittedIds().contains(transaction.getId())
+        acquirer.hasFailedCallAbout(transaction)
+            || isInGap(transaction)
+            || acquirer.getOmittedIds().contains(transaction.getId())
             || acquirer.hasFailedBatchCall(transaction.getReceivedAtMs(), Long.MAX_VALUE),
-        "only a fault leaves an approval to an exception", transaction);
+        "only a fault leaves an approval to an exception",
+        transaction);
   }
 
   private void checkSettledStray(ModelTransaction stray) {
@@ -217,7 +230,8 @@ checkApprovals(/* hasSearchEnded= */ true);
         || isHiddenFromSearch(acquirer.getTransaction(refund.getDecision().getTransactionId()))
         || hasOpenExceptionAboutPayment(refund)
         || acquirer.getTransactions().stream()
-            .anyMatch(other -> other.getOriginalId() != 0 && isInGap(other) && hasOpenException(other));
+            .anyMatch(
+                other -> other.getOriginalId() != 0 && isInGap(other) && hasOpenException(other));
   }
 
   private InvariantViolation createViolation(String invariant, Operation operation) {
@@ -280,30 +294,33 @@ checkApprovals(/* hasSearchEnded= */ true);
    * that the network made and whose response was lost. Neither can settle.
    */
   private boolean isUndetectable(ModelTransaction stray) {
-    return !hasReport() && ((stray.isDelayed() && history.isAfterFirstClose(stray.getReceivedAtMs())) || acquirer.hasReceivedCopyOf(stray));
+    return !hasReport()
+        && ((stray.isDelayed() && history.isAfterFirstClose(stray.getReceivedAtMs()))
+            || acquirer.hasReceivedCopyOf(stray));
   }
 
   /**
    * A restored ledger cannot know that a merchant was told of a failure, until an operator says so.
    */
   private boolean isUnknowable(ModelTransaction stray) {
-    return (isInGap(stray) || repeatsRefundThatFailedInGap(stray)) && !history.isVoidedByOperator(stray);
+    return (isInGap(stray) || repeatsRefundThatFailedInGap(stray))
+        && !history.isVoidedByOperator(stray);
   }
 
   /** Rejected attempts leave no trace, so a refund that is pending in the archive is sent again. */
   private boolean repeatsRefundThatFailedInGap(ModelTransaction refund) {
-    return operations.stream().anyMatch(operation ->
-        operation.getKind() == OperationKind.REFUND
-            && operation.getOutcome() != Outcome.APPROVED
-            && operation.getOriginalTransactionId() == refund.getOriginalId()
-            && operation.getAmount() == refund.getAmount()
-            && overlapsGap(operation));
+    return operations.stream()
+        .anyMatch(operation ->
+            operation.getKind() == OperationKind.REFUND
+                && operation.getOutcome() != Outcome.APPROVED
+                && operation.getOriginalTransactionId() == refund.getOriginalId()
+                && operation.getAmount() == refund.getAmount()
+                && overlapsGap(operation));
   }
 
-  
   private boolean isHiddenFromSearch(ModelTransaction transaction) {
     return !hasReport() && new GapSearchLimits(acquirer).isHidden(transaction);
-}
+  }
 
   /** The refund of a stray follows a close, and settles with the next. */
   private boolean isRecentCompensation(ModelTransaction refund) {
@@ -331,14 +348,19 @@ checkApprovals(/* hasSearchEnded= */ true);
   }
 
   private long sumLiveRefunds(ModelTransaction charge) {
-    return findRefunds(charge).filter(ModelTransaction::isLive).mapToLong(ModelTransaction::getAmount).sum();
+    return findRefunds(charge)
+        .filter(ModelTransaction::isLive)
+        .mapToLong(ModelTransaction::getAmount)
+        .sum();
   }
 
   /** A payment that was open at a gap, and whose inquiries failed, waits for an operator. */
   private boolean isWithheld(Operation payment) {
-    return exceptions.stream().anyMatch(exception -> !exception.getIsClosed()
-        && exception.getKey().getKind() == ExceptionKind.VOID_WITHHELD
-        && exception.getKey().getSubject() == payment.getReference());
+    return exceptions.stream()
+        .anyMatch(exception ->
+            !exception.getIsClosed()
+                && exception.getKey().getKind() == ExceptionKind.VOID_WITHHELD
+                && exception.getKey().getSubject() == payment.getReference());
   }
 
   private boolean hasOpenExceptionAboutPayment(Operation operation) {
