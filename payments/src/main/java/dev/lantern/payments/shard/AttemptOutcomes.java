@@ -40,9 +40,7 @@ final class AttemptOutcomes {
             || decision.getDeclineReason() == DeclineReason.DECLINE_REASON_STALE_REQUEST;
     Operation parent = getParent(intent);
     Deferral.Builder deferral = parent.getDeferral().toBuilder().clearOpenReference();
-    if (intent.getKind() == OperationKind.CAPTURE
-        && (outcome == Outcome.VOIDED
-            || (isFailure && decision.getSource() == DecisionSource.RESOLUTION))) {
+    if (leavesCaptureInDoubt(intent, outcome, decision, isFailure)) {
       deferral.setIsInDoubt(true);
     }
     if (isFailure && countRejections(deferral) < MAX_REJECTION_COUNT) {
@@ -152,6 +150,12 @@ final class AttemptOutcomes {
     Operation deferred = parent.toBuilder().clearAttemptId().setDeferral(deferral).build();
     state.getOperations().addIntent(deferred);
     return deferred;
+  }
+
+  /** Returns whether the attempt ends although one of its sends got no result. */
+  private static boolean leavesCaptureInDoubt(Operation intent, Outcome outcome, Decision decision, boolean isFailure) {
+    return intent.getKind() == OperationKind.CAPTURE
+        && (outcome == Outcome.VOIDED || (isFailure && decision.getSource() == DecisionSource.RESOLUTION));
   }
 
   private static int countRejections(Deferral.Builder deferral) {
