@@ -23,6 +23,7 @@ final class FaultyNetwork implements SimulatedWorld.LinkModel {
   private static final long MAX_STRAY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** A node, and the time of the last arrival on each of its outgoing links. */
+  @SuppressWarnings("ArrayRecordComponent") // Endpoints are never compared.
   private record Endpoint(Topology.Node node, int index, long[] lastArrivalNanos) {}
 
   private final SimulatedWorld world;

@@ -49,9 +49,6 @@ public final class SettlementSchedule {
   private static final long MAX_REVIEW_MS = 10_000;
   private static final long MAX_PENDING_NANOS = TimeUnit.MINUTES.toNanos(15);
 
-  /** Multiples of this seed have exact ticks on the days with faults. Odd, for the kind "both". */
-  private static final int EXACT_TICK_INTERVAL = 15;
-
   private final SimulatedWorld world;
   private final RandomGenerator random;
   private final Set<SettlementFault> faults;
@@ -78,7 +75,8 @@ public final class SettlementSchedule {
     waiter = new ClusterWaiter(cluster);
     operator = new SimulatedOperator(cluster, history);
     injector = new SettlementFaultInjector(cluster, merchants, history);
-    hasCoarseFaultyDays = seed % EXACT_TICK_INTERVAL != 0;
+    // With coarse ticks, a reverted fix for restores was found less often.
+    hasCoarseFaultyDays = !faults.contains(RESTORE);
   }
 
   /**

@@ -153,9 +153,11 @@ final class AttemptOutcomes {
   }
 
   /** Returns whether the attempt ends although one of its sends got no result. */
-  private static boolean leavesCaptureInDoubt(Operation intent, Outcome outcome, Decision decision, boolean isFailure) {
+  private static boolean leavesCaptureInDoubt(
+      Operation intent, Outcome outcome, Decision decision, boolean isFailure) {
     return intent.getKind() == OperationKind.CAPTURE
-        && (outcome == Outcome.VOIDED || (isFailure && decision.getSource() == DecisionSource.RESOLUTION));
+        && (outcome == Outcome.VOIDED
+            || (isFailure && decision.getSource() == DecisionSource.RESOLUTION));
   }
 
   private static int countRejections(Deferral.Builder deferral) {
