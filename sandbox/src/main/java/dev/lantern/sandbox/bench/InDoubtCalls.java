@@ -30,7 +30,8 @@ public final class InDoubtCalls {
       RecordSource<LedgerPayment> ledger, List<Path> historyFiles) throws IOException {
     InDoubtCalls calls = new InDoubtCalls();
     ledger.readRecords(payment -> {
-      if (ResolutionAnalysis.wasInDoubt(payment)) {
+      // An export can precede the last decisions, whose calls are the ones that ended with 202.
+      if (ResolutionAnalysis.wasInDoubt(payment) || payment.getOutcome().equals("pending")) {
         calls.inDoubtKeys.add(payment.getIdempotencyKey());
       }
     });
