@@ -53,3 +53,31 @@ the fault. In the second it was 266 ms against 184 ms, on a gateway with one loo
 - An acquirer that declines everything, or that is slow but within its timeout, keeps its full weight.
 - The gateway's warm-up does not run the links. Their cold start cost 188 ms in the first second at
   12,000/s (acquirer-simulators.md).
+
+## Several takeovers in a row
+
+Routing around an inherited backlog had only been simulated. These runs are of real processes on a 32-core machine that
+other work shared. Every acquirer took 2 s and had its real lags, merchants were multiplexed, and each fault was `kill` of the active site.
+
+| | 12,000/s on 16 cores | 960/s, limits scaled by 0.08 (`RepeatedTakeoverIT`) |
+| --- | --- | --- |
+| Takeovers | 4 in 114 s | 8 in 105 s |
+| Gaps | 1.8, 2.8, 1.8, 1.7 s | 1.6 to 1.8 s for the first five; not recovered before the next fault after the sixth |
+| In doubt after the last | 50,668 | 12,859 |
+| Of those at `f`, and its cap | 6,445 of 7,350 | 574 of 588 |
+| Longest pending | 412 s | 422 s |
+| Approved by the acquirer and voided | 0 | 0 |
+| Refused requests | 0 | 250,644, retries included, all from the sixth takeover on |
+
+Both ended with a settlement, and `lantern verify` found no violation. In the second, routing kept `f` below its cap, and
+none of its 632 first inquiries was made after that of a payment more than 0.3 s younger.
+
+Wrong guess: that eight takeovers would each have a short gap. The caps add up to about 161,000 at full scale. Each takeover adds 24,000,
+the inquiries remove under 500 a second, and 24,000 more must fit in flight. So after the sixth, P7 refuses new payments
+in order to keep the 10 minutes for the old ones. The test therefore requires a gap of the first five only, and no voided approval of all eight.
+
+The cap charges each payment an inquiry and a reversal in sequence, although the two limits are independent. Counting them in
+parallel would add about 18%, which is one more takeover, and would leave no slack for voids that follow late inquiries. Not changed.
+
+An earlier run at 12,000/s is no measure of a gap. Other work raised the load average to 160 half a minute after its first takeover, and it
+served about half of the load from then on, with refusals for 48 s. `lantern verify` reported those, and no other violation in 1.4 million approvals.

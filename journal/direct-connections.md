@@ -50,3 +50,27 @@ That backlog refuses a fixed tenth, and TCP backpressure does the rest. Pools an
 ## Warnings
 
 Netty's protocol negotiation handler warns about every failed handshake, and the handshake loops no longer use it. To cover the next such source, each logger is limited to 100 warnings in 10 s.
+
+## The shipped HAProxy files under load
+
+HAProxy 2.6 ran both files, two processes of each, in front of a sandbox without edges. Everything shared 8 cores of a busy machine, so the
+load was a tenth of the peak: 1,200 payments/s from 4,000 merchants with pools and no retries, on up to 6,900 connections. A site was frozen together with its load balancer.
+
+| Gap, and errors | RSA-2048 | ECDSA |
+| --- | --- | --- |
+| Site frozen, twice | 4.5 s, 3,305; 4.4 s, 2,891 | 4.5 s, 3,189; 3.9 s, 2,825 |
+| One gateway frozen | 4.3 s, 1,580 | 4.2 s, 1,601 |
+| Switchover | No error; longest wait 2.7 s | The same |
+
+No request timed out. The gaps are HAProxy's three failed checks, and say nothing about handshakes at peak. A first run at 3,000/s with RSA never
+recovered from its first fault: the generator, which shares the cores, lagged by 18 s. The runs showed three faults.
+
+| Fault | Change |
+| --- | --- |
+| While no site was ready, half of the new connections went to the standby, which refused them. The active site misses a check when it is busy, and when the check reaches a draining gateway that the site's load balancer has not yet dropped | The global file prefers the site that was ready in the last seconds |
+| After a switchover the standby forwards the requests of retired connections. When the active site then froze, about 30 waited for the 30 s timeout although the standby served after 2 s. `lantern verify` reported that in the ECDSA run | Open |
+| A reset of a connection that waits for its handshake logged a warning: 13,600 in the overloaded run, of which the limit let 1,608 through | Open: its pipeline has no handler yet |
+
+Wrong guess: that preferring the site which does not answer 503 would do. During a drain both answer 503 for up to 1.2 s, and 7 requests were refused.
+With the final file and RSA, the gaps were 5.0, 4.3 and 4.0 s, and a gateway's drain lost no request.
+Requiring several failed checks before a site counts as unready would have delayed every takeover instead.

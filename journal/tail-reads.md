@@ -145,3 +145,35 @@ Wrong guess: that the log replicas were all that kept the copy from the 14 s of 
 
 With two loops on each of three stores, applying alone exceeds 1.5 times the download. Meeting that target needs more loops or
 cheaper applying, and meeting 30 s also needs a shorter start.
+
+## Retaining the tail, and spreading it
+
+| Fault | Change |
+| --- | --- |
+| The new term moves the base to the end of the tail, so the leader trimmed the tail before a late follower had answered | The leader keeps what a follower in its site lacks from before the term, through 10 s of silence |
+| The copied tail displaced the entries before the base, which a store that left the set earlier needs | A store trims nothing while its site is absent. That costs at most the 512 MiB that it held anyway |
+| A store that was SUSPECT when the epoch started got only the shards that no other store hosts | Every candidate that has not failed gets its share |
+| Without one store, each other store got its extra shards on one of its two loops: 24 and 12 | Shards are balanced over loops: 18 each |
+
+The first change was written alone, with a unit test. It is not enough: even of two stores that die in the same instant, one can have acknowledged
+an entry less, leave the set first, and so lack the base. `TailRetentionTest` has a case for each of the first two changes. The 10 s are not longer because a retained tail counts
+against the quota, so a dead follower would prolong the refusals after a tail that had reached it.
+
+The placement was not the cause of the 48 shards on one store: it gives 36 and 36 when a store is missing. That the second store was SUSPECT is
+inferred from the counts, and reproduced only with the witnesses' model. A store that starts after the epoch still gets nothing to copy.
+
+The sandbox had 8 cores, 72 shards, two loops on each store, the light JVM and 1,000 payments/s. One store of site b was killed 4 s before the others.
+48,000 payments with 20 kB of metadata made a tail of 1 GB, which is cheaper to apply than as many bytes of ordinary payments. Then site a was killed and site b started.
+
+| Seconds from the loss of site a | Before | After | After, at a later commit |
+| --- | --- | --- | --- |
+| Epoch 2 starts | 14.3 | 12.1 | 9.7 |
+| Every shard has a leader | 21.4 | 16.1 | 11.1 |
+| Every shard has both copies in the site | 31.3 | 22.7 | 15.3 |
+| Snapshots | 32 | 0 | 0 |
+| Payment shards of the three stores | 36, 36, 0 | 36, 36, 0 | 36, 36, 0 |
+| Failed payments | 867 | 45 | 47 |
+
+These are single runs on a shared machine, so only the snapshots are a measure of the changes. The takeover of 7 million payments was not repeated,
+and its refusals of 48 to 70 s stand. About 810 of the 867 had arrived during the gap. By reading, their intents were retransmitted to a cold leader just before the
+send deadline, and committed after it. The third run has the gateway's fix for that.

@@ -78,9 +78,9 @@ class TailRetentionTest {
       runFor(3);
     }
 
-    /** Returns by how many entries the follower's log ends before the base. */
+    /** Returns by how many entries the follower's committed log ends before the base. */
     private long getMissingEntryCount() {
-      return getConfiguration().getBase().getIndex() - getReplica(follower).getLast().getIndex();
+      return getConfiguration().getBase().getIndex() - getReplica(follower).getCommitIndex();
     }
 
     private boolean doJournalsOverlap() {
