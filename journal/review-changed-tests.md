@@ -43,7 +43,7 @@ now prints each second's late payments and the generator's own lag.
 
 | Subject | Verdict |
 | --- | --- |
-| `SettlementChecker` | **Looser, tightened** (b431848). A gap or a pending follow-up excused a second charge or refund. A refund that a restore repeats did not have to be paid. Any request that a cut delayed was excused from its void, where 7dee7a3 excused only those after the first close. Any exception excused an unsettled approval |
+| `SettlementChecker` | **Looser, tightened** (64f8156). A gap or a pending follow-up excused a second charge or refund. A refund that a restore repeats did not have to be paid. Any request that a cut delayed was excused from its void, where 7dee7a3 excused only those after the first close. Any exception excused an unsettled approval |
 | `AdoptedDuplicates` | Justified. It needs a gap, a request that arrived twice, and the same merchant, key, amount and reference, and it never replaces a captured or settled approval |
 | `refund_reference` | Justified. It only links an exception to its payment, and a test pins its value |
 | The simulated close on command, 5 to 15 minutes | **Looser, narrowed.** Only permanent rejections need the 8 minutes before a void. Other schedules have 5 minutes again |
@@ -53,15 +53,31 @@ now prints each second's late payments and the generator's own lag.
 | `DeploymentIT`'s takeover | **Looser, restored.** The edge's request and HAProxy's each had 30 s. Both now have 30 s from the kill |
 | `RollingUpgradeWithRefundsIT` | **Unbounded, now bounded.** A pending capture may read `approved` only from a site that still has an old gateway. A refund may fail only if it was submitted from 3 s before the kill until the takeover |
 
+Tightening the checker found a real fault: a capture in doubt was declined after eight rejected repetitions,
+although its first send had settled (938f584).
+
+## Expectations that changed during this review
+
+| Subject | Verdict |
+| --- | --- |
+| After a failed batch call, a repeated part may omit lines | Justified: that is how a refused line is left out. It can never add one, and an omitted approval must still settle or have an exception. Any failed batch call permits it, which is wider than needed |
+| No schedule has both a refused batch and a close on command | A gap in coverage, not a weaker check: the simulated closer never requests the next close. `RefusedBatchTest` covers the operator's command |
+| A pending payment passes with an open `void_withheld` exception | Justified by S5 and P6. The exception must name its reference, and only a gap can raise it |
+| A refund that the lost history declined may be paid after the restore | Justified: rejections leave no trace. It needs the same charge and amount, and the sum of refunds stays bounded |
+| Simulated idle ticks at half rate on most settlement days | Less sensitive: a reverted fix was found in 111 of 2,000 seeds, not 152. Days with a restore, and every node fault, keep exact ticks |
+
 ## Read without a finding
 
 The edge's holding, replay and displacement; deferred captures and refunds in the shards; list cursors;
 webhook queues; the journal's block reader; the archiver; the console's relay; and the commands and messages
-that the two releases exchange.
+that the two releases exchange. Of the same day's changes: the form decoder and fingerprints, the shared JSON
+generator, the replacement of a late attempt, the encoding of journal entries and peer messages, the queued account
+updates, the buffers of records and keys, the RSA signer, and refused batches.
 
 ## Limits that remain
 
-- After a restore, a new refund has no guard against a lost one, and a refund's key cannot be adopted. A merchant's
-  retry of a partial refund that the lost history settled is paid again.
+- After a restore, a merchant's retry of a lost refund is paid again unless the operator has adopted its key, which
+  `adopt` now accepts for refunds too. Queuing new refunds behind the lost ones would need no key, but adoption would
+  then merge a second, intended refund of the same amount with the first, and tell the merchant that both were paid.
 - A retry under an adopted key gets an idempotency error, whose text suggests another key.
 - One merchant can fill a shard's 16 MiB of deferred operations during an acquirer's outage, and others then get 503.

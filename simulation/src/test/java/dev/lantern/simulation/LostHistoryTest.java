@@ -22,6 +22,7 @@ import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
 import static dev.lantern.simulation.SettlementScenarios.sumSettledAmounts;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Location;
@@ -139,6 +140,34 @@ class LostHistoryTest {
     fixture.closeBatch();
     assertThat(readBalance(fixture).getAvailable()).isEqualTo(1_000);
     assertBalanceIsSettled(fixture);
+  }
+
+  @Test
+  void paysNoRetryOfALostRefundWhoseKeyIsAdopted() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.startPayments(5);
+    fixture.runFor(Duration.ofSeconds(3));
+    Operation sale = findApprovals(fixture, OperationKind.SALE).getFirst();
+    new LostHistory(fixture).sendRefund(sale, 40);
+    // Longer than the visibility lag, as a change of epoch would be.
+    fixture.runFor(Duration.ofSeconds(15));
+    // The fixture's next request has this key.
+    var adoption =
+        ResolveException.newBuilder()
+            .setPaymentReference(sale.getReference())
+            .setIdempotencyKey(ByteString.copyFromUtf8("key-5"));
+    assertThat(resolveException(fixture, searchGap(fixture).getFirst(), adoption)).isEmpty();
+    releaseHold(fixture);
+
+    for (int count = 0; count < 2; count++) {
+      fixture.submitOperation(
+          Operation.newBuilder()
+              .setKind(OperationKind.REFUND)
+              .setPaymentReference(sale.getReference())
+              .setAmount(40));
+      fixture.runFor(Duration.ofSeconds(10));
+      assertThat(fixture.getSentCalls(REFUND)).hasSize(count);
+    }
   }
 
   /** The lost history voided the refund's first attempt, and paid the second. */

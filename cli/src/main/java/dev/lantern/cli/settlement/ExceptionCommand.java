@@ -62,7 +62,7 @@ abstract class ExceptionCommand implements Callable<Integer> {
     @Option(
         names = "--idempotency-key",
         paramLabel = "KEY",
-        description = "The payment's key, so that a retry cannot charge again.")
+        description = "The payment's or refund's key, so that a retry cannot repeat it.")
     private @Nullable String idempotencyKey;
 
     @Option(names = "--payment", paramLabel = "ID", description = "The payment of the refunds.")

@@ -119,11 +119,10 @@ record ExceptionRoutes(
     if (key != null) {
       if (key.isEmpty()
           || key.length() > MAX_KEY_LENGTH
-          || body.merchant() == null
-          || payment != null) {
+          || (body.merchant() == null) == (payment == null)) {
         throw new AdminException(
             HTTP_BAD_REQUEST,
-            "idempotency_key applies to a payment with its merchant, and has 1 to "
+            "idempotency_key needs either merchant or, for a refund, payment, and has 1 to "
                 + MAX_KEY_LENGTH
                 + " characters");
       }
@@ -149,8 +148,9 @@ record ExceptionRoutes(
     int shard = findShard(request, command.getKey());
     ByteString key = command.getIdempotencyKey();
     String refusal = "the merchant and the idempotency key do not belong to this payment";
-    // A payment lives in the shard of its key.
+    // A payment lives in the shard of its key, and a refund in that of its payment.
     if (key.isEmpty()
+        || command.getMerchant() == 0
         || KeyHash.getShard(
                 new KeyHash().hashKey(command.getMerchant(), key), reader.getShardCount())
             == shard) {
