@@ -82,6 +82,27 @@ class LostDecisionTest {
     fixture.checkSettlement();
   }
 
+  @Test
+  void reportsALostCaptureThatTheSearchFindsWhileItsAuthorizationIsInDoubt() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    Runnable acceptInquiries = rejectInquiries(fixture);
+    ModelTransaction authorization = sendPayment(fixture, OperationKind.AUTHORIZATION);
+    sendCapture(fixture, authorization);
+    LostHistoryTest.setHold(fixture);
+    searchGap(fixture);
+
+    List<SettlementException> exceptions = findOpenExceptions(fixture);
+    assertThat(exceptions).hasSize(1);
+    assertThat(resolveException(fixture, exceptions.getFirst(), Action.ADOPT)).contains("does not allow a capture");
+
+    acceptInquiries.run();
+    fixture.waitUntilResolved(Duration.ofMinutes(1));
+    assertThat(resolveException(fixture, exceptions.getFirst(), Action.ADOPT)).isEmpty();
+    releaseHold(fixture);
+    fixture.closeBatch();
+    assertThat(authorization.isSettled()).isTrue();
+  }
+
   /** The acquirer shows the duplicate only after the inquiry that decided the payment. */
   @ParameterizedTest
   @EnumSource(names = {"B", "E"})

@@ -300,17 +300,19 @@ public final class ShardSettlement implements SettlementState {
     if (isFormatCurrent && !operation.getAcquirer().equals(acquirer)) {
       return Verdict.OTHER_ACQUIRER;
     }
+    // The ledger captures only what it adopted, so a lost history gave any other to a merchant.
+    boolean mayBeLostCapture =
+        transaction.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE && precedesGap(reference);
     if (operation.getOutcome() == Outcome.PENDING && !operation.hasDeferral()) {
-      return Verdict.UNDECIDED;
+      // The search for the gap sees this line only once, so it cannot wait for the decision.
+      return mayBeLostCapture && operation.getKind() == OperationKind.AUTHORIZATION ? Verdict.UNRECORDED_CAPTURE : Verdict.UNDECIDED;
     }
     if (operation.getOutcome() == Outcome.APPROVED
         && operation.getDecision().getTransactionId() == transaction.getTransactionId()
         && operation.getAcquirer().equals(acquirer)) {
       return checkApproval(operation, transaction, isFormatCurrent);
     }
-    // The ledger captures only what it adopted, so a lost history gave this one to a merchant.
-    if (transaction.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
-        && precedesGap(reference)) {
+    if (mayBeLostCapture) {
       return Verdict.UNKNOWN_REFERENCE;
     }
     return isInOldestBatch(acquirer, reference) ? Verdict.STRAY : Verdict.LATER_STRAY;
