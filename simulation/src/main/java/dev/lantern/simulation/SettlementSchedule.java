@@ -49,6 +49,9 @@ public final class SettlementSchedule {
   private static final long MAX_REVIEW_MS = 10_000;
   private static final long MAX_PENDING_NANOS = TimeUnit.MINUTES.toNanos(15);
 
+  /** The fifth void of a refund raises an exception, and each can follow 8 minutes of inquiries. */
+  private static final long MAX_UNANSWERED_REFUND_NANOS = TimeUnit.MINUTES.toNanos(41);
+
   private final SimulatedWorld world;
   private final RandomGenerator random;
   private final Set<SettlementFault> faults;
@@ -122,7 +125,13 @@ public final class SettlementSchedule {
     long waitEndMs = getNowMs();
     runCalmDay(/* hasTraffic= */ false);
     createCheckers(merchants.getAnswersAt(waitEndMs)).forEach(SettlementChecker::checkRecords);
-    createCheckers(merchants.getLastAnswers()).forEach(SettlementChecker::checkOperations);
+    List<SettlementChecker> checkers = createCheckers(merchants.getLastAnswers());
+    if (checkers.stream().anyMatch(SettlementChecker::hasUnansweredRefund)) {
+      checkers.forEach(SettlementChecker::checkOperationsExceptUnansweredRefunds);
+      world.runFor(MAX_UNANSWERED_REFUND_NANOS - MAX_PENDING_NANOS);
+      checkers = createCheckers(merchants.getLastAnswers());
+    }
+    checkers.forEach(SettlementChecker::checkOperations);
   }
 
   private boolean isSettled() {

@@ -23,7 +23,8 @@ record GapSearchLimits(ModelAcquirer acquirer) {
                 known -> LongStream.of(known.getReference(), known.getCaptureReference()))
             .filter(known ->
                 known <= target && References.getShard(known) == References.getShard(target))
-            .map(References::getSequence)
+            .filter(known -> known == target || !acquirer.hasFailedCallAbout(known))
+.map(References::getSequence)
             .sorted()
             .toArray();
     long previous = 0;

@@ -146,6 +146,22 @@ public final class SettlementChecker {
     operations.forEach(this::checkOperation);
   }
 
+  /** Returns whether a refund has no outcome and no exception, and inquiries about it fail. */
+  public boolean hasUnansweredRefund() {
+    return operations.stream().anyMatch(this::isUnansweredRefund);
+  }
+
+  public void checkOperationsExceptUnansweredRefunds() {
+    operations.stream().filter(operation -> !isUnansweredRefund(operation)).forEach(this::checkOperation);
+  }
+
+  private boolean isUnansweredRefund(Operation operation) {
+    return operation.getKind() == OperationKind.REFUND
+        && operation.getOutcome() == Outcome.PENDING
+        && acquirer.hasFailedCallAbout(operation.getReference())
+        && !hasOpenExceptionAboutPayment(operation);
+  }
+
   private void checkApproval(
       ModelTransaction transaction, long expectedAmount, boolean hasSearchEnded) {
     requireInvariant(transaction.isLive(), "no approval is voided", transaction);
@@ -190,8 +206,7 @@ public final class SettlementChecker {
             history.getDeadlineMs(stray.getSettledAtMs()) - RECOVERY_TIME_MS);
     // A wrong wall clock defeats a host's age limit, which leaves the refund as the defence (S4).
     requireInvariant(
-        stray.isPostdated()
-            || isInGap(stray)
+        stray.isPostdated() || isInGap(stray) || isWithheld(stray.getReference())
             || acquirer.hasFailedCallAbout(stray)
             || acquirer.hasFailedBatchCall(startMs, stray.getSettledAtMs())
             || history.isDisrupted(startMs, stray.getSettledAtMs()),
@@ -209,7 +224,7 @@ public final class SettlementChecker {
     long originalId = operation.getOriginalTransactionId();
 
     if (operation.getOutcome() == Outcome.PENDING
-        && !(originalId == 0 ? isWithheld(operation) : hasOpenExceptionAboutPayment(operation))) {
+        && !(originalId == 0 ? isWithheld(operation.getReference()) : hasOpenExceptionAboutPayment(operation))) {
       throw createViolation("every key gets an outcome", operation);
     }
     if (operation.getKind() == OperationKind.REFUND
@@ -355,12 +370,12 @@ public final class SettlementChecker {
   }
 
   /** A payment that was open at a gap, and whose inquiries failed, waits for an operator. */
-  private boolean isWithheld(Operation payment) {
+  private boolean isWithheld(long reference) {
     return exceptions.stream()
         .anyMatch(exception ->
             !exception.getIsClosed()
                 && exception.getKey().getKind() == ExceptionKind.VOID_WITHHELD
-                && exception.getKey().getSubject() == payment.getReference());
+                && exception.getKey().getSubject() == reference);
   }
 
   private boolean hasOpenExceptionAboutPayment(Operation operation) {
