@@ -93,7 +93,8 @@ class LostDecisionTest {
 
     List<SettlementException> exceptions = findOpenExceptions(fixture);
     assertThat(exceptions).hasSize(1);
-    assertThat(resolveException(fixture, exceptions.getFirst(), Action.ADOPT)).contains("does not allow a capture");
+    assertThat(resolveException(fixture, exceptions.getFirst(), Action.ADOPT))
+        .contains("does not allow a capture");
 
     acceptInquiries.run();
     fixture.waitUntilResolved(Duration.ofMinutes(1));
@@ -308,9 +309,12 @@ class LostDecisionTest {
     LostHistoryTest.setHold(fixture);
     releaseHold(fixture);
     fixture.waitUntilResolved(Duration.ofMinutes(9));
-    SettlementException withheld = findOpenExceptions(fixture).getFirst();
-    assertThat(withheld.getKey().getKind()).isEqualTo(ExceptionKind.VOID_WITHHELD);
-    return withheld;
+    List<SettlementException> withheld =
+        findOpenExceptions(fixture).stream()
+            .filter(exception -> exception.getKey().getKind() == ExceptionKind.VOID_WITHHELD)
+            .toList();
+    assertThat(withheld).hasSize(1);
+    return withheld.getFirst();
   }
 
   private static ModelTransaction sendResolvedSale(SettlementFixture fixture) {

@@ -305,7 +305,9 @@ public final class ShardSettlement implements SettlementState {
         transaction.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE && precedesGap(reference);
     if (operation.getOutcome() == Outcome.PENDING && !operation.hasDeferral()) {
       // The search for the gap sees this line only once, so it cannot wait for the decision.
-      return mayBeLostCapture && operation.getKind() == OperationKind.AUTHORIZATION ? Verdict.UNRECORDED_CAPTURE : Verdict.UNDECIDED;
+      return mayBeLostCapture && operation.getKind() == OperationKind.AUTHORIZATION
+          ? Verdict.UNRECORDED_CAPTURE
+          : Verdict.UNDECIDED;
     }
     if (operation.getOutcome() == Outcome.APPROVED
         && operation.getDecision().getTransactionId() == transaction.getTransactionId()

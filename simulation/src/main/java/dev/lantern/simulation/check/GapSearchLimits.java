@@ -24,7 +24,7 @@ record GapSearchLimits(ModelAcquirer acquirer) {
             .filter(known ->
                 known <= target && References.getShard(known) == References.getShard(target))
             .filter(known -> known == target || !acquirer.hasFailedCallAbout(known))
-.map(References::getSequence)
+            .map(References::getSequence)
             .sorted()
             .toArray();
     long previous = 0;

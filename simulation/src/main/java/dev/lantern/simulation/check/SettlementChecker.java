@@ -152,7 +152,9 @@ public final class SettlementChecker {
   }
 
   public void checkOperationsExceptUnansweredRefunds() {
-    operations.stream().filter(operation -> !isUnansweredRefund(operation)).forEach(this::checkOperation);
+    operations.stream()
+        .filter(operation -> !isUnansweredRefund(operation))
+        .forEach(this::checkOperation);
   }
 
   private boolean isUnansweredRefund(Operation operation) {
@@ -206,7 +208,9 @@ public final class SettlementChecker {
             history.getDeadlineMs(stray.getSettledAtMs()) - RECOVERY_TIME_MS);
     // A wrong wall clock defeats a host's age limit, which leaves the refund as the defence (S4).
     requireInvariant(
-        stray.isPostdated() || isInGap(stray) || isWithheld(stray.getReference())
+        stray.isPostdated()
+            || isInGap(stray)
+            || isWithheld(stray.getReference())
             || acquirer.hasFailedCallAbout(stray)
             || acquirer.hasFailedBatchCall(startMs, stray.getSettledAtMs())
             || history.isDisrupted(startMs, stray.getSettledAtMs()),
@@ -224,7 +228,9 @@ public final class SettlementChecker {
     long originalId = operation.getOriginalTransactionId();
 
     if (operation.getOutcome() == Outcome.PENDING
-        && !(originalId == 0 ? isWithheld(operation.getReference()) : hasOpenExceptionAboutPayment(operation))) {
+        && !(originalId == 0
+            ? isWithheld(operation.getReference())
+            : hasOpenExceptionAboutPayment(operation))) {
       throw createViolation("every key gets an outcome", operation);
     }
     if (operation.getKind() == OperationKind.REFUND
