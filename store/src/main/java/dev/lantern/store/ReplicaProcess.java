@@ -1,5 +1,6 @@
 package dev.lantern.store;
 
+import java.util.concurrent.locks.LockSupport;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.replication.cluster.LocalSettings;
@@ -76,7 +77,7 @@ public final class ReplicaProcess {
             createIoThread("journal-writer"),
             createIoThread("journal-background"),
             System::nanoTime,
-            new SecureRandom());
+            new SecureRandom(), new JournalWritePacer(System::nanoTime, LockSupport::parkNanos)::waitBeforeWrite);
     // The stores that copy a tail drift apart, and a block that has left the cache is read again.
     long blockCacheBytes = Runtime.getRuntime().maxMemory() / 8;
     return new Journal(environment, Journal.Settings.DEFAULT.growBlockCache(blockCacheBytes));

@@ -1,6 +1,7 @@
 package dev.lantern.replication.journal;
 
 import com.google.protobuf.ByteString;
+import java.util.function.IntConsumer;
 import dev.lantern.replication.proto.LogPosition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,13 +52,22 @@ public final class Journal {
    *
    * @param background reads entries, and prepares and removes segment files
    * @param random used under the journal's lock only
+   * @param writePacer runs on the writer before it takes the open frame, and may block so that more
+   *     records share the fsync. It receives the length of the previous frame.
    */
   public record Environment(
       Disk disk,
       Executor writer,
       Executor background,
       LongSupplier clock,
-      RandomGenerator random) {}
+      RandomGenerator random,
+      IntConsumer writePacer) {
+    /** Writes each frame as soon as the previous one is durable. */
+    public Environment(
+        Disk disk, Executor writer, Executor background, LongSupplier clock, RandomGenerator random) {
+      this(disk, writer, background, clock, random, _ -> {});
+    }
+  }
 
   private interface IoTask {
     void run() throws IOException;
@@ -219,6 +229,7 @@ public final class Journal {
   }
 
   private void writeFrame() throws IOException {
+    environment.writePacer().accept(writtenFrame.getLength());
     ClosedFrame frame = closeFrame();
     ByteBuffer bytes = writtenFrame.encode(frame.segment().salt(), frame.offset());
     if (frame.offset() == SegmentHeader.BYTES) {
