@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
  * Decides when a leader runs the two parts of a replication round.
  *
  * <p>The remote part, the appends to other locations, runs at the end of the loop's iteration. A
- * busy shard waits for up to 2 ms more, because every round costs each follower a wake-up and an
+ * busy shard waits for up to 2 ms more, and a very busy one 4 ms, because every round costs each follower a wake-up and an
  * fsync. The local part, the leader's own fsync and the appends within its site, has slack, since a
  * commit waits for the round trip anyway.
  *
@@ -17,6 +17,9 @@ import java.util.function.LongSupplier;
 final class RoundTimer {
   /** In one tick: 5,000 commands and reads a second. */
   static final int BUSY_REQUEST_COUNT = 250;
+
+  /** In one tick: 15,000 a second. The remote period is then twice as long. */
+  static final int VERY_BUSY_REQUEST_COUNT = 750;
 
   private static final int REMOTE_PERIODS_PER_ROUND_TRIP = 24;
   private static final long MAX_REMOTE_PERIOD_NANOS = 1 << 21;
@@ -29,7 +32,7 @@ final class RoundTimer {
   private final Runnable remotePart;
   private final Runnable localPart;
   private int requestCount;
-  private boolean isBusy;
+  private int remotePeriodFactor;
   private boolean isRemotePartScheduled;
   private boolean isLocalPartScheduled;
 
@@ -52,7 +55,7 @@ final class RoundTimer {
     }
     isRemotePartScheduled = true;
     long delayNanos =
-        isBusy ? computeDelayNanos(REMOTE_PERIODS_PER_ROUND_TRIP, MAX_REMOTE_PERIOD_NANOS) : 0;
+        remotePeriodFactor == 0 ? 0 : computeDelayNanos(REMOTE_PERIODS_PER_ROUND_TRIP / remotePeriodFactor, MAX_REMOTE_PERIOD_NANOS * remotePeriodFactor);
     if (delayNanos == 0) {
       scheduler.execute(this::runRemotePart);
     } else {
@@ -61,7 +64,11 @@ final class RoundTimer {
   }
 
   void handleTick() {
-    isBusy = requestCount >= BUSY_REQUEST_COUNT;
+    if (requestCount >= VERY_BUSY_REQUEST_COUNT) {
+      remotePeriodFactor = 2;
+    } else {
+      remotePeriodFactor = requestCount >= BUSY_REQUEST_COUNT ? 1 : 0;
+    }
     requestCount = 0;
   }
 

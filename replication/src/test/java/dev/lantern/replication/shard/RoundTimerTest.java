@@ -70,6 +70,17 @@ class RoundTimerTest {
   }
 
   @Test
+  void doublesTheRemotePeriodAfterAVeryBusyTick() {
+    Shard shard = new Shard(61);
+    runTick(RoundTimer.VERY_BUSY_REQUEST_COUNT, shard);
+    shard.remoteTimes.clear();
+
+    runTick(100, shard);
+
+    assertThat(shard.remoteTimes).hasSizeBetween(11, 12);
+  }
+
+  @Test
   void boundsTheDelaysAfterAnOutageWasMeasuredAsTheRoundTrip() {
     Shard shard = new Shard(60_000);
     runTick(RoundTimer.BUSY_REQUEST_COUNT, shard);
