@@ -25,6 +25,9 @@ public final class WeightedRouter implements AcquirerRouter {
   private final Predicate<String> isReachable;
   private final List<Route> routes;
   private final Map<String, Route> routesByName = new HashMap<>();
+  private final RunLength runLength;
+  private @Nullable Route runRoute;
+  private int runCount;
 
   /**
    * Creates the router of one loop.
@@ -38,6 +41,7 @@ public final class WeightedRouter implements AcquirerRouter {
       Predicate<String> isReachable) {
     this.scheduler = scheduler;
     this.isReachable = isReachable;
+    this.runLength = new RunLength(scheduler.getMonotonicNanos());
     this.routes =
         profiles.stream()
             .map(profile ->
@@ -53,15 +57,7 @@ public final class WeightedRouter implements AcquirerRouter {
   @Override
   public @Nullable String reserveAcquirer(Predicate<String> isDraining) {
     long nowNanos = scheduler.getMonotonicNanos();
-    Predicate<Route> isAvailable =
-        route ->
-            isReachable.test(route.name())
-                && !isDraining.test(route.name())
-                && route.budget().hasFreeSlot(nowNanos);
-    Route route = drawRoute(isAvailable.and(other -> other.breaker().permitsPayment(nowNanos)));
-    if (route == null) {
-      route = drawRoute(isAvailable);
-    }
+    Route route = selectRoute(isDraining, nowNanos);
     if (route == null) {
       return null;
     }
@@ -94,6 +90,31 @@ public final class WeightedRouter implements AcquirerRouter {
 
   public int getInFlightCount(String acquirer) {
     return getRoute(acquirer).budget().getInFlightCount();
+  }
+
+  /** Continues the current run while its route is usable. A probe of an open circuit has none. */
+  private @Nullable Route selectRoute(Predicate<String> isDraining, long nowNanos) {
+    int maxRunLength = runLength.recordPayment(nowNanos);
+    if (runRoute != null
+        && ++runCount <= maxRunLength
+        && !runRoute.breaker().isOpen()
+        && isAvailable(runRoute, isDraining, nowNanos)) {
+      return runRoute;
+    }
+    runCount = 1;
+    runRoute =
+        drawRoute(route ->
+            isAvailable(route, isDraining, nowNanos) && route.breaker().permitsPayment(nowNanos));
+    if (runRoute == null) {
+      runRoute = drawRoute(route -> isAvailable(route, isDraining, nowNanos));
+    }
+    return runRoute;
+  }
+
+  private boolean isAvailable(Route route, Predicate<String> isDraining, long nowNanos) {
+    return isReachable.test(route.name())
+        && !isDraining.test(route.name())
+        && route.budget().hasFreeSlot(nowNanos);
   }
 
   /** Weighted reservoir sampling, which tests each route once. */

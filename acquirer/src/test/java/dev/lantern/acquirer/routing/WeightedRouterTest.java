@@ -1,5 +1,6 @@
 package dev.lantern.acquirer.routing;
 
+import java.util.stream.IntStream;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,6 +47,31 @@ final class WeightedRouterTest {
 
     assertThat(Collections.frequency(choices, "x")).isBetween(1_420, 1_580);
     assertThat(choices).containsOnly("x", "y");
+  }
+
+  @Test
+  void keepsTheWeightsWhenABusyLoopRoutesInRuns() {
+    List<String> choices = routePayments(200_000, 2_000);
+
+    long changeCount =
+        IntStream.range(1, choices.size())
+            .filter(index -> !choices.get(index).equals(choices.get(index - 1)))
+            .count();
+    assertThat(Collections.frequency(choices, "x")).isBetween(147_000, 153_000);
+    // One draw for 16 payments, of which 2 * 3/4 * 1/4 select the other acquirer.
+    assertThat(changeCount).isBetween(4_400L, 5_000L);
+  }
+
+  @Test
+  void endsARunAtADrainAndAtAnOpenCircuit() {
+    routePayments(2_000, 10_000);
+    draining.add("y");
+    assertThat(routePayments(2, 10_000)).containsOnly("x");
+    draining.clear();
+
+    recordResults("x", Status.UNKNOWN, 8);
+
+    assertThat(routePayments(15_000, 10_000)).containsOnlyOnce("x");
   }
 
   @Test
@@ -112,6 +138,16 @@ final class WeightedRouterTest {
     recordResults("y", Status.UNKNOWN, 8);
 
     assertThat(reserveAcquirers(100)).hasSize(100);
+  }
+
+  private List<String> routePayments(int count, int ratePerSecond) {
+    List<String> choices = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      choices.addAll(reserveAcquirers(1));
+      router.releaseAcquirer(choices.getLast());
+      world.runFor(SECONDS.toNanos(1) / ratePerSecond);
+    }
+    return choices;
   }
 
   private void recordResults(String acquirer, Status status, int count) {
