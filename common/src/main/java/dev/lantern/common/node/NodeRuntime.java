@@ -1,5 +1,6 @@
 package dev.lantern.common.node;
 
+import dev.lantern.common.runtime.Role;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.admin.AdminServer;
 import dev.lantern.common.config.ClusterConfiguration;
@@ -13,6 +14,7 @@ import dev.lantern.common.transport.PacedIoHandler;
 import dev.lantern.common.transport.PeerDirectory;
 import dev.lantern.common.transport.PeerTransport;
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.core.metrics.Gauge;
@@ -46,6 +48,14 @@ public final class NodeRuntime implements AutoCloseable {
   /** A payment passes through worker loops about 15 times, so only busy ones trade latency. */
   private static final double MIN_PACED_UTILIZATION = 0.5;
 
+  /**
+   * A payment waits for a gateway's loop only three times, and each iteration there costs a dozen
+   * socket calls. So it is paced earlier, and for longer (journal/gateway-cost.md).
+   */
+  private static final Duration MAX_GATEWAY_POLL_PERIOD = Duration.ofMillis(2);
+
+  private static final double MIN_PACED_GATEWAY_UTILIZATION = 0.3;
+
   private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
   private static final long REFRESH_PERIOD_MILLIS = 1_000;
   private static final long LOOP_SHUTDOWN_TIMEOUT_MILLIS = 2_000;
@@ -76,7 +86,7 @@ public final class NodeRuntime implements AutoCloseable {
     directoryLock = new DataDirectoryLock(node.dataDirectory(), configuration.paymentShardCount());
 
     List<EventLoop> eventLoops =
-        IntStream.rangeClosed(0, node.workerCount()).mapToObj(NodeRuntime::createLoop).toList();
+        IntStream.rangeClosed(0, node.workerCount()).mapToObj(this::createLoop).toList();
     transport = new PeerTransport(node, peers, secrets, eventLoops);
     transport.requirePeerFormat(directoryLock.getFormatVersion());
     transport.setFormatListener(
@@ -203,13 +213,14 @@ public final class NodeRuntime implements AutoCloseable {
         expiry.labelValues(label).set((double) identity.readExpiry().getEpochSecond()));
   }
 
-  private static EventLoop createLoop(int index) {
+  private EventLoop createLoop(int index) {
     String threadName = index == 0 ? "control" : "worker-" + index;
-    return new MultiThreadIoEventLoopGroup(
-            1,
-            new DefaultThreadFactory(threadName, true),
-            PacedIoHandler.newFactory(
-                index == 0 ? Duration.ZERO : MAX_POLL_PERIOD, MIN_PACED_UTILIZATION))
+    IoHandlerFactory ioHandlers =
+        index > 0 && node.role() == Role.GATEWAY
+            ? PacedIoHandler.newFactory(MAX_GATEWAY_POLL_PERIOD, MIN_PACED_GATEWAY_UTILIZATION)
+            : PacedIoHandler.newFactory(
+                index == 0 ? Duration.ZERO : MAX_POLL_PERIOD, MIN_PACED_UTILIZATION);
+    return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName, true), ioHandlers)
         .next();
   }
 }
