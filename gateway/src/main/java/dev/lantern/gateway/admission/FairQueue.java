@@ -16,9 +16,9 @@ import java.util.stream.Stream;
  * <p>Weights are rounded to 64 logarithmic levels. The methods that remove one entry require a
  * queue that is not empty.
  */
-final class FairQueue {
+final class FairQueue<T> {
   /** A request, its merchant's requests a second, its level, and when it expires. */
-  record Entry(AdmissionRequest request, double merchantRate, int level, long deadlineNanos) {}
+  record Entry<T>(T request, double merchantRate, int level, long deadlineNanos) {}
 
   /** Below the rate of a merchant with one recent request. */
   private static final double LOWEST_LEVEL_WEIGHT = 0.1;
@@ -26,8 +26,8 @@ final class FairQueue {
   private static final double LOG_LEVEL_RATIO = Math.log(1.25);
 
   private final RandomGenerator random;
-  private final List<Deque<Entry>> entriesByLevel =
-      Stream.<Deque<Entry>>generate(ArrayDeque::new).limit(Long.SIZE).toList();
+  private final List<Deque<Entry<T>>> entriesByLevel =
+      Stream.<Deque<Entry<T>>>generate(ArrayDeque::new).limit(Long.SIZE).toList();
 
   /** Bit n is set if level n has entries. */
   private long occupiedLevels;
@@ -54,33 +54,33 @@ final class FairQueue {
     return Long.numberOfTrailingZeros(occupiedLevels);
   }
 
-  void addEntry(Entry entry) {
+  void addEntry(Entry<T> entry) {
     entriesByLevel.get(entry.level()).addLast(entry);
     occupiedLevels |= 1L << entry.level();
     size++;
   }
 
   /** Removes the oldest entry of the lowest level. */
-  Entry removeLightest() {
+  Entry<T> removeLightest() {
     return recordRemoval(entriesByLevel.get(getLightestLevel()).removeFirst());
   }
 
   /** Removes the newest entry of the highest level. */
-  Entry removeHeaviest() {
+  Entry<T> removeHeaviest() {
     int level = Long.numberOfTrailingZeros(Long.highestOneBit(occupiedLevels));
     return recordRemoval(entriesByLevel.get(level).removeLast());
   }
 
-  void removeExpired(long nowNanos, Consumer<Entry> consumer) {
+  void removeExpired(long nowNanos, Consumer<Entry<T>> consumer) {
     for (long levels = occupiedLevels; levels != 0; levels &= levels - 1) {
-      Deque<Entry> entries = entriesByLevel.get(Long.numberOfTrailingZeros(levels));
+      Deque<Entry<T>> entries = entriesByLevel.get(Long.numberOfTrailingZeros(levels));
       while (!entries.isEmpty() && nowNanos - entries.getFirst().deadlineNanos() >= 0) {
         consumer.accept(recordRemoval(entries.removeFirst()));
       }
     }
   }
 
-  private Entry recordRemoval(Entry entry) {
+  private Entry<T> recordRemoval(Entry<T> entry) {
     if (entriesByLevel.get(entry.level()).isEmpty()) {
       occupiedLevels &= ~(1L << entry.level());
     }

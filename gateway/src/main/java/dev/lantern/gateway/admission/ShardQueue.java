@@ -30,7 +30,7 @@ final class ShardQueue {
   private final RequestBudget budget;
   private final IntentWindow window;
   private final int maxWaitingCount;
-  private final FairQueue waitingRequests;
+  private final FairQueue<AdmissionRequest> waitingRequests;
   private int openCount;
   private long lastCommitNanos;
   private boolean isStarting;
@@ -41,7 +41,7 @@ final class ShardQueue {
     this.budget = budget;
     this.lastCommitNanos = scheduler.getMonotonicNanos();
     this.window = new IntentWindow(maxOpenCount, lastCommitNanos);
-    this.waitingRequests = new FairQueue(scheduler.getRandom());
+    this.waitingRequests = new FairQueue<>(scheduler.getRandom());
     this.maxWaitingCount = maxWaitingCount;
   }
 
@@ -74,7 +74,7 @@ final class ShardQueue {
       return;
     }
     long deadlineNanos = scheduler.getMonotonicNanos() + WAIT_TIMEOUT_NANOS;
-    waitingRequests.addEntry(new FairQueue.Entry(request, merchantRate, level, deadlineNanos));
+    waitingRequests.addEntry(new FairQueue.Entry<>(request, merchantRate, level, deadlineNanos));
     if (getWaitingCount() > maxWaitingCount) {
       shedEntry(waitingRequests.removeHeaviest());
     }
@@ -115,7 +115,7 @@ final class ShardQueue {
     isStarting = false;
   }
 
-  private void shedEntry(FairQueue.Entry entry) {
+  private void shedEntry(FairQueue.Entry<AdmissionRequest> entry) {
     boolean isStalled = scheduler.getMonotonicNanos() - lastCommitNanos >= STALL_NANOS;
     refuseRequest(
         entry.request(),

@@ -1,5 +1,6 @@
 package dev.lantern.gateway.edge;
 
+import dev.lantern.gateway.admission.EdgeQueue;
 import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Network;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Passes the requests of one edge loop to the gateways, and holds, repeats or waits on each until
  * it has an answer that is worth giving (I2, I3).
  *
- * <p>A new request goes out at once if a gateway has room. Held requests follow oldest first, at
+ * <p>A new request goes out at once if a gateway has room, and waits in a fair queue if the serving ones have none. Held requests follow oldest first, at
  * the pace that the gateways grant, so a backlog delays only itself.
  */
 public final class EdgeDispatcher implements MerchantHandler {
@@ -78,6 +79,10 @@ public final class EdgeDispatcher implements MerchantHandler {
   private final SequenceMap<MerchantCall> openCalls = new SequenceMap<>();
   private final Queue<MerchantCall> heldCalls =
       new PriorityQueue<>(Comparator.comparingLong(call -> call.number));
+
+  /** The numbers of new calls. A call that ends meanwhile is not retained (I5). */
+  private final EdgeQueue<Long> queuedCalls;
+
   private long callCount;
   private long replayCount;
   private int waitingCount;
@@ -90,7 +95,8 @@ public final class EdgeDispatcher implements MerchantHandler {
     this.headers = new ResponseHeaders(Location.A, scheduler.getRandom());
     this.instanceId = scheduler.getRandom().nextLong();
     this.gateways =
-        new GatewayPool(scheduler, network, topology, new SessionListener(), this::handleStatus);
+        new GatewayPool(scheduler, network, topology, new SessionListener(), this::handleStatus, this::sendQueuedCalls);
+    this.queuedCalls = new EdgeQueue<>(scheduler, this::refuseQueuedCall);
     scheduler.schedulePeriodically(SWEEP_PERIOD_NANOS, this::sweepCalls);
   }
 
@@ -115,7 +121,7 @@ public final class EdgeDispatcher implements MerchantHandler {
   public Statistics getStatistics() {
     return new Statistics(
         openCalls.size(),
-        heldCalls.size(),
+        heldCalls.size() + queuedCalls.getSize(),
         waitingCount,
         replayCount,
         gateways.listReachableGateways());
@@ -136,8 +142,32 @@ public final class EdgeDispatcher implements MerchantHandler {
     openCalls.add(call.number, call);
     if (gateways.selectSession() instanceof GatewaySession session) {
       session.sendRequest(call);
+    } else if (gateways.hasServingSession()) {
+      queuedCalls.addRequest(call.number, request.getHead().authorization());
     } else {
       heldCalls.add(call);
+    }
+  }
+
+  private void sendQueuedCalls(GatewaySession session) {
+    while (queuedCalls.getSize() > 0 && session.hasRoom()) {
+      if (openCalls.get(queuedCalls.removeRequest()) instanceof MerchantCall call) {
+        session.sendRequest(call);
+      }
+    }
+  }
+
+  private void holdQueuedCalls() {
+    while (queuedCalls.getSize() > 0) {
+      if (openCalls.get(queuedCalls.removeRequest()) instanceof MerchantCall call) {
+        heldCalls.add(call);
+      }
+    }
+  }
+
+  private void refuseQueuedCall(long number, RefusalReason reason) {
+    if (openCalls.get(number) instanceof MerchantCall call) {
+      expireCall(call, reason);
     }
   }
 
@@ -202,6 +232,9 @@ public final class EdgeDispatcher implements MerchantHandler {
   }
 
   private void sweepCalls() {
+    if (!gateways.hasServingSession()) {
+      holdQueuedCalls();
+    }
     List<MerchantCall> endedCalls = new ArrayList<>();
     long nowNanos = scheduler.getMonotonicNanos();
     waitingCount = 0;

@@ -30,13 +30,14 @@ final class GatewayPool {
   private int ticksWithoutActiveSite = CUT_OFF_TICK_COUNT;
   private int ticksWithOnlyStandby;
 
-  /** {@code onStatus} runs after each status, which may have granted releases. */
+  /** {@code onStatus} runs after each status, which may have granted releases. {@code onMessage} runs after every message, which may have made room. */
   GatewayPool(
       Scheduler scheduler,
       Network network,
       Topology topology,
       GatewaySession.Listener listener,
-      Consumer<GatewaySession> onStatus) {
+      Consumer<GatewaySession> onStatus,
+ Consumer<GatewaySession> onMessage) {
     this.scheduler = scheduler;
     this.network = network;
     this.topology = topology;
@@ -49,6 +50,7 @@ final class GatewayPool {
             if (message.hasStatus()) {
               onStatus.accept(session);
             }
+            onMessage.accept(session);
           }
         });
     scheduler.schedulePeriodically(GatewaySession.TICK_NANOS, this::runTick);
@@ -66,6 +68,10 @@ final class GatewayPool {
       }
     }
     return selected;
+  }
+
+  boolean hasServingSession() {
+    return sessions.stream().anyMatch(GatewaySession::isServing);
   }
 
   /**

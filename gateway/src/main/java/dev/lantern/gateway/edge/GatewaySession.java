@@ -29,6 +29,9 @@ final class GatewaySession {
   /** Bounds what waits unread for a saturated gateway, far below the transport's buffer. */
   private static final int WINDOW_WEIGHT = 2_048;
 
+  /** Held requests may exceed the window by this much, so that queued ones cannot starve them. */
+  private static final int RELEASE_EXCESS_WEIGHT = 256;
+
   private static final int BYTES_PER_WEIGHT = 2_048;
 
   /** Receives the end of each attempt. */
@@ -100,7 +103,7 @@ final class GatewaySession {
 
   /** Takes one of the releases that the gateway has granted, if there is one and room for it. */
   boolean tryRelease() {
-    boolean isGranted = releaseCount > 0 && hasRoom();
+    boolean isGranted = releaseCount > 0 && isServing() && sentPosition - acknowledgedPosition < WINDOW_WEIGHT + RELEASE_EXCESS_WEIGHT;
     releaseCount -= isGranted ? 1 : 0;
     return isGranted;
   }
