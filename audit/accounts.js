@@ -1,4 +1,5 @@
 // Reads a sample of merchants' balances and lists after settlement, and compares them with the responses.
+import { fetchList } from "./lists.js";
 import { countApprovedKeys, getExchanges, isCharged } from "./payment-checks.js";
 
 /**
@@ -16,21 +17,6 @@ const sumAmounts = (amounts) => amounts.reduce((sum, { amount }) => sum + amount
 
 /**
  * @param {MerchantClient} client
- * @param {import("./cluster.js").Merchant} merchant
- */
-async function listPaymentIds(client, merchant) {
-  /** @type {string[]} */
-  const ids = [];
-  for (let cursor = ""; ; cursor = `&starting_after=${ids.at(-1)}`) {
-    const path = `/v1/payment_intents?limit=100${cursor}`;
-    const page = await client.fetchDocument({ merchant, path });
-    ids.push(...page.data.map((/** @type {{id: string}} */ payment) => payment.id));
-    if (!page.has_more) return ids;
-  }
-}
-
-/**
- * @param {MerchantClient} client
  * @returns {Promise<Account[]>}
  */
 export function readAccounts(client) {
@@ -43,7 +29,9 @@ export function readAccounts(client) {
         merchant: merchant.id,
         available: sumAmounts(balance.available),
         pending: sumAmounts(balance.pending),
-        listedIds: isListed ? await listPaymentIds(client, merchant) : undefined,
+        listedIds: isListed
+          ? (await fetchList(client, merchant, "payment_intents")).map(({ id }) => id)
+          : undefined,
       };
     }),
   );

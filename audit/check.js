@@ -2,6 +2,7 @@
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { findAccountDifferences } from "./accounts.js";
+import { findListDifferences } from "./lists.js";
 import { MUTATION_COUNT, findUndetectedMutations } from "./mutations.js";
 import {
   PAYMENT_CHECKS,
@@ -10,7 +11,7 @@ import {
   getExchanges,
   getOutcome,
 } from "./payment-checks.js";
-import { readRecord } from "./record.js";
+import { getUpgradeTime, readRecord } from "./record.js";
 import { TIMELINE_CHECKS } from "./timeline-checks.js";
 
 const MAX_EXAMPLES = 3;
@@ -63,7 +64,7 @@ function printSendRate(title, exchanges) {
 }
 
 const directory = process.argv[2];
-const { payments, timeline, inquiryTimes, accounts } = await readRecord(directory);
+const { payments, timeline, inquiryTimes, accounts, lists } = await readRecord(directory);
 payments.forEach((payment) => payment.exchanges.sort((a, b) => a.sentAt - b.sentAt));
 const exchanges = payments.flatMap((payment) => payment.exchanges);
 
@@ -131,6 +132,11 @@ const differences = findAccountDifferences(accounts, payments);
 printVerdict("accounts-match-responses", differences.length, [
   ...differences.slice(0, MAX_EXAMPLES),
   `${accounts.length} balances, ${accounts.flatMap((a) => a.listedIds ?? []).length} listed payments`,
+]);
+const listDifferences = findListDifferences(lists, payments, getUpgradeTime(timeline));
+printVerdict("lists-match-responses", listDifferences.length, [
+  ...listDifferences,
+  `${lists.length} lists, ${lists.flatMap((list) => list.followedIds).length} polled items`,
 ]);
 const undetected = findUndetectedMutations(payments);
 printVerdict(`${MUTATION_COUNT} planted violations are detected`, undetected.length, undetected);

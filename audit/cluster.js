@@ -5,14 +5,15 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-const LANTERN = process.env.LANTERN ?? fileURLToPath(new URL("../bin/lantern", import.meta.url));
+export const LANTERN =
+  process.env.LANTERN ?? fileURLToPath(new URL("../bin/lantern", import.meta.url));
 const COMMAND_TIMEOUT_MS = 900_000;
 
 /**
  * @typedef {{id: string, api_key: string}} Merchant
  * @typedef {{name: string, role: string, site: string, pid: number, data_directory: string}} Node
- * @typedef {{url: string, ca_certificate: string, merchants_file: string, nodes: Node[],
- *   sites: Record<string, {url: string, gateway_urls: string[]}>}} Manifest
+ * @typedef {{url: string, edge_urls: string[], ca_certificate: string, merchants_file: string,
+ *   nodes: Node[], sites: Record<string, {url: string, gateway_urls: string[]}>}} Manifest
  * @typedef {{exitCode: number | null, stdout: string, stderr: string}} CommandResult
  * @typedef {{epoch: number, active_site: string | null, standby_in_sync: boolean,
  *   in_doubt_count: number, fully_replicated: boolean}} Status
@@ -116,6 +117,19 @@ export class Cluster {
   /** @returns {Manifest} */
   readManifest() {
     return JSON.parse(readFileSync(join(this.path, "cluster.json"), "utf8"));
+  }
+
+  /** @returns {import("./merchant-client.js").Target} */
+  readTarget() {
+    const manifest = this.readManifest();
+    const hasEdges = manifest.edge_urls.length > 0;
+    return {
+      urls: hasEdges ? manifest.edge_urls : [manifest.url],
+      gatewayUrls: Object.values(manifest.sites).flatMap((site) => site.gateway_urls),
+      caCertificate: manifest.ca_certificate,
+      merchantsFile: manifest.merchants_file,
+      hasEdges,
+    };
   }
 
   /** @returns {Merchant[]} */

@@ -5,12 +5,14 @@
 //   sigkill SITE    kills the pids in cluster.json, without the start-up time of a command
 //   switchover SITE runs `lantern switchover`
 //   close           starts `lantern settlement close` in the background
+//   backup          runs `lantern backup run --once` and `lantern backup verify`
+//   upgrade NODE    restarts the node with this release, and waits until the cluster is healthy
 
 /**
  * `stopsPayments` marks the faults under which docs/failure-model.md promises safety only.
  * `keepsEpoch` marks those that it lists as not moving the epoch.
  * @typedef {{name: string, faults: string[], repairs: string[], stopsPayments?: boolean,
- *   keepsEpoch?: boolean}} Episode
+ *   keepsEpoch?: boolean, failsFirstEdge?: boolean}} Episode
  */
 
 const ACQUIRERS = ["a", "b", "c", "d", "e", "f"];
@@ -32,6 +34,14 @@ const defineEpisode = (name, faults, repairs = ["heal"]) => ({ name, faults, rep
 
 /** @type {typeof defineEpisode} */
 const defineToleratedEpisode = (...fields) => ({ ...defineEpisode(...fields), keepsEpoch: true });
+
+/** @param {string} names separated by spaces */
+const defineUpgradeEpisode = (names) =>
+  defineToleratedEpisode(
+    `upgrade-${names.replaceAll(" ", "+")}`,
+    names.split(" ").map((name) => `upgrade ${name}`),
+    [],
+  );
 
 /** @type {Record<string, Episode[]>} */
 export const EPISODES = {
@@ -68,6 +78,42 @@ export const EPISODES = {
       ["acquirer a slow --min-ms 2000 --max-ms 6000"],
       ["acquirer a normal"],
     ),
+  ],
+  partial: [
+    defineToleratedEpisode(
+      "acquirers-refuse-during-close",
+      [
+        "acquirer all reject --calls authorize,capture,refund,inquire,reverse --percent 3",
+        "acquirer all server-error --percent 3",
+        "acquirer all partial-approval --percent 3",
+        "close",
+        "sleep 10000",
+      ],
+      ["acquirer all normal"],
+    ),
+    {
+      ...defineToleratedEpisode("kill-edge", ["kill edge-1"], ["restart edge-1"]),
+      failsFirstEdge: true,
+    },
+    defineToleratedEpisode("cut-edge-link", ["cut-link edge-1 ACTIVE-gateway-1"]),
+    defineToleratedEpisode("cut-store-link", ["cut-link ACTIVE-gateway-1 ACTIVE-store-1"]),
+    defineToleratedEpisode("cut-acquirer-link", ["cut-link ACTIVE-gateway-1 acquirer-e"]),
+  ],
+  // In the order of docs/operations.md, with faults and closes while the releases are mixed.
+  upgrade: [
+    defineToleratedEpisode("close-and-backup", ["close", "backup"], []),
+    defineUpgradeEpisode("witness-1 witness-2 witness-3 log-replica-1 a-store-1 b-store-1"),
+    defineEpisode("kill-with-mixed-stores", ["close", "kill ACTIVE"], ["restart ACTIVE"]),
+    defineToleratedEpisode(
+      "rebuild-with-mixed-stores",
+      ["kill a-store-1", "wipe a-store-1"],
+      ["restart a-store-1"],
+    ),
+    defineUpgradeEpisode("log-replica-2 a-store-2 b-store-2 a-store-3 b-store-3"),
+    defineUpgradeEpisode("a-gateway-1 b-gateway-1"),
+    defineEpisode("cut-database-with-mixed-gateways", ["close", "cut-database ACTIVE"]),
+    defineUpgradeEpisode("a-gateway-2 b-gateway-2"),
+    defineToleratedEpisode("close-after-upgrade", ["close", "sleep 15000"], []),
   ],
   combined: [
     defineEpisode(

@@ -1,15 +1,18 @@
-// Sends merchants' requests to the load balancer and to single gateways, and describes the responses.
+// Sends merchants' requests over HTTP/1.1 pools and, to single gateways, over HTTP/2,
+// and describes the responses.
 import { createHash, randomInt } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createSecureContext } from "node:tls";
 import { parseJsonLines } from "./cluster.js";
+import { Http1Pools } from "./http1-pools.js";
 import { Http2Connection } from "./http2-connection.js";
 
 /**
  * @typedef {import("./record.js").Exchange} Exchange
  * @typedef {import("./cluster.js").Merchant} Merchant
- * @typedef {{url: string, gatewayUrls: string[], caCertificate: string, merchantsFile: string}} Target
+ * @typedef {{urls: string[], gatewayUrls: string[], caCertificate: string, merchantsFile: string,
+ *   hasEdges: boolean}} Target
  * @typedef {{url: URL, connectedAt: number, connection?: Http2Connection}} Endpoint
  * @typedef {{merchant: Merchant, path: string, key?: string, body?: string}} Request GET without `body`
  * @typedef {Request & {kind: Exchange["kind"], key: string, amount: number, manual: boolean}} Operation
@@ -17,8 +20,7 @@ import { Http2Connection } from "./http2-connection.js";
 
 const REQUEST_TIMEOUT_MS = 20_000;
 const RECONNECT_INTERVAL_MS = 200;
-const EDGE_CONNECTION_COUNT = 4;
-const MAX_SETUP_ATTEMPTS = 60;
+const MAX_SETUP_ATTEMPTS = 240;
 
 /**
  * @param {string} url
@@ -28,7 +30,8 @@ const createEndpoint = (url) => ({ url: new URL(url), connectedAt: 0 });
 
 export class MerchantClient {
   #secureContext;
-  #edges;
+  #pools;
+  #hasEdges;
   #gateways;
 
   /** @param {Target} target */
@@ -36,7 +39,8 @@ export class MerchantClient {
     /** @type {Merchant[]} */
     this.merchants = parseJsonLines(readFileSync(target.merchantsFile, "utf8"));
     this.#secureContext = createSecureContext({ ca: readFileSync(target.caCertificate) });
-    this.#edges = Array(EDGE_CONNECTION_COUNT).fill(target.url).map(createEndpoint);
+    this.#pools = new Http1Pools(target.urls, this.#secureContext);
+    this.#hasEdges = target.hasEdges;
     this.#gateways = target.gatewayUrls.map(createEndpoint);
   }
 
@@ -47,7 +51,7 @@ export class MerchantClient {
    */
   async sendOperation(operation, bypassesEdge) {
     const sentAt = Date.now();
-    const { status, headers, body } = await this.#sendRequest(operation, bypassesEdge);
+    const { status, headers, body, edge } = await this.#sendRequest(operation, bypassesEdge);
     const document = status ? JSON.parse(body) : {};
     const object =
       document.error?.payment_intent ?? document.error?.refund ?? document.data?.[0] ?? document;
@@ -58,6 +62,7 @@ export class MerchantClient {
       amount: operation.amount,
       manual: operation.manual || undefined,
       first: undefined,
+      edge: this.#hasEdges ? edge : undefined,
       sentAt,
       receivedAt: Date.now(),
       status,
@@ -93,23 +98,25 @@ export class MerchantClient {
   /**
    * @param {Request} request
    * @param {boolean} bypassesEdge
+   * @returns {Promise<import("./http1-pools.js").Response>}
    */
   async #sendRequest({ merchant, path, key, body }, bypassesEdge) {
-    const endpoints = bypassesEdge ? this.#gateways : this.#edges;
-    const endpoint = endpoints[randomInt(endpoints.length)];
     /** @type {Record<string, string>} */
-    const headers = {
-      ":method": body === undefined ? "GET" : "POST",
-      ":scheme": "https",
-      ":authority": endpoint.url.host,
-      ":path": path,
-      authorization: `Bearer ${merchant.api_key}`,
-    };
+    const headers = { authorization: `Bearer ${merchant.api_key}` };
     if (body !== undefined) {
       headers["content-type"] = "application/x-www-form-urlencoded";
       if (key) headers["idempotency-key"] = key;
     }
-    return (await this.#getConnection(endpoint)).sendRequest(headers, body ?? "");
+    if (!bypassesEdge) return this.#pools.sendRequest(merchant.id, path, headers, body);
+    const endpoint = this.#gateways[randomInt(this.#gateways.length)];
+    const pseudoHeaders = {
+      ":method": body === undefined ? "GET" : "POST",
+      ":scheme": "https",
+      ":authority": endpoint.url.host,
+      ":path": path,
+    };
+    const connection = await this.#getConnection(endpoint);
+    return connection.sendRequest({ ...pseudoHeaders, ...headers }, body ?? "");
   }
 
   /**

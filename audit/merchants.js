@@ -6,7 +6,7 @@ import { once } from "node:events";
 import { createWriteStream } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { MerchantClient } from "./merchant-client.js";
-import { isFinal } from "./record.js";
+import { FIRST_AMOUNT, isFinal } from "./record.js";
 
 /**
  * @typedef {import("./merchant-client.js").Operation} Operation
@@ -14,10 +14,10 @@ import { isFinal } from "./record.js";
  *   stormEpochs: number[], index: number, count: number}} Options
  */
 
-const FIRST_AMOUNT = 1000;
 const OPERATION_TIMEOUT_MS = 660_000;
 const RAMP_MS = 20_000;
 const HEDGE_DELAY_MS = 4000;
+const MAX_FOLLOW_UP_DELAY_MS = 20_000;
 const RETAINED_SHARE = 0.03;
 const STORM_RATE_FACTOR = 3;
 /** Longer than the permitted refusals, so that new payments must be served during the storm. */
@@ -100,14 +100,17 @@ function sendOnceLater(operation, maxDelayMs) {
 }
 
 /**
- * Repeats the request until its outcome is final. A slow request is repeated while it is in flight.
+ * Repeats the request until its outcome is final. A tenth of the slow requests is repeated while
+ * it is in flight, and the others wait as a client without retries does.
  * @param {Operation} operation
  * @param {boolean} isNewPayment
  */
 async function completeOperation(operation, isNewPayment = false) {
   const deadline = Date.now() + OPERATION_TIMEOUT_MS;
   for (let attempt = 0; ; attempt++) {
-    const hedge = setTimeout(() => trackTask(sendAndRecord(operation, 0.5)), HEDGE_DELAY_MS);
+    const hedge = drawBoolean(0.1)
+      ? setTimeout(() => trackTask(sendAndRecord(operation, 0.5)), HEDGE_DELAY_MS)
+      : undefined;
     const exchange = await sendAndRecord(operation, 0.02, isNewPayment && attempt === 0);
     clearTimeout(hedge);
     if (isFinal(exchange) || exchange.status === 400 || Date.now() > deadline) return exchange;
@@ -120,12 +123,12 @@ async function completeOperation(operation, isNewPayment = false) {
  * @returns {Operation}
  */
 function createPayment(sequence) {
-  const amount = FIRST_AMOUNT + sequence * options.count + options.index;
+  const amount = FIRST_AMOUNT + 2 * (sequence * options.count + options.index);
   // Each four payments have keys that differ only in case or in their merchant, and a quarter of
   // all payments belongs to merchant 0.
   const group = Math.floor(sequence / 4);
   const merchantIndex = [0, 1 + (group % 7), 1 + (group % 7), 8 + randomInt(merchants.length - 8)];
-  const manual = drawBoolean(0.04);
+  const manual = drawBoolean(0.15);
   return {
     kind: "payment",
     merchant: merchants[merchantIndex[sequence % 4]],
@@ -166,7 +169,7 @@ function retrievePayment(payment, id) {
 function drawLaterOperations(payment, id) {
   if (payment.manual) {
     const kinds = /** @type {const} */ (["capture", "cancel"]).filter((kind) =>
-      drawBoolean(kind === "capture" ? 0.8 : 0.05),
+      drawBoolean(kind === "capture" ? 0.7 : 0.2),
     );
     return kinds.map((kind) => {
       const path = `${payment.path}/${id}/${kind}`;
@@ -174,7 +177,7 @@ function drawLaterOperations(payment, id) {
     });
   }
   const refund = { ...payment, path: "/v1/refunds", body: `payment_intent=${id}` };
-  const prefixes = drawBoolean(0.01) ? ["r", "s"] : [];
+  const prefixes = drawBoolean(0.05) ? ["r", "s"] : [];
   return prefixes.map((prefix) => ({ ...refund, kind: "refund", key: prefix + payment.key }));
 }
 
@@ -194,6 +197,8 @@ async function runPayment(payment) {
     await completeOperation({ ...payment, kind: "changed", body });
   }
   if (result.outcome === "approved") {
+    // Some operations reach a later epoch or batch than their payment.
+    if (drawBoolean(0.5)) await sleep(randomInt(MAX_FOLLOW_UP_DELAY_MS));
     await Promise.all(drawLaterOperations(payment, id).map((later) => completeOperation(later)));
   }
 }
@@ -218,7 +223,7 @@ await once(process, "message");
 clearInterval(arrivals);
 await waitForTasks();
 await Promise.all(
-  Array.from({ length: 500 }, async () => {
+  Array.from({ length: 100 }, async () => {
     for (let operation; (operation = retainedOperations.pop());) await completeOperation(operation);
   }),
 );

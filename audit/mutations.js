@@ -1,5 +1,6 @@
 // Shows that each check can fail: plants one violation in a copy of the run's own record.
 import { findAccountDifferences } from "./accounts.js";
+import { findListDifferences } from "./lists.js";
 import { PAYMENT_CHECKS, getEvents, getOutcome } from "./payment-checks.js";
 import { TIMELINE_CHECKS } from "./timeline-checks.js";
 
@@ -45,6 +46,10 @@ const PAYMENT_MUTATIONS = [
   ["read-returns-outcome", (p) => addRetry(p, { kind: "retrieve", status: 404, id: undefined })],
   ["hidden-from-other-merchants", (p) => addRetry(p, { kind: "foreign" })],
   ["webhooks-match-responses", (p) => (p.deliveries = [])],
+  [
+    "first-call-is-not-a-replay",
+    (p) => Object.assign(p.exchanges[0], { first: true, edge: "edge", replayed: true }),
+  ],
   ["one-attempt", (p) => copyEvent(p, "authorization", { approved: false })],
   ["outcome-matches-acquirer", (p) => copyEvent(p, "authorization", { event: "reversal" })],
   ["outcome-matches-acquirer", (p) => (p.exchanges[0].outcome = "declined")],
@@ -104,6 +109,16 @@ const TIMELINE_MUTATIONS = [
       ],
     }),
   ],
+  [
+    "edges-hide-faults",
+    (e) => ({
+      exchanges: [{ ...e, first: true, edge: "edge", status: 0, id: undefined }],
+      timeline: [
+        { type: "episode", name: "", startedAt: 0, endedAt: e.receivedAt, failedEdges: ["other"] },
+      ],
+    }),
+  ],
+  ["edges-hide-faults", (e) => ({ exchanges: [{ ...e, first: true, edge: "edge", status: 202 }] })],
   ["light-merchants-not-rate-limited", (e) => ({ exchanges: [{ ...e, status: 429 }] })],
   ["inquiries-within-limit", (e) => ({ inquiryTimes: Array(501).fill(e.sentAt) })],
 ];
@@ -114,8 +129,25 @@ const TIMELINE_MUTATIONS = [
  */
 const ACCOUNT_MUTATIONS = [{ available: 0 }, { pending: 1 }, { listedIds: [] }];
 
-export const MUTATION_COUNT =
-  PAYMENT_MUTATIONS.length + TIMELINE_MUTATIONS.length + ACCOUNT_MUTATIONS.length;
+/**
+ * Each entry changes the correct balance transactions of a merchant with one sale.
+ * @type {Partial<import("./lists.js").List>[]}
+ */
+const LIST_MUTATIONS = [
+  { followedIds: [] },
+  { followedIds: ["txn", "txn"] },
+  { followedIds: [], items: [] },
+  { name: "events" },
+  { name: "payment_intents" },
+  { errors: ["status 400"] },
+];
+
+export const MUTATION_COUNT = [
+  ...PAYMENT_MUTATIONS,
+  ...TIMELINE_MUTATIONS,
+  ...ACCOUNT_MUTATIONS,
+  ...LIST_MUTATIONS,
+].length;
 
 /**
  * Returns the names of the checks that missed a planted violation.
@@ -132,7 +164,18 @@ export function findUndetectedMutations(payments) {
   if (!sale) throw new Error("The record has no valid approved sale to mutate");
   const [approval] = sale.exchanges;
   const account = { merchant: approval.merchant, available: approval.amount, pending: 0 };
+  const list = {
+    merchant: approval.merchant,
+    name: "balance_transactions",
+    followedIds: ["txn"],
+    items: [{ id: "txn", created: 0, amount: approval.amount }],
+    errors: [],
+  };
+  const isListValid = (changes = {}) =>
+    findListDifferences([{ ...list, ...changes }], [sale], 0).length === 0;
+  if (!isListValid()) throw new Error("The list to mutate is not valid");
   return [
+    ...LIST_MUTATIONS.filter(isListValid).map(() => ["lists-match-responses"]),
     ...ACCOUNT_MUTATIONS.filter(
       (changes) => findAccountDifferences([{ ...account, ...changes }], [sale]).length === 0,
     ).map(() => ["accounts-match-responses"]),

@@ -1,5 +1,5 @@
 // The promises that concern one payment. Each check returns a description of a violation, or nothing.
-import { isFinal } from "./record.js";
+import { getUpgradeTime, isFinal } from "./record.js";
 
 /**
  * @typedef {import("./record.js").Payment} Payment
@@ -10,6 +10,8 @@ import { isFinal } from "./record.js";
 
 const MAX_PENDING_MS = 600_000;
 const UNKEYED_KINDS = ["changed", "retrieve", "foreign"];
+/** Release 0.1.0 did not send these. */
+const NEW_EVENT_TYPES = ["charge.refunded", "refund.updated"];
 /** The statuses that say nothing about a payment. 0 is a timeout or a closed connection. */
 const REFUSAL_STATUSES = [0, 429, 503];
 
@@ -57,7 +59,7 @@ export const isCharged = (payment) =>
  * Returns the event types that docs/webhooks.md promises for the payment's final responses.
  * @param {Payment} payment
  */
-function getExpectedEventTypes(payment) {
+export function getExpectedEventTypes(payment) {
   const isApproved = getOutcome(payment) === "approved";
   const isRefused = (/** @type {Exchange} */ e) => e.status === 402;
   const hasPaidRefund = countApprovedKeys(payment, "refund") > 0;
@@ -239,14 +241,24 @@ export const PAYMENT_CHECKS = {
     if (leak) return `another merchant's read got status ${leak.status}`;
   },
 
-  "webhooks-match-responses"(payment) {
+  "first-call-is-not-a-replay"({ exchanges }) {
+    const [call] = exchanges;
+    const isOnlyCall = exchanges.every((e) => e === call || e.sentAt >= call.receivedAt);
+    if (call?.first && call.edge && call.replayed && isOnlyCall) {
+      return "the only call has Idempotent-Replayed";
+    }
+  },
+
+  "webhooks-match-responses"(payment, timeline) {
     const { deliveries } = payment;
     if (!deliveries) return;
     if (deliveries.some((d) => !d.isSigned || d.merchant !== payment.exchanges[0]?.merchant)) {
       return "a delivery has a wrong signature or merchant";
     }
-    const actual = [...new Set(deliveries.map((d) => d.type))].sort().join();
-    const expected = getExpectedEventTypes(payment).join();
+    const isOld = payment.exchanges[0].sentAt < getUpgradeTime(timeline);
+    const isPromised = (/** @type {string} */ type) => !(isOld && NEW_EVENT_TYPES.includes(type));
+    const actual = [...new Set(deliveries.map((d) => d.type))].filter(isPromised).sort().join();
+    const expected = getExpectedEventTypes(payment).filter(isPromised).join();
     if (actual !== expected) return `received [${actual}], expected [${expected}]`;
     const successes = deliveries.filter((d) => d.type === "payment_intent.succeeded");
     if (new Set(successes.map((d) => d.id)).size > 1) return "one success has two event ids";

@@ -1,28 +1,41 @@
 // The files of one run, joined by each payment's unique amount.
-import { createReadStream, existsSync, readdirSync } from "node:fs";
+import { createReadStream, existsSync, readFileSync, readdirSync } from "node:fs";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
+import { parseJsonLines } from "./cluster.js";
 
 /**
- * One request and its response. `first` marks a new payment's first request to the edge.
+ * One request and its response. `first` marks a new payment's first request to the public
+ * URL, and `edge` is the host and port of the edge that received a request.
  * @typedef {{kind: "payment" | "changed" | "capture" | "cancel" | "refund" | "retrieve" | "foreign",
  *   merchant: string, key: string,
- *   amount: number, manual?: boolean, first?: boolean, sentAt: number, receivedAt: number,
+ *   amount: number, manual?: boolean, first?: boolean, edge?: string, sentAt: number, receivedAt: number,
  *   status: number, site?: string, epoch?: number, replayed?: boolean, acquirerMs: number,
  *   retryable?: boolean, id?: string, objectAmount?: number, objectStatus?: string,
  *   outcome?: string, error?: string, bodyHash: string}} Exchange
  * @typedef {{id: string, merchant_id: string, idempotency_key: string, amount: number,
  *   currency: string, outcome: string, epoch: number, acquirer: string, reference: string}} LedgerRow
  * @typedef {{event: string, acquirer: string, transaction_id?: string, reference?: string,
- *   amount: number, approved?: boolean, matched?: boolean, received_at_ms: number}} AcquirerEvent
+ *   amount: number, approved?: boolean, matched?: boolean, fault?: string,
+ *   received_at_ms: number}} AcquirerEvent
  * @typedef {{type: "step" | "episode" | "outage" | "recovery" | "drain" | "close", name: string,
- *   startedAt: number, endedAt: number, keepsEpoch?: boolean}} TimelineEntry
+ *   startedAt: number, endedAt: number, keepsEpoch?: boolean, failedEdges?: string[]}} TimelineEntry
  * @typedef {{id: string, type: string, merchant: string, isSigned: boolean}} Delivery
  * @typedef {{exchanges: Exchange[], rows: LedgerRow[], events: AcquirerEvent[],
  *   deliveries?: Delivery[]}} Payment `deliveries` is absent unless the merchant has a webhook endpoint
  * @typedef {{payments: Payment[], timeline: TimelineEntry[], inquiryTimes: number[],
- *   accounts: import("./accounts.js").Account[]}} RunRecord
+ *   accounts: import("./accounts.js").Account[], lists: import("./lists.js").List[]}} RunRecord
  */
+
+/** Smaller amounts belong to other clients, such as `lantern load`, and are ignored. */
+export const FIRST_AMOUNT = 100_000_000;
+
+/**
+ * Returns when the last node was upgraded, or 0 in a run without an upgrade.
+ * @param {TimelineEntry[]} timeline
+ */
+export const getUpgradeTime = (timeline) =>
+  Math.max(0, ...timeline.filter((e) => e.name.startsWith("upgrade ")).map((e) => e.endedAt));
 
 /** @param {Exchange} exchange */
 export const isFinal = (exchange) => exchange.status === 200 || exchange.status === 402;
@@ -70,6 +83,7 @@ export async function readRecord(directory) {
     });
   }
   await readJsonLines(join(directory, "ledger.jsonl"), (row) => {
+    if (row.amount < FIRST_AMOUNT) return;
     const {
       id,
       merchant_id,
@@ -106,7 +120,7 @@ export async function readRecord(directory) {
     } else if (event.event === "reversal") {
       const key = getTransactionKey(event);
       if (event.matched) reversals.set(key, [...(reversals.get(key) ?? []), event]);
-    } else if (event.event !== "batch_closed") {
+    } else if (event.amount >= FIRST_AMOUNT) {
       getPayment(event.amount).events.push(event);
     }
   });
@@ -119,8 +133,8 @@ export async function readRecord(directory) {
   const timeline = [];
   await readJsonLines(join(directory, "timeline.jsonl"), (entry) => timeline.push(entry));
   timeline.sort((a, b) => a.startedAt - b.startedAt);
-  /** @type {RunRecord["accounts"]} */
-  const accounts = [];
-  await readJsonLines(join(directory, "accounts.jsonl"), (account) => accounts.push(account));
-  return { payments: [...payments.values()], timeline, inquiryTimes, accounts };
+  const [accounts, lists] = ["accounts.jsonl", "lists.jsonl"].map((name) =>
+    parseJsonLines(readFileSync(join(directory, name), "utf8")),
+  );
+  return { payments: [...payments.values()], timeline, inquiryTimes, accounts, lists };
 }

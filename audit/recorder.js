@@ -5,9 +5,10 @@ import { appendFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { readAccounts } from "./accounts.js";
 import { logProgress } from "./cluster.js";
+import { followLists } from "./lists.js";
 import { MerchantClient } from "./merchant-client.js";
 
-const PAYMENTS_PER_PROCESS = 2000;
+const PAYMENTS_PER_PROCESS = 1000;
 
 /** The command-line options of the traffic, for util.parseArgs. */
 export const TRAFFIC_OPTIONS = /** @type {const} */ ({
@@ -20,6 +21,9 @@ export class Recorder {
   lastUnservedAt = 0;
   /** @type {{child: import("node:child_process").ChildProcess, exit: Promise<any[]>}[]} */
   #merchantProcesses = [];
+  #listPolling = new AbortController();
+  /** @type {Promise<import("./lists.js").List[]> | undefined} */
+  #lists;
 
   /**
    * @param {string} directory
@@ -48,6 +52,7 @@ export class Recorder {
 
   /** @param {Record<keyof TRAFFIC_OPTIONS, string>} options */
   startTraffic(options) {
+    this.#lists = followLists(this.client, this.#listPolling.signal);
     const count = Math.ceil(Number(options.rate) / PAYMENTS_PER_PROCESS);
     this.#merchantProcesses = Array.from({ length: count }, (_, index) => {
       /** @type {import("./merchants.js").Options} */
@@ -87,11 +92,15 @@ export class Recorder {
   }
 
   async recordFinalState() {
-    const [accounts] = await Promise.all([
+    this.#listPolling.abort();
+    const [accounts, lists = []] = await Promise.all([
       readAccounts(this.client),
+      this.#lists,
       this.cluster.runCommand("ledger export", "", join(this.directory, "ledger.jsonl")),
     ]);
-    const lines = accounts.map((account) => `${JSON.stringify(account)}\n`);
-    writeFileSync(join(this.directory, "accounts.jsonl"), lines.join(""));
+    for (const [name, values] of Object.entries({ accounts, lists })) {
+      const lines = values.map((value) => `${JSON.stringify(value)}\n`);
+      writeFileSync(join(this.directory, `${name}.jsonl`), lines.join(""));
+    }
   }
 }

@@ -8,6 +8,7 @@ import { parseArgs } from "node:util";
 import { Cluster, logProgress } from "./cluster.js";
 import { EPISODES, FINAL_EPISODE } from "./episodes.js";
 import { Recorder, TRAFFIC_OPTIONS } from "./recorder.js";
+import { installOldRelease, upgradeNode } from "./upgrade.js";
 import { startWebhookReceiver } from "./webhook-receiver.js";
 
 const MIN_FAULT_DURATION_MS = 7000;
@@ -21,12 +22,13 @@ const { values: options, positionals: upArguments } = parseArgs({
     dir: { type: "string" },
     duration: { type: "string", default: "Infinity" },
     episodes: { type: "string", default: "single,combined" },
+    "old-launcher": { type: "string" },
   },
 });
 if (!options.dir) {
   throw new Error(
     "Usage: run.js --dir NEW_DIRECTORY [--rate N] [--episodes A,B] [--duration SECONDS] " +
-      "[--storm-epochs A,B] [-- DEV_UP_OPTIONS]",
+      "[--storm-epochs A,B] [--old-launcher FILE] [-- DEV_UP_OPTIONS]",
   );
 }
 const directory = options.dir;
@@ -55,6 +57,11 @@ async function runStep(recorder, step) {
     backgroundCommands.push(recorder.closeBatches().catch((error) => logProgress(error.message)));
   } else if (verb === "switchover") {
     await cluster.runCommand("switchover", `--to ${argument}`);
+  } else if (verb === "upgrade") {
+    await upgradeNode(cluster, directory, argument);
+  } else if (verb === "backup") {
+    await cluster.runCommand("backup run", `${join(directory, "archive")} --once`);
+    await cluster.runCommand("backup verify", join(directory, "archive"));
   } else if (verb === "sigkill") {
     const nodes = cluster.readManifest().nodes.filter((node) => node.site === argument);
     nodes.forEach((node) => process.kill(node.pid, "SIGKILL"));
@@ -84,7 +91,9 @@ async function runEpisode(recorder, episode) {
   };
   const { name, keepsEpoch } = episode;
   const type = episode.stopsPayments ? "outage" : "episode";
-  await recorder.recordInterval({ type, name, keepsEpoch }, async () => {
+  const edgeUrl = episode.failsFirstEdge && cluster.readManifest().edge_urls[0];
+  const failedEdges = edgeUrl ? [new URL(edgeUrl).host] : undefined;
+  await recorder.recordInterval({ type, name, keepsEpoch, failedEdges }, async () => {
     await runSteps(episode.faults);
     const deadline = Date.now() + (episode.stopsPayments ? 0 : MAX_FAULT_DURATION_MS);
     await sleep(MIN_FAULT_DURATION_MS);
@@ -95,15 +104,10 @@ async function runEpisode(recorder, episode) {
 }
 
 mkdirSync(directory);
+if (options["old-launcher"]) installOldRelease(directory, options["old-launcher"]);
 try {
   await cluster.runCommand("dev up", upArguments.join(" "));
-  const manifest = cluster.readManifest();
-  const recorder = new Recorder(directory, cluster, {
-    url: manifest.url,
-    gatewayUrls: Object.values(manifest.sites).flatMap((site) => site.gateway_urls),
-    caCertificate: manifest.ca_certificate,
-    merchantsFile: manifest.merchants_file,
-  });
+  const recorder = new Recorder(directory, cluster, cluster.readTarget());
   await startWebhookReceiver(recorder.client, join(directory, "webhooks.jsonl"));
   recorder.startTraffic(options);
   const deadline = Date.now() + 1000 * Number(options.duration);

@@ -13,6 +13,8 @@ const MAX_INQUIRIES_PER_SECOND = 500;
 const MAX_ADDED_LATENCY_MS = 500;
 const MERCHANT_RATE_INTERVAL_MS = 5000;
 const MAX_ACQUIRER_LATENCY_MS = 2000;
+/** An edge waits 60 s for a decision; the rest allows for timer error. */
+const MIN_DECISION_WAIT_MS = 59_000;
 const MAX_PAYMENT_DURATION_MS = MAX_ACQUIRER_LATENCY_MS + MAX_ADDED_LATENCY_MS;
 
 /** @param {Exchange} exchange */
@@ -182,6 +184,33 @@ export const TIMELINE_CHECKS = {
       (isLate || hasNotResumed ? result.violations : result.measurements).push(text);
     }
     return result;
+  },
+
+  "edges-hide-faults"({ exchanges, timeline }) {
+    const episodes = selectEpisodes(timeline);
+    const calls = exchanges.filter((e) => e.first && e.edge);
+    /** @type {Map<string, number>[]} */
+    const [excusedCounts, violationCounts] = [new Map(), new Map()];
+    for (const e of calls) {
+      const hasWaited = e.receivedAt - e.sentAt >= MIN_DECISION_WAIT_MS;
+      if (isAnswer(e) && (e.status !== 202 || hasWaited)) continue;
+      const isExcused = episodes.some(
+        ({ type, failedEdges, startedAt, endedAt }) =>
+          (type === "outage" || failedEdges?.includes(String(e.edge))) &&
+          e.receivedAt >= startedAt &&
+          e.sentAt <= endedAt + MAX_REFUSAL_MS,
+      );
+      const cause = episodes.filter(({ startedAt }) => startedAt <= e.receivedAt).at(-1);
+      const text = `status ${e.status} ${e.error ?? ""} after ${cause?.name ?? "no fault"}`;
+      const counts = isExcused ? excusedCounts : violationCounts;
+      counts.set(text, (counts.get(text) ?? 0) + 1);
+    }
+    /** @param {Map<string, number>} counts */
+    const describeCounts = (counts) => [...counts].map(([text, n]) => `${n} calls got ${text}`);
+    return {
+      violations: describeCounts(violationCounts),
+      measurements: [`${calls.length} first calls`, ...describeCounts(excusedCounts)],
+    };
   },
 
   "light-merchants-not-rate-limited"({ exchanges }) {

@@ -1,0 +1,57 @@
+// One pool of HTTP/1.1 keep-alive connections for each merchant, as Stripe's SDKs have. A request is
+// sent once, and a pool opens a connection whenever all of its own are busy.
+import { Agent, request } from "node:https";
+import { text } from "node:stream/consumers";
+
+/** The default of Stripe's SDKs. */
+const REQUEST_TIMEOUT_MS = 80_000;
+
+/** @typedef {import("./http2-connection.js").Response & {edge?: string}} Response */
+
+export class Http1Pools {
+  /** @type {Map<string, {agent: Agent, urlIndex: number}>} */
+  #pools = new Map();
+  #urls;
+  #secureContext;
+
+  /**
+   * @param {string[]} urls
+   * @param {import("node:tls").SecureContext} secureContext
+   */
+  constructor(urls, secureContext) {
+    this.#urls = urls.map((url) => new URL(url));
+    this.#secureContext = secureContext;
+  }
+
+  /**
+   * Returns status 0 if no complete response arrives. After that or a 503, the merchant's next
+   * request goes to the next URL, as it would when DNS withdraws an edge.
+   * @param {string} merchantId
+   * @param {string} path
+   * @param {Record<string, string>} headers
+   * @param {string | undefined} body GET if undefined
+   * @returns {Promise<Response>}
+   */
+  async sendRequest(merchantId, path, headers, body) {
+    const pool = this.#pools.get(merchantId) ?? {
+      agent: new Agent({ keepAlive: true, secureContext: this.#secureContext }),
+      urlIndex: this.#pools.size,
+    };
+    this.#pools.set(merchantId, pool);
+    const { agent, urlIndex } = pool;
+    const url = this.#urls[urlIndex % this.#urls.length];
+    const method = body === undefined ? "GET" : "POST";
+    const options = { agent, method, path, headers, timeout: REQUEST_TIMEOUT_MS };
+    /** @type {Response} */
+    const response = await new Promise((resolve, reject) => {
+      const outgoing = request(url, options, (incoming) => {
+        const status = Number(incoming.statusCode);
+        text(incoming).then((body) => resolve({ status, headers: incoming.headers, body }), reject);
+      });
+      outgoing.on("timeout", () => outgoing.destroy()).on("error", reject);
+      outgoing.end(body);
+    }).catch(() => ({ status: 0, headers: {}, body: "" }));
+    if ([0, 503].includes(response.status)) pool.urlIndex = urlIndex + 1;
+    return { ...response, edge: url.host };
+  }
+}
