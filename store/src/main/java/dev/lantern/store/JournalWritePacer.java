@@ -8,13 +8,15 @@ import java.util.function.LongSupplier;
  * Keeps a minimum period between the fsyncs of a busy journal. Confined to the writer thread.
  *
  * <p>A standby store receives the rounds of its shards at slightly different times, and a fast disk
- * would sync each by itself. Each fsync costs CPU time, a wake-up of the loops and a socket write to
- * the leader. A journal with less traffic never waits. See journal/store-cache-misses.md.
+ * would sync each by itself. Each fsync costs CPU time, a wake-up of the loops and a socket write
+ * to the leader. A journal with less traffic never waits. See journal/store-cache-misses.md.
  */
 final class JournalWritePacer {
   static final long MIN_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /** About 26,000 payments a second in one store, over three times its share of the default peak. */
+  /**
+   * About 26,000 payments a second in one store, over three times its share of the default peak.
+   */
   static final long BUSY_BYTES_PER_SECOND = 5_000_000;
 
   private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

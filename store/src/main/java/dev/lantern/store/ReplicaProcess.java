@@ -1,6 +1,5 @@
 package dev.lantern.store;
 
-import java.util.concurrent.locks.LockSupport;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.replication.cluster.LocalSettings;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +77,8 @@ public final class ReplicaProcess {
             createIoThread("journal-writer"),
             createIoThread("journal-background"),
             System::nanoTime,
-            new SecureRandom(), new JournalWritePacer(System::nanoTime, LockSupport::parkNanos)::waitBeforeWrite);
+            new SecureRandom(),
+            new JournalWritePacer(System::nanoTime, LockSupport::parkNanos)::waitBeforeWrite);
     // The stores that copy a tail drift apart, and a block that has left the cache is read again.
     long blockCacheBytes = Runtime.getRuntime().maxMemory() / 8;
     return new Journal(environment, Journal.Settings.DEFAULT.growBlockCache(blockCacheBytes));

@@ -1,11 +1,11 @@
 package dev.lantern.common.node;
 
-import dev.lantern.common.runtime.Role;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.admin.AdminServer;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.ConfigurationFile;
 import dev.lantern.common.config.NodeConfiguration;
+import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.common.runtime.WallClock;
 import dev.lantern.common.security.Secrets;
@@ -220,7 +220,8 @@ public final class NodeRuntime implements AutoCloseable {
             ? PacedIoHandler.newFactory(MAX_GATEWAY_POLL_PERIOD, MIN_PACED_GATEWAY_UTILIZATION)
             : PacedIoHandler.newFactory(
                 index == 0 ? Duration.ZERO : MAX_POLL_PERIOD, MIN_PACED_UTILIZATION);
-    return new MultiThreadIoEventLoopGroup(1, new DefaultThreadFactory(threadName, true), ioHandlers)
+    return new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory(threadName, true), ioHandlers)
         .next();
   }
 }

@@ -45,7 +45,8 @@ public final class EdgeQueue<T> {
     double merchantRate = rates.recordRequest((int) (hash >>> (Long.SIZE - MERCHANT_HASH_BITS)));
     long deadlineNanos = scheduler.getMonotonicNanos() + WAIT_TIMEOUT_NANOS;
     requests.addEntry(
-        new FairQueue.Entry<>(request, merchantRate, requests.drawLevel(merchantRate), deadlineNanos));
+        new FairQueue.Entry<>(
+            request, merchantRate, requests.drawLevel(merchantRate), deadlineNanos));
   }
 
   /** Removes the next request to send. The queue must not be empty. */
@@ -57,6 +58,7 @@ public final class EdgeQueue<T> {
     rates.startTick();
     requests.removeExpired(
         scheduler.getMonotonicNanos(),
-        entry -> refuser.accept(entry.request(), ShardQueue.describeOverload(entry.merchantRate())));
+        entry ->
+            refuser.accept(entry.request(), ShardQueue.describeOverload(entry.merchantRate())));
   }
 }

@@ -1,11 +1,11 @@
 package dev.lantern.gateway.edge;
 
-import dev.lantern.gateway.admission.EdgeQueue;
 import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.gateway.admission.EdgeQueue;
 import dev.lantern.gateway.dispatch.ForwardingCodec;
 import dev.lantern.gateway.dispatch.Readiness;
 import dev.lantern.gateway.dispatch.ResponseHeaders;
@@ -29,8 +29,9 @@ import org.jspecify.annotations.Nullable;
  * Passes the requests of one edge loop to the gateways, and holds, repeats or waits on each until
  * it has an answer that is worth giving (I2, I3).
  *
- * <p>A new request goes out at once if a gateway has room, and waits in a fair queue if the serving ones have none. Held requests follow oldest first, at
- * the pace that the gateways grant, so a backlog delays only itself.
+ * <p>A new request goes out at once if a gateway has room, and waits in a fair queue if the serving
+ * ones have none. Held requests follow oldest first, at the pace that the gateways grant, so a
+ * backlog delays only itself.
  */
 public final class EdgeDispatcher implements MerchantHandler {
   /** The process around a dispatcher. Called on the dispatcher's loop. */
@@ -95,7 +96,13 @@ public final class EdgeDispatcher implements MerchantHandler {
     this.headers = new ResponseHeaders(Location.A, scheduler.getRandom());
     this.instanceId = scheduler.getRandom().nextLong();
     this.gateways =
-        new GatewayPool(scheduler, network, topology, new SessionListener(), this::handleStatus, this::sendQueuedCalls);
+        new GatewayPool(
+            scheduler,
+            network,
+            topology,
+            new SessionListener(),
+            this::handleStatus,
+            this::sendQueuedCalls);
     this.queuedCalls = new EdgeQueue<>(scheduler, this::refuseQueuedCall);
     scheduler.schedulePeriodically(SWEEP_PERIOD_NANOS, this::sweepCalls);
   }

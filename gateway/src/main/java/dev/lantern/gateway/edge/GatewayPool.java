@@ -30,14 +30,17 @@ final class GatewayPool {
   private int ticksWithoutActiveSite = CUT_OFF_TICK_COUNT;
   private int ticksWithOnlyStandby;
 
-  /** {@code onStatus} runs after each status, which may have granted releases. {@code onMessage} runs after every message, which may have made room. */
+  /**
+   * {@code onStatus} runs after each status, which may have granted releases. {@code onMessage}
+   * runs after every message, which may have made room.
+   */
   GatewayPool(
       Scheduler scheduler,
       Network network,
       Topology topology,
       GatewaySession.Listener listener,
       Consumer<GatewaySession> onStatus,
- Consumer<GatewaySession> onMessage) {
+      Consumer<GatewaySession> onMessage) {
     this.scheduler = scheduler;
     this.network = network;
     this.topology = topology;

@@ -103,7 +103,10 @@ final class GatewaySession {
 
   /** Takes one of the releases that the gateway has granted, if there is one and room for it. */
   boolean tryRelease() {
-    boolean isGranted = releaseCount > 0 && isServing() && sentPosition - acknowledgedPosition < WINDOW_WEIGHT + RELEASE_EXCESS_WEIGHT;
+    boolean isGranted =
+        releaseCount > 0
+            && isServing()
+            && sentPosition - acknowledgedPosition < WINDOW_WEIGHT + RELEASE_EXCESS_WEIGHT;
     releaseCount -= isGranted ? 1 : 0;
     return isGranted;
   }

@@ -107,7 +107,8 @@ final class EdgeOverloadTest implements EdgeDispatcher.Host {
       boolean isSmall = index % 10 == 0;
       String authorization = "Bearer " + (isSmall ? index / 10 % 1_000 : "heavy");
       MerchantRequest.Head head =
-          new MerchantRequest.Head("POST", "/v1/refunds", authorization, "key", null, null, null, null);
+          new MerchantRequest.Head(
+              "POST", "/v1/refunds", authorization, "key", null, null, null, null);
       long endNanos = world.getNowNanos() + MILLISECONDS.toNanos(ModelGateway.LATENCY_MILLIS);
       edge.handleRequest(
           new MerchantRequest(head, new byte[0], "connection", () -> false),

@@ -1,7 +1,6 @@
 package dev.lantern.replication.journal;
 
 import com.google.protobuf.ByteString;
-import java.util.function.IntConsumer;
 import dev.lantern.replication.proto.LogPosition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -64,7 +64,11 @@ public final class Journal {
       IntConsumer writePacer) {
     /** Writes each frame as soon as the previous one is durable. */
     public Environment(
-        Disk disk, Executor writer, Executor background, LongSupplier clock, RandomGenerator random) {
+        Disk disk,
+        Executor writer,
+        Executor background,
+        LongSupplier clock,
+        RandomGenerator random) {
       this(disk, writer, background, clock, random, _ -> {});
     }
   }

@@ -7,9 +7,9 @@ import java.util.function.LongSupplier;
  * Decides when a leader runs the two parts of a replication round.
  *
  * <p>The remote part, the appends to other locations, runs at the end of the loop's iteration. A
- * busy shard waits for up to 2 ms more, and a very busy one 4 ms, because every round costs each follower a wake-up and an
- * fsync. The local part, the leader's own fsync and the appends within its site, has slack, since a
- * commit waits for the round trip anyway.
+ * busy shard waits for up to 2 ms more, and a very busy one 4 ms, because every round costs each
+ * follower a wake-up and an fsync. The local part, the leader's own fsync and the appends within
+ * its site, has slack, since a commit waits for the round trip anyway.
  *
  * <p>A part that waits runs at multiples of a period that is a power of two, which makes all shards
  * of a node share one socket write and one fsync. See journal/replica-cost.md.
@@ -55,7 +55,11 @@ final class RoundTimer {
     }
     isRemotePartScheduled = true;
     long delayNanos =
-        remotePeriodFactor == 0 ? 0 : computeDelayNanos(REMOTE_PERIODS_PER_ROUND_TRIP / remotePeriodFactor, MAX_REMOTE_PERIOD_NANOS * remotePeriodFactor);
+        remotePeriodFactor == 0
+            ? 0
+            : computeDelayNanos(
+                REMOTE_PERIODS_PER_ROUND_TRIP / remotePeriodFactor,
+                MAX_REMOTE_PERIOD_NANOS * remotePeriodFactor);
     if (delayNanos == 0) {
       scheduler.execute(this::runRemotePart);
     } else {
