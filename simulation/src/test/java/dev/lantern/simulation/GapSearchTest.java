@@ -76,6 +76,22 @@ class GapSearchTest {
     assertThat(fixture.getSentCalls(INQUIRE)).isEmpty();
   }
 
+  /** Adopting survivors can keep the epoch, and so the gateway's session with the acquirer. */
+  @Test
+  void findsALostSaleThatIsNotYetVisibleWhenTheGapIsRecorded() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.runFor(Duration.ofMinutes(1));
+    long saleId = sendUnrecordedSale(fixture, References.createReference(1, 7));
+
+    LostHistoryTest.setHold(fixture);
+    fixture.runFor(Duration.ofMinutes(1));
+
+    assertThat(fixture.readProgress().hasUnsearchedGap()).isFalse();
+    assertThat(findOpenExceptions(fixture))
+        .extracting(item -> item.getKey().getSubject())
+        .containsExactly(saleId);
+  }
+
   @Test
   void searchesTheGapWhileTheInquiriesAboutAFewPaymentsAreRefused() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);

@@ -20,6 +20,7 @@ import dev.lantern.payments.settlement.proto.FindKnownSequences;
 import dev.lantern.payments.settlement.proto.GapRange;
 import dev.lantern.payments.settlement.proto.KnownSequences;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -55,9 +56,12 @@ final class GapSearch {
     void searchGap(int shard, GapRange gap, LongConsumer onEnd);
   }
 
+  private record GapId(int shard, int gapIndex) {}
+
   private final AcquirerSession session;
   private final ShardRequests shards;
-  private final long startNanos;
+  private final Set<GapId> knownGaps = new HashSet<>();
+  private long visibleNanos;
   private long nextInquiryNanos;
   private long lastAnsweredReference = References.createReference(1, 1);
   private boolean isRunning;
@@ -65,8 +69,8 @@ final class GapSearch {
   GapSearch(AcquirerSession session) {
     this.session = session;
     this.shards = new ShardRequests(session);
-    this.startNanos = session.getNowNanos();
-    this.nextInquiryNanos = startNanos;
+    this.visibleNanos = session.getNowNanos();
+    this.nextInquiryNanos = visibleNanos;
   }
 
   /** Searches each gap, and resumes whenever it grows, until the session is closed. */
@@ -75,19 +79,36 @@ final class GapSearch {
       return;
     }
     isRunning = true;
-    // Entries are lost only at a change of epoch, and the lost history's leases ended before it.
+    shards.readStatuses(this::searchGaps);
+  }
+
+  /**
+   * Returns how long an acquirer can still hide the lost history's last transactions. A gap can
+   * appear in any session, since adopting survivors need not change the epoch.
+   */
+  private long computeVisibilityDelayNanos(BatchProgress progress) {
     AcquirerProfile profile = session.getProfile();
     long lagMs = profile.getCallTimeoutMs() + profile.recovery().visibilityLagMs();
-    long delayNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(lagMs) - session.getNowNanos();
-    session.schedule(Math.max(0, delayNanos), () -> shards.readStatuses(this::searchGaps));
+    for (int shard : shards.getShards()) {
+      for (GapRange gap : progress.getStatus(shard).getUnsearchedGapsList()) {
+        if (knownGaps.add(new GapId(shard, gap.getGapIndex()))) {
+          visibleNanos = session.getNowNanos() + TimeUnit.MILLISECONDS.toNanos(lagMs);
+        }
+      }
+    }
+    return visibleNanos - session.getNowNanos();
   }
 
   private void searchGaps(BatchProgress progress) {
     // An operation that stays in doubt takes at most one inquiry a second.
     double maxInDoubtCount =
         (1 - RATE_SHARE) / 2 * session.getProfile().recovery().inquiriesPerSecond();
+    long delayNanos = computeVisibilityDelayNanos(progress);
     if (!progress.hasUnsearchedGap()) {
       session.schedule(IDLE_PERIOD_NANOS, () -> shards.readStatuses(this::searchGaps));
+    } else if (delayNanos > 0) {
+      session.schedule(
+          Math.min(delayNanos, POLL_PERIOD_NANOS), () -> shards.readStatuses(this::searchGaps));
     } else if (new CutoffSchedule(session.getProfile()).hasList()) {
       Reconciliation.reportDifferences(
           session,
