@@ -50,7 +50,7 @@ export function findAccountDifferences(accounts, payments) {
     const response = getExchanges(payment, "payment").find((exchange) => exchange.id);
     const expected = response && expectedAccounts.get(response.merchant);
     if (!expected) continue;
-    expected.ids.push(String(response.id));
+    expected.ids.push(...(payment.isInGap ? payment.rows : [response]).map(({ id }) => `${id}`));
     const chargeCount = Number(isCharged(payment)) - countApprovedKeys(payment, "refund");
     expected.balance += chargeCount * response.amount;
   }

@@ -1,8 +1,10 @@
 // Checks the record in a run's directory, prints the verdicts, and exits with 1 on any violation.
-import { writeFileSync } from "node:fs";
+import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { findAccountDifferences } from "./accounts.js";
+import { parseJsonLines } from "./cluster.js";
 import { findListDifferences } from "./lists.js";
+import { describeLoad } from "./machine-load.js";
 import { MUTATION_COUNT, findUndetectedMutations } from "./mutations.js";
 import {
   PAYMENT_CHECKS,
@@ -10,9 +12,10 @@ import {
   getEvents,
   getExchanges,
   getOutcome,
+  isCheckApplicable,
 } from "./payment-checks.js";
 import { getUpgradeTime, readRecord } from "./record.js";
-import { TIMELINE_CHECKS } from "./timeline-checks.js";
+import { TIMELINE_CHECKS, getServiceIntervals } from "./timeline-checks.js";
 
 const MAX_EXAMPLES = 3;
 
@@ -100,14 +103,29 @@ printCounts(
 );
 const pendingMs = payments.reduce((longest, p) => Math.max(longest, getPendingDurationMs(p)), 0);
 console.log(`Longest pending payment: ${pendingMs} ms`);
+const loadSamples = parseJsonLines(readFileSync(join(directory, "load.jsonl"), "utf8"));
+for (const { name, startedAt, endedAt } of getServiceIntervals(timeline)) {
+  const samples = loadSamples.filter(({ time }) => time > startedAt && time <= endedAt + 1000);
+  console.log(`Load ${name}: ${describeLoad(samples)}`);
+}
 
+/**
+ * The number of cases for each check that only some runs exercise.
+ * @type {Record<string, number>}
+ */
+const caseCounts = {
+  "webhooks-match-responses": payments.filter((payment) => payment.deliveries).length,
+  "gap-keeps-approvals": payments.filter((payment) => payment.isInGap).length,
+  "settled-by-cutoff": timeline.filter(({ type }) => type === "cutoff").length,
+};
+console.log(`Cases: ${JSON.stringify(caseCounts)}`);
 for (const [name, check] of Object.entries(PAYMENT_CHECKS)) {
-  if (name === "webhooks-match-responses" && !payments.some((payment) => payment.deliveries)) {
-    console.log(`skip ${name}: no merchant has an endpoint`);
+  if (caseCounts[name] === 0) {
+    console.log(`skip ${name}: the run has no such case`);
     continue;
   }
   const violations = payments.flatMap((payment) => {
-    const violation = check(payment, timeline);
+    const violation = isCheckApplicable(name, payment) && check(payment, timeline);
     return violation ? [{ violation, ...payment }] : [];
   });
   const examples = violations.slice(0, MAX_EXAMPLES);

@@ -8,6 +8,7 @@ import { fileURLToPath } from "node:url";
 export const LANTERN =
   process.env.LANTERN ?? fileURLToPath(new URL("../bin/lantern", import.meta.url));
 const COMMAND_TIMEOUT_MS = 900_000;
+const DAY_MS = 86_400_000;
 
 /**
  * @typedef {{id: string, api_key: string}} Merchant
@@ -16,12 +17,22 @@ const COMMAND_TIMEOUT_MS = 900_000;
  *   nodes: Node[], sites: Record<string, {url: string, gateway_urls: string[]}>}} Manifest
  * @typedef {{exitCode: number | null, stdout: string, stderr: string}} CommandResult
  * @typedef {{epoch: number, active_site: string | null, standby_in_sync: boolean,
- *   in_doubt_count: number, fully_replicated: boolean}} Status
+ *   in_doubt_count: number, fully_replicated: boolean, serving: boolean, recovery_hold: boolean,
+ *   format_version: number}} Status
  */
 
 /** @param {string} text */
 export function logProgress(text) {
   console.error(`${new Date().toISOString().slice(11, 23)} ${text}`);
+}
+
+/**
+ * Fails the run without ending it.
+ * @param {unknown} error
+ */
+export function reportFailure(error) {
+  console.log(`FAIL ${error}`);
+  process.exitCode = 1;
 }
 
 /**
@@ -112,6 +123,16 @@ export class Cluster {
       const status = result.exitCode === 0 ? JSON.parse(result.stdout) : {};
       return Boolean(status.active_site && status.standby_in_sync && status.fully_replicated);
     });
+  }
+
+  /** Returns the drain margin of the nearest cutoff, for a sandbox with --acquirer-cutoff-seconds. */
+  readCutoff() {
+    const text = readFileSync(join(this.path, "lantern.yaml"), "utf8");
+    const match = /cutoff_time: "(.+)"\s+cutoff_zone: "UTC"\s+drain_margin_ms: (\d+)/.exec(text);
+    if (!match) throw new Error("The sandbox was started without --acquirer-cutoff-seconds");
+    const timeOfDayMs = Date.parse(`1970-01-01T${match[1]}Z`);
+    const endedAt = timeOfDayMs + DAY_MS * Math.round((Date.now() - timeOfDayMs) / DAY_MS);
+    return { startedAt: endedAt - Number(match[2]), endedAt };
   }
 
   /** @returns {Manifest} */

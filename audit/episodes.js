@@ -1,18 +1,11 @@
 // The fault episodes. ACTIVE and STANDBY name the sites as of the episode's start.
-//
-// A step is an argument list of `lantern dev fault`, or one of:
-//   sleep MS        waits
-//   sigkill SITE    kills the pids in cluster.json, without the start-up time of a command
-//   switchover SITE runs `lantern switchover`
-//   close           starts `lantern settlement close` in the background
-//   backup          runs `lantern backup run --once` and `lantern backup verify`
-//   upgrade NODE    restarts the node with this release, and waits until the cluster is healthy
+// steps.js defines the steps.
 
 /**
  * `stopsPayments` marks the faults under which docs/failure-model.md promises safety only.
  * `keepsEpoch` marks those that it lists as not moving the epoch.
  * @typedef {{name: string, faults: string[], repairs: string[], stopsPayments?: boolean,
- *   keepsEpoch?: boolean, failsFirstEdge?: boolean}} Episode
+ *   keepsEpoch?: boolean, failsFirstEdge?: boolean, preparations?: string[]}} Episode
  */
 
 const ACQUIRERS = ["a", "b", "c", "d", "e", "f"];
@@ -42,6 +35,26 @@ const defineUpgradeEpisode = (names) =>
     names.split(" ").map((name) => `upgrade ${name}`),
     [],
   );
+
+/**
+ * A cutoff is daily, and the sandbox sets it at each start, so every further one needs a restart.
+ * @param {string} name
+ * @returns {Episode}
+ */
+const defineRestartEpisode = (name, upArguments = "") => ({
+  ...defineEpisode(
+    name,
+    ["pause-arrivals", "kill all", `restart-sandbox ${upArguments}`, "resume-arrivals"],
+    [],
+  ),
+  stopsPayments: true,
+});
+
+const ACQUIRER_REFUSALS = [
+  "acquirer all reject --calls authorize,capture,refund,inquire,reverse --percent 3",
+  "acquirer all server-error --percent 3",
+  "acquirer all partial-approval --percent 3",
+];
 
 /** @type {Record<string, Episode[]>} */
 export const EPISODES = {
@@ -82,13 +95,7 @@ export const EPISODES = {
   partial: [
     defineToleratedEpisode(
       "acquirers-refuse-during-close",
-      [
-        "acquirer all reject --calls authorize,capture,refund,inquire,reverse --percent 3",
-        "acquirer all server-error --percent 3",
-        "acquirer all partial-approval --percent 3",
-        "close",
-        "sleep 10000",
-      ],
+      [...ACQUIRER_REFUSALS, "close", "sleep 10000"],
       ["acquirer all normal"],
     ),
     {
@@ -113,7 +120,67 @@ export const EPISODES = {
     defineUpgradeEpisode("a-gateway-1 b-gateway-1"),
     defineEpisode("cut-database-with-mixed-gateways", ["close", "cut-database ACTIVE"]),
     defineUpgradeEpisode("a-gateway-2 b-gateway-2"),
-    defineToleratedEpisode("close-after-upgrade", ["close", "sleep 15000"], []),
+    defineToleratedEpisode(
+      "close-after-upgrade",
+      ["wait-for-format 2", "close", "sleep 15000"],
+      [],
+    ),
+    defineRestartEpisode("add-edges", "--edges 2"),
+  ],
+  // Needs --acquirer-cutoff-seconds, and a drain margin of 30 s.
+  cutoffs: [
+    {
+      ...defineEpisode(
+        "kill-during-drain",
+        ["kill ACTIVE", "pass-cutoff"],
+        ["acquirer all normal", "restart ACTIVE"],
+      ),
+      preparations: ["wait-for-drain -10000", ...ACQUIRER_REFUSALS, "wait-for-drain 2000"],
+    },
+    defineRestartEpisode("second-cutoff"),
+    {
+      ...defineEpisode(
+        "late-requests-during-drain",
+        ["cut-acquirers ACTIVE --deliver-on-heal", "wait-for-drain 1000", "heal", "pass-cutoff"],
+        [],
+      ),
+      preparations: ["wait-for-drain -12000"],
+    },
+    defineRestartEpisode("third-cutoff"),
+    {
+      ...defineEpisode("cut-database-before-drain", [
+        "cut-database ACTIVE",
+        "acquirer all normal",
+        "pass-cutoff",
+      ]),
+      preparations: ["wait-for-drain -6000", "acquirer e duplicate-requests"],
+    },
+  ],
+  restore: [
+    {
+      ...defineEpisode(
+        "restore-from-backup",
+        [
+          "pause-arrivals",
+          "kill all",
+          "record-gap",
+          "wipe all",
+          "restore",
+          "review-gap",
+          "resume-arrivals",
+        ],
+        [],
+      ),
+      preparations: [
+        "backup",
+        "start-archiver",
+        "close",
+        "sleep 25000",
+        "kill-archiver",
+        "sleep 2000",
+      ],
+      stopsPayments: true,
+    },
   ],
   combined: [
     defineEpisode(

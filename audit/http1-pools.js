@@ -5,21 +5,36 @@ import { text } from "node:stream/consumers";
 
 /** The default of Stripe's SDKs. */
 const REQUEST_TIMEOUT_MS = 80_000;
+/**
+ * A handshake costs Node.js as much as 20 requests. Without this limit for each pool, a process that
+ * falls behind opens a connection for every overdue request, and never catches up.
+ */
+const MAX_CONCURRENT_HANDSHAKES = 4;
 
-/** @typedef {import("./http2-connection.js").Response & {edge?: string}} Response */
+/** @typedef {import("./http2-connection.js").Response & {edge?: string, socketError?: string}} Response */
+
+/**
+ * Keeps `agent.maxSockets` at MAX_CONCURRENT_HANDSHAKES above the established connections.
+ * @param {Agent} agent
+ * @param {import("node:net").Socket} socket
+ */
+function trackConnection(agent, socket) {
+  if (!socket.connecting) return;
+  socket.once("secureConnect", () => {
+    agent.maxSockets++;
+    socket.once("close", () => agent.maxSockets--);
+  });
+}
 
 export class Http1Pools {
   /** @type {Map<string, {agent: Agent, urlIndex: number}>} */
   #pools = new Map();
-  #urls;
+  /** @type {URL[]} */
+  urls = [];
   #secureContext;
 
-  /**
-   * @param {string[]} urls
-   * @param {import("node:tls").SecureContext} secureContext
-   */
-  constructor(urls, secureContext) {
-    this.#urls = urls.map((url) => new URL(url));
+  /** @param {import("node:tls").SecureContext} secureContext */
+  constructor(secureContext) {
     this.#secureContext = secureContext;
   }
 
@@ -34,12 +49,18 @@ export class Http1Pools {
    */
   async sendRequest(merchantId, path, headers, body) {
     const pool = this.#pools.get(merchantId) ?? {
-      agent: new Agent({ keepAlive: true, secureContext: this.#secureContext }),
+      agent: new Agent({
+        keepAlive: true,
+        maxSockets: MAX_CONCURRENT_HANDSHAKES,
+        maxFreeSockets: Infinity,
+        family: 4,
+        secureContext: this.#secureContext,
+      }),
       urlIndex: this.#pools.size,
     };
     this.#pools.set(merchantId, pool);
     const { agent, urlIndex } = pool;
-    const url = this.#urls[urlIndex % this.#urls.length];
+    const url = this.urls[urlIndex % this.urls.length];
     const method = body === undefined ? "GET" : "POST";
     const options = { agent, method, path, headers, timeout: REQUEST_TIMEOUT_MS };
     /** @type {Response} */
@@ -49,8 +70,9 @@ export class Http1Pools {
         text(incoming).then((body) => resolve({ status, headers: incoming.headers, body }), reject);
       });
       outgoing.on("timeout", () => outgoing.destroy()).on("error", reject);
+      outgoing.on("socket", (socket) => trackConnection(agent, socket));
       outgoing.end(body);
-    }).catch(() => ({ status: 0, headers: {}, body: "" }));
+    }).catch((error) => ({ status: 0, headers: {}, body: "", socketError: error.message }));
     if ([0, 503].includes(response.status)) pool.urlIndex = urlIndex + 1;
     return { ...response, edge: url.host };
   }

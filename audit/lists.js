@@ -14,6 +14,8 @@ import {
  * @typedef {import("./record.js").Payment} Payment
  * @typedef {{id: string, created: number, amount: number, type?: string, status?: string}} Item
  * @typedef {{merchant: string, name: string, followedIds: string[], items: Item[], errors: string[]}} List
+ * @typedef {{isStopped: boolean, gapStartedAt: number}} PollingControl after a restore, the merchants
+ *   discard the items from `gapStartedAt` on
  */
 
 const FOLLOWED_MERCHANT_INDEXES = [1, 2, 8];
@@ -79,45 +81,51 @@ export async function fetchList(client, merchant, name) {
 }
 
 /**
- * Polls until `signal` aborts and a later poll returns nothing new.
+ * Polls until `control.isStopped` is set and a later poll returns nothing new.
  * @param {MerchantClient} client
  * @param {Merchant} merchant
  * @param {string} name
- * @param {AbortSignal} signal
+ * @param {PollingControl} control
  * @returns {Promise<List>}
  */
-async function followList(client, merchant, name, signal) {
-  /** @type {string[]} */
-  const followedIds = [];
+async function followList(client, merchant, name, control) {
+  /** @type {Item[]} */
+  let followedItems = [];
+  let { gapStartedAt } = control;
   /** @type {string[]} */
   const errors = [];
   for (let isComplete = false; !isComplete;) {
-    isComplete = signal.aborted;
+    isComplete = control.isStopped;
+    if (gapStartedAt !== control.gapStartedAt) {
+      gapStartedAt = control.gapStartedAt;
+      followedItems = followedItems.filter(({ created }) => (created + 1) * 1000 <= gapStartedAt);
+    }
     try {
-      const { items, hasMore } = followedIds[0]
-        ? await fetchPage(client, merchant, name, `&ending_before=${followedIds[0]}`)
+      const { items, hasMore } = followedItems[0]
+        ? await fetchPage(client, merchant, name, `&ending_before=${followedItems[0].id}`)
         : { items: await fetchList(client, merchant, name), hasMore: false };
-      followedIds.unshift(...items.map(({ id }) => id));
+      followedItems.unshift(...items);
       isComplete &&= items.length === 0;
       if (!hasMore) await sleep(POLL_INTERVAL_MS);
     } catch (error) {
-      errors.push(String(error));
+      if (gapStartedAt === control.gapStartedAt) errors.push(String(error));
       await sleep(POLL_INTERVAL_MS);
     }
   }
   const items = await fetchList(client, merchant, name);
+  const followedIds = followedItems.map(({ id }) => id);
   return { merchant: merchant.id, name, followedIds, items, errors };
 }
 
 /**
  * @param {MerchantClient} client
- * @param {AbortSignal} signal
+ * @param {PollingControl} control
  */
-export function followLists(client, signal) {
+export function followLists(client, control) {
   return Promise.all(
     FOLLOWED_MERCHANT_INDEXES.flatMap((index) =>
       Object.keys(LIST_CONTENTS).map((name) =>
-        followList(client, client.merchants[index], name, signal),
+        followList(client, client.merchants[index], name, control),
       ),
     ),
   );
@@ -158,10 +166,13 @@ export function findListDifferences(lists, payments, upgradedAt) {
       name === "events"
         ? [...new Set(descriptions)].filter((text) => !oldAmounts.has(text.split(" ")[0])).sort()
         : descriptions.sort();
+    const gapAmounts = new Set(
+      ownPayments.flatMap((p) => (p.isInGap ? p.exchanges[0].amount : [])),
+    );
     const { describe, expect } = LIST_CONTENTS[name];
     const content = describeDifference(
-      normalize(items.flatMap(describe)),
-      normalize(ownPayments.flatMap((payment) => expect(payment, payment.exchanges[0].amount))),
+      normalize(items.filter(({ amount }) => !gapAmounts.has(Math.abs(amount))).flatMap(describe)),
+      normalize(ownPayments.flatMap((p) => (p.isInGap ? [] : expect(p, p.exchanges[0].amount)))),
     );
     return [
       errors[0],

@@ -31,7 +31,7 @@ const createEndpoint = (url) => ({ url: new URL(url), connectedAt: 0 });
 export class MerchantClient {
   #secureContext;
   #pools;
-  #hasEdges;
+  #hasEdges = false;
   #gateways;
 
   /** @param {Target} target */
@@ -39,9 +39,15 @@ export class MerchantClient {
     /** @type {Merchant[]} */
     this.merchants = parseJsonLines(readFileSync(target.merchantsFile, "utf8"));
     this.#secureContext = createSecureContext({ ca: readFileSync(target.caCertificate) });
-    this.#pools = new Http1Pools(target.urls, this.#secureContext);
-    this.#hasEdges = target.hasEdges;
+    this.#pools = new Http1Pools(this.#secureContext);
     this.#gateways = target.gatewayUrls.map(createEndpoint);
+    this.setPublicUrls(target);
+  }
+
+  /** @param {Target} target */
+  setPublicUrls(target) {
+    this.#pools.urls = target.urls.map((url) => new URL(url));
+    this.#hasEdges = target.hasEdges;
   }
 
   /**
@@ -51,7 +57,11 @@ export class MerchantClient {
    */
   async sendOperation(operation, bypassesEdge) {
     const sentAt = Date.now();
-    const { status, headers, body, edge } = await this.#sendRequest(operation, bypassesEdge);
+    const hasEdges = this.#hasEdges;
+    const { status, headers, body, edge, socketError } = await this.#sendRequest(
+      operation,
+      bypassesEdge,
+    );
     const document = status ? JSON.parse(body) : {};
     const object =
       document.error?.payment_intent ?? document.error?.refund ?? document.data?.[0] ?? document;
@@ -62,7 +72,7 @@ export class MerchantClient {
       amount: operation.amount,
       manual: operation.manual || undefined,
       first: undefined,
-      edge: this.#hasEdges ? edge : undefined,
+      edge: hasEdges ? edge : undefined,
       sentAt,
       receivedAt: Date.now(),
       status,
@@ -75,7 +85,7 @@ export class MerchantClient {
       objectAmount: object.amount,
       objectStatus: object.status,
       outcome: object.outcome,
-      error: document.error && `${document.error.type}/${document.error.code}`,
+      error: document.error ? `${document.error.type}/${document.error.code}` : socketError,
       bodyHash: createHash("md5").update(body).digest("base64url").slice(0, 10),
     };
   }

@@ -2,7 +2,7 @@
 // Every payment has a unique amount, which joins it to the acquirers' records without trusting any
 // identifier that Lantern assigns.
 import { randomInt } from "node:crypto";
-import { once } from "node:events";
+import { on } from "node:events";
 import { createWriteStream } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { MerchantClient } from "./merchant-client.js";
@@ -12,6 +12,7 @@ import { FIRST_AMOUNT, isFinal } from "./record.js";
  * @typedef {import("./merchant-client.js").Operation} Operation
  * @typedef {{target: import("./merchant-client.js").Target, historyFile: string, rate: number,
  *   stormEpochs: number[], index: number, count: number}} Options
+ * @typedef {"stop" | "pause-arrivals" | "resume-arrivals" | Options["target"]} Command
  */
 
 const OPERATION_TIMEOUT_MS = 660_000;
@@ -22,6 +23,8 @@ const RETAINED_SHARE = 0.03;
 const STORM_RATE_FACTOR = 3;
 /** Longer than the permitted refusals, so that new payments must be served during the storm. */
 const STORM_DURATION_MS = 35_000;
+/** Without a limit, a process that falls behind spends all its time on further TLS handshakes. */
+const MAX_OPEN_STORM_REQUESTS = 400;
 
 /** @type {Options} */
 const options = JSON.parse(process.argv[2]);
@@ -63,9 +66,15 @@ function startOpenLoop(getExpectedCount, runTask) {
 /** Retries the payments that are open now in turn, without backoff or jitter. */
 async function runRetryStorm() {
   const payments = [...openPayments];
+  let openCount = 0;
   const timer = startOpenLoop(
     (elapsedMs) => (elapsedMs * STORM_RATE_FACTOR * options.rate) / 1000,
-    (sequence) => sendAndRecord(payments[sequence % payments.length], 0),
+    async (sequence) => {
+      if (openCount === MAX_OPEN_STORM_REQUESTS) return;
+      openCount++;
+      await sendAndRecord(payments[sequence % payments.length], 0);
+      openCount--;
+    },
   );
   await sleep(STORM_DURATION_MS);
   clearInterval(timer);
@@ -127,7 +136,12 @@ function createPayment(sequence) {
   // Each four payments have keys that differ only in case or in their merchant, and a quarter of
   // all payments belongs to merchant 0.
   const group = Math.floor(sequence / 4);
-  const merchantIndex = [0, 1 + (group % 7), 1 + (group % 7), 8 + randomInt(merchants.length - 8)];
+  // A merchant above index 7 belongs to one process, and so has one pool.
+  const ownIndex =
+    8 +
+    options.index +
+    options.count * randomInt(Math.floor((merchants.length - 8) / options.count));
+  const merchantIndex = [0, 1 + (group % 7), 1 + (group % 7), ownIndex];
   const manual = drawBoolean(0.15);
   return {
     kind: "payment",
@@ -207,19 +221,32 @@ async function waitForTasks() {
   while (runningTasks.size > 0) await Promise.all(runningTasks);
 }
 
-const arrivals = startOpenLoop(
-  (elapsedMs) =>
-    (elapsedMs < RAMP_MS ? elapsedMs ** 2 / (2 * RAMP_MS) : elapsedMs - RAMP_MS / 2) *
-    (options.rate / 1000),
-  (sequence) => runPayment(createPayment(sequence)),
-);
+let paymentCount = 0;
+
+function startArrivals() {
+  return startOpenLoop(
+    (elapsedMs) =>
+      (elapsedMs < RAMP_MS ? elapsedMs ** 2 / (2 * RAMP_MS) : elapsedMs - RAMP_MS / 2) *
+      (options.rate / 1000),
+    () => runPayment(createPayment(paymentCount++)),
+  );
+}
+
+let reportedAt = Date.now();
 setInterval(() => {
-  process.send?.(counts);
+  process.send?.({ ...counts, lagMs: Date.now() - reportedAt - 1000 });
   counts = { served: 0, unserved: 0 };
+  reportedAt = Date.now();
 }, 1000);
 process.on("disconnect", () => process.exit(1));
 
-await once(process, "message");
+let arrivals = startArrivals();
+for await (const [command] of on(process, "message")) {
+  if (command === "stop") break;
+  if (command === "pause-arrivals") clearInterval(arrivals);
+  else if (command === "resume-arrivals") arrivals = startArrivals();
+  else client.setPublicUrls(command);
+}
 clearInterval(arrivals);
 await waitForTasks();
 await Promise.all(

@@ -1,7 +1,7 @@
 // Shows that each check can fail: plants one violation in a copy of the run's own record.
 import { findAccountDifferences } from "./accounts.js";
 import { findListDifferences } from "./lists.js";
-import { PAYMENT_CHECKS, getEvents, getOutcome } from "./payment-checks.js";
+import { PAYMENT_CHECKS, getEvents, getOutcome, isCheckApplicable } from "./payment-checks.js";
 import { TIMELINE_CHECKS } from "./timeline-checks.js";
 
 /**
@@ -29,8 +29,22 @@ const copyEvent = (payment, name, changes) =>
   payment.events.push({ ...getEvents(payment, name)[0], ...changes });
 
 /**
+ * Adds a cutoff whose batch holds the payment, and returns its time.
+ * @param {Payment} payment
+ * @param {Observations["timeline"]} timeline
+ */
+function addCutoff(payment, timeline) {
+  const time = payment.exchanges[0].receivedAt + 3000;
+  timeline.push({ type: "cutoff", name: "", startedAt: time, endedAt: time });
+  return time;
+}
+
+/** @param {Payment} payment */
+const moveToGap = (payment) => Object.assign(payment, { isInGap: true });
+
+/**
  * Each entry changes an approved and settled sale with one exchange.
- * @type {[string, (payment: Payment) => unknown][]}
+ * @type {[string, (payment: Payment, timeline: Observations["timeline"]) => unknown][]}
  */
 const PAYMENT_MUTATIONS = [
   ["ledger-matches-responses", (p) => p.rows.pop()],
@@ -38,6 +52,23 @@ const PAYMENT_MUTATIONS = [
   ["settled-exactly-once", (p) => copyEvent(p, "settled", {})],
   ["settled-exactly-once", (p) => (p.events = getEvents(p, "authorization"))],
   ["settled-exactly-once", (p) => (p.exchanges[0].outcome = "failed")],
+  [
+    "settled-by-cutoff",
+    (p, timeline) => (getEvents(p, "settled")[0].received_at_ms = addCutoff(p, timeline) + 2001),
+  ],
+  [
+    "strays-voided-by-close",
+    (p, timeline) => {
+      const stray = { transaction_id: "stray" };
+      const received_at_ms = addCutoff(p, timeline) + 1;
+      copyEvent(p, "authorization", stray);
+      copyEvent(p, "authorization", { ...stray, event: "reversal", received_at_ms });
+    },
+  ],
+  ["gap-keeps-approvals", (p) => moveToGap(p).rows.pop()],
+  ["gap-keeps-approvals", (p) => (moveToGap(p).rows[0].merchant_id = "other")],
+  ["gap-keeps-approvals", (p) => addRetry(moveToGap(p), { id: "other" })],
+  ["settled-exactly-once", (p) => copyEvent(moveToGap(p), "settled", {})],
   ["refunded-at-most-once", (p) => copyEvent(p, "settled", { event: "refund_settled" })],
   ["cancellation-releases-hold", (p) => addRetry(p, { kind: "cancel" })],
   ["attempt-has-intent", (p) => p.rows.pop()],
@@ -157,6 +188,7 @@ export function findUndetectedMutations(payments) {
   const sale = payments.find(
     (payment) =>
       payment.exchanges.length === 1 &&
+      !payment.isInGap &&
       !payment.exchanges[0].manual &&
       getOutcome(payment) === "approved" &&
       Object.values(PAYMENT_CHECKS).every((check) => !check(payment, [])),
@@ -181,8 +213,10 @@ export function findUndetectedMutations(payments) {
     ).map(() => ["accounts-match-responses"]),
     ...PAYMENT_MUTATIONS.filter(([name, mutate]) => {
       const copy = structuredClone(sale);
-      mutate(copy);
-      return !PAYMENT_CHECKS[name](copy, []);
+      /** @type {Observations["timeline"]} */
+      const timeline = [];
+      mutate(copy, timeline);
+      return !(isCheckApplicable(name, copy) && PAYMENT_CHECKS[name](copy, timeline));
     }),
     ...TIMELINE_MUTATIONS.filter(([name, mutate]) => {
       const observations = {

@@ -1,5 +1,5 @@
 // The promises that concern one payment. Each check returns a description of a violation, or nothing.
-import { getUpgradeTime, isFinal } from "./record.js";
+import { UNKEYED_KINDS, getOpenInterval, getUpgradeTime, groupByKey, isFinal } from "./record.js";
 
 /**
  * @typedef {import("./record.js").Payment} Payment
@@ -9,7 +9,18 @@ import { getUpgradeTime, isFinal } from "./record.js";
  */
 
 const MAX_PENDING_MS = 600_000;
-const UNKEYED_KINDS = ["changed", "retrieve", "foreign"];
+/** Lantern knows an acquirer's clock to 2 s, and a simulator looks for its cutoff once a second. */
+const CUTOFF_TOLERANCE_MS = 2000;
+/** The checks that also hold for a payment in the gap of a restore; see docs/backup.md. */
+const GAP_CHECK_NAMES = [
+  "gap-keeps-approvals",
+  "settled-exactly-once",
+  "refunded-at-most-once",
+  "outcome-matches-acquirer",
+  "strays-voided-by-close",
+  "hidden-from-other-merchants",
+  "final-within-10-minutes",
+];
 /** Release 0.1.0 did not send these. */
 const NEW_EVENT_TYPES = ["charge.refunded", "refund.updated"];
 /** The statuses that say nothing about a payment. 0 is a timeout or a closed connection. */
@@ -40,8 +51,18 @@ export const getExchanges = (payment, kind) => payment.exchanges.filter((e) => e
  */
 export const getEvents = (payment, name) => payment.events.filter((event) => event.event === name);
 
-/** @param {Payment} payment */
-export const getOutcome = (payment) => getExchanges(payment, "payment").find(isFinal)?.outcome;
+/**
+ * A key that a restore lost starts a new payment, so in the gap an approval can follow a decline.
+ * @param {Payment} payment
+ */
+export const getOutcome = (payment) =>
+  payment.isInGap && countApprovedKeys(payment, "payment") > 0
+    ? "approved"
+    : getExchanges(payment, "payment").find(isFinal)?.outcome;
+
+/** @type {(name: string, payment: Payment) => boolean} */
+export const isCheckApplicable = (name, payment) =>
+  !payment.isInGap || GAP_CHECK_NAMES.includes(name);
 
 /**
  * @param {Payment} payment
@@ -50,10 +71,20 @@ export const getOutcome = (payment) => getExchanges(payment, "payment").find(isF
 export const countApprovedKeys = (payment, kind) =>
   new Set(getExchanges(payment, kind).flatMap((e) => (e.status === 200 ? [e.key] : []))).size;
 
+/**
+ * The retry of a capture that an operator adopted is refused, with the payment's current state.
+ * @param {Payment} payment
+ */
+const hasAdoptedCapture = (payment) =>
+  Boolean(payment.isInGap) &&
+  getExchanges(payment, "capture").some((e) => e.objectStatus === "succeeded");
+
 /** @param {Payment} payment */
 export const isCharged = (payment) =>
   getOutcome(payment) === "approved" &&
-  (!payment.exchanges[0].manual || countApprovedKeys(payment, "capture") > 0);
+  (!payment.exchanges[0].manual ||
+    countApprovedKeys(payment, "capture") > 0 ||
+    hasAdoptedCapture(payment));
 
 /**
  * Returns the event types that docs/webhooks.md promises for the payment's final responses.
@@ -76,17 +107,6 @@ export function getExpectedEventTypes(payment) {
     "refund.updated": hasPaidRefund || hasFailedRefund,
   };
   return Object.entries(conditions).flatMap(([type, isExpected]) => (isExpected ? [type] : []));
-}
-
-/**
- * Returns the exchanges of each idempotency key, without reads and deliberately changed requests.
- * @param {Payment} payment
- */
-function groupByKey(payment) {
-  const exchanges = payment.exchanges.filter((exchange) => !UNKEYED_KINDS.includes(exchange.kind));
-  return [...new Set(exchanges.map((e) => e.key))].map((key) =>
-    exchanges.filter((e) => e.key === key),
-  );
 }
 
 /**
@@ -121,6 +141,37 @@ export const PAYMENT_CHECKS = {
     const expectedCount = isCharged(payment) ? 1 : 0;
     const count = getEvents(payment, "settled").length;
     if (count !== expectedCount) return `settled ${count} times, expected ${expectedCount}`;
+  },
+
+  "settled-by-cutoff"(payment, timeline) {
+    if (!isCharged(payment)) return;
+    const charges = getExchanges(payment, payment.exchanges[0].manual ? "capture" : "payment");
+    const chargedAt = getOpenInterval(charges).endedAt;
+    const cutoff = timeline.find(
+      (e) => e.type === "cutoff" && e.startedAt > chargedAt + CUTOFF_TOLERANCE_MS,
+    );
+    const settledAt = getEvents(payment, "settled")[0]?.received_at_ms ?? Infinity;
+    if (cutoff && settledAt > cutoff.endedAt + CUTOFF_TOLERANCE_MS) {
+      return `settled at ${payment.rows[0]?.acquirer} ${settledAt - cutoff.endedAt} ms after the cutoff`;
+    }
+  },
+
+  "gap-keeps-approvals"(payment) {
+    if (!payment.isInGap) return;
+    const approvals = getExchanges(payment, "payment").filter((e) => e.status === 200);
+    const expected = [...new Set(approvals.map((e) => [e.id, e.merchant, e.key].join()))].join();
+    const rows = payment.rows.filter((row) => row.outcome === "approved");
+    // An authorization that was also canceled in the gap leaves nothing to adopt.
+    if (
+      rows.length === 0 &&
+      countApprovedKeys(payment, "cancel") > 0 &&
+      getEvents(payment, "reversal").length > 0
+    )
+      return;
+    const actual = rows.map((row) => [row.id, row.merchant_id, row.idempotency_key]).join();
+    if (rows.length > 1 || actual !== expected) {
+      return `the ledger approves [${actual}], and the responses [${expected}]`;
+    }
   },
 
   "refunded-at-most-once"(payment) {
@@ -177,7 +228,7 @@ export const PAYMENT_CHECKS = {
       if (!request.approved) return false;
       // A close may leave out a request that arrives while its command is still starting.
       const close = timeline.find(
-        (e) => e.type === "close" && e.startedAt > request.received_at_ms,
+        (e) => ["close", "cutoff"].includes(e.type) && e.startedAt > request.received_at_ms,
       );
       return !reversals.some(
         (reversal) =>
@@ -266,8 +317,8 @@ export const PAYMENT_CHECKS = {
 
   "final-within-10-minutes"(payment) {
     for (const exchanges of groupByKey(payment)) {
-      const completed = exchanges.filter((e) => isFinal(e) || e.status === 400);
-      const durationMs = Math.min(...completed.map((e) => e.receivedAt)) - exchanges[0].sentAt;
+      const { startedAt, endedAt } = getOpenInterval(exchanges);
+      const durationMs = endedAt - startedAt;
       if (durationMs > MAX_PENDING_MS) return `${exchanges[0].kind} took ${durationMs} ms`;
     }
   },

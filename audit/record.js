@@ -18,17 +18,20 @@ import { parseJsonLines } from "./cluster.js";
  * @typedef {{event: string, acquirer: string, transaction_id?: string, reference?: string,
  *   amount: number, approved?: boolean, matched?: boolean, fault?: string,
  *   received_at_ms: number}} AcquirerEvent
- * @typedef {{type: "step" | "episode" | "outage" | "recovery" | "drain" | "close", name: string,
+ * @typedef {{type: "step" | "episode" | "outage" | "recovery" | "drain" | "close" | "cutoff" | "gap",
+ *   name: string,
  *   startedAt: number, endedAt: number, keepsEpoch?: boolean, failedEdges?: string[]}} TimelineEntry
  * @typedef {{id: string, type: string, merchant: string, isSigned: boolean}} Delivery
  * @typedef {{exchanges: Exchange[], rows: LedgerRow[], events: AcquirerEvent[],
- *   deliveries?: Delivery[]}} Payment `deliveries` is absent unless the merchant has a webhook endpoint
+ *   deliveries?: Delivery[], isInGap?: boolean}} Payment `deliveries` is absent unless the merchant
+ *   has a webhook endpoint. `isInGap` means that a restore may have lost one of its operations.
  * @typedef {{payments: Payment[], timeline: TimelineEntry[], inquiryTimes: number[],
  *   accounts: import("./accounts.js").Account[], lists: import("./lists.js").List[]}} RunRecord
  */
 
 /** Smaller amounts belong to other clients, such as `lantern load`, and are ignored. */
 export const FIRST_AMOUNT = 100_000_000;
+export const UNKEYED_KINDS = ["changed", "retrieve", "foreign"];
 
 /**
  * Returns when the last node was upgraded, or 0 in a run without an upgrade.
@@ -42,15 +45,53 @@ export const isFinal = (exchange) => exchange.status === 200 || exchange.status 
 
 /**
  * @param {string} file
- * @param {(value: any) => void} consume
+ * @param {(line: string) => void} consume
  */
-function readJsonLines(file, consume) {
+function readLines(file, consume) {
   return new Promise((resolve, reject) =>
     createInterface({ input: createReadStream(file) })
-      .on("line", (line) => consume(JSON.parse(line)))
+      .on("line", consume)
       .on("error", reject)
       .on("close", () => resolve(undefined)),
   );
+}
+
+/** @type {(file: string, consume: (value: any) => void) => Promise<unknown>} */
+const readJsonLines = (file, consume) => readLines(file, (line) => consume(JSON.parse(line)));
+
+/**
+ * @param {string} directory of a run, which may still be in progress
+ * @param {(exchange: Exchange) => void} consume
+ */
+export async function readExchanges(directory, consume) {
+  for (const name of readdirSync(directory).filter((name) => name.startsWith("history-"))) {
+    await readLines(join(directory, name), (line) => {
+      if (line.endsWith("}")) consume(JSON.parse(line));
+    });
+  }
+}
+
+/**
+ * Returns the exchanges of each idempotency key, without reads and deliberately changed requests.
+ * @param {Payment} payment
+ */
+export function groupByKey(payment) {
+  const exchanges = payment.exchanges.filter((exchange) => !UNKEYED_KINDS.includes(exchange.kind));
+  return [...new Set(exchanges.map((e) => e.key))].map((key) =>
+    exchanges.filter((e) => e.key === key),
+  );
+}
+
+/**
+ * Returns the time from the first request of one key to its first conclusive response.
+ * @param {Exchange[]} exchanges
+ */
+export function getOpenInterval(exchanges) {
+  const completed = exchanges.filter((e) => isFinal(e) || e.status === 400);
+  return {
+    startedAt: Math.min(...exchanges.map((e) => e.sentAt)),
+    endedAt: Math.min(...completed.map((e) => e.receivedAt)),
+  };
 }
 
 /**
@@ -75,13 +116,11 @@ export async function readRecord(directory) {
       else (getPayment(line.amount).deliveries ??= []).push(line);
     });
   }
-  for (const name of readdirSync(directory).filter((name) => name.startsWith("history-"))) {
-    await readJsonLines(join(directory, name), (exchange) => {
-      const payment = getPayment(exchange.amount);
-      payment.exchanges.push(exchange);
-      if (subscribers.has(exchange.merchant)) payment.deliveries ??= [];
-    });
-  }
+  await readExchanges(directory, (exchange) => {
+    const payment = getPayment(exchange.amount);
+    payment.exchanges.push(exchange);
+    if (subscribers.has(exchange.merchant)) payment.deliveries ??= [];
+  });
   await readJsonLines(join(directory, "ledger.jsonl"), (row) => {
     if (row.amount < FIRST_AMOUNT) return;
     const {
@@ -133,6 +172,13 @@ export async function readRecord(directory) {
   const timeline = [];
   await readJsonLines(join(directory, "timeline.jsonl"), (entry) => timeline.push(entry));
   timeline.sort((a, b) => a.startedAt - b.startedAt);
+  for (const gap of timeline.filter(({ type }) => type === "gap")) {
+    for (const payment of payments.values()) {
+      payment.isInGap ||= groupByKey(payment)
+        .map(getOpenInterval)
+        .some(({ startedAt, endedAt }) => startedAt <= gap.endedAt && endedAt >= gap.startedAt);
+    }
+  }
   const [accounts, lists] = ["accounts.jsonl", "lists.jsonl"].map((name) =>
     parseJsonLines(readFileSync(join(directory, name), "utf8")),
   );

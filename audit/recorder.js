@@ -6,9 +6,11 @@ import { join } from "node:path";
 import { readAccounts } from "./accounts.js";
 import { logProgress } from "./cluster.js";
 import { followLists } from "./lists.js";
+import { startLoadSampling } from "./machine-load.js";
 import { MerchantClient } from "./merchant-client.js";
 
-const PAYMENTS_PER_PROCESS = 1000;
+/** Leaves a process time for a storm, and for the TLS handshakes of a takeover. */
+const PAYMENTS_PER_PROCESS = 250;
 
 /** The command-line options of the traffic, for util.parseArgs. */
 export const TRAFFIC_OPTIONS = /** @type {const} */ ({
@@ -21,7 +23,8 @@ export class Recorder {
   lastUnservedAt = 0;
   /** @type {{child: import("node:child_process").ChildProcess, exit: Promise<any[]>}[]} */
   #merchantProcesses = [];
-  #listPolling = new AbortController();
+  #listPolling = { isStopped: false, gapStartedAt: 0 };
+  #clientLagMs = 0;
   /** @type {Promise<import("./lists.js").List[]> | undefined} */
   #lists;
 
@@ -45,14 +48,24 @@ export class Recorder {
   async recordInterval(fields, action) {
     const startedAt = Date.now();
     await action();
-    const entry = { ...fields, startedAt, endedAt: Date.now() };
+    this.appendToTimeline({ ...fields, startedAt, endedAt: Date.now() });
+  }
+
+  /** @param {import("./record.js").TimelineEntry} entry */
+  appendToTimeline(entry) {
+    if (entry.type === "gap") this.#listPolling.gapStartedAt = entry.startedAt;
     appendFileSync(join(this.directory, "timeline.jsonl"), `${JSON.stringify(entry)}\n`);
-    logProgress(`${entry.type} ${entry.name}: ${entry.endedAt - startedAt} ms`);
+    logProgress(`${entry.type} ${entry.name}: ${entry.endedAt - entry.startedAt} ms`);
   }
 
   /** @param {Record<keyof TRAFFIC_OPTIONS, string>} options */
   startTraffic(options) {
-    this.#lists = followLists(this.client, this.#listPolling.signal);
+    this.#lists = followLists(this.client, this.#listPolling);
+    startLoadSampling(join(this.directory, "load.jsonl"), () => {
+      const lagMs = this.#clientLagMs;
+      this.#clientLagMs = 0;
+      return lagMs;
+    });
     const count = Math.ceil(Number(options.rate) / PAYMENTS_PER_PROCESS);
     this.#merchantProcesses = Array.from({ length: count }, (_, index) => {
       /** @type {import("./merchants.js").Options} */
@@ -67,17 +80,27 @@ export class Recorder {
       const child = fork(new URL("merchants.js", import.meta.url), [JSON.stringify(childOptions)], {
         execArgv: ["--max-semi-space-size=64"],
       });
-      child.on("message", (/** @type {{served: number, unserved: number}} */ counts) => {
-        if (counts.served <= 99 * counts.unserved) this.lastUnservedAt = Date.now();
-      });
+      child.on(
+        "message",
+        (/** @type {{served: number, unserved: number, lagMs: number}} */ report) => {
+          this.#clientLagMs = Math.max(this.#clientLagMs, report.lagMs);
+          if (report.served <= 99 * report.unserved) this.lastUnservedAt = Date.now();
+        },
+      );
       return { child, exit: once(child, "exit") };
     });
+  }
+
+  /** @param {import("./merchants.js").Command} command */
+  sendCommand(command) {
+    if (typeof command === "object") this.client.setPublicUrls(command);
+    this.#merchantProcesses.forEach(({ child }) => child.send(command));
   }
 
   /** Returns when every operation is final and a sample of the payments has been replayed. */
   stopTraffic() {
     return this.recordInterval({ type: "drain", name: "" }, async () => {
-      this.#merchantProcesses.forEach(({ child }) => child.send("stop"));
+      this.sendCommand("stop");
       for (const { exit } of this.#merchantProcesses) {
         const [exitCode] = await exit;
         if (exitCode !== 0) throw new Error(`A merchant process exited with ${exitCode}`);
@@ -92,7 +115,7 @@ export class Recorder {
   }
 
   async recordFinalState() {
-    this.#listPolling.abort();
+    this.#listPolling.isStopped = true;
     const [accounts, lists = []] = await Promise.all([
       readAccounts(this.client),
       this.#lists,

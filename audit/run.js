@@ -5,10 +5,12 @@ import { mkdirSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { parseArgs } from "node:util";
-import { Cluster, logProgress } from "./cluster.js";
+import { Cluster, logProgress, reportFailure } from "./cluster.js";
 import { EPISODES, FINAL_EPISODE } from "./episodes.js";
 import { Recorder, TRAFFIC_OPTIONS } from "./recorder.js";
-import { installOldRelease, upgradeNode } from "./upgrade.js";
+import { Backup } from "./restore.js";
+import { StepRunner } from "./steps.js";
+import { installOldRelease } from "./upgrade.js";
 import { startWebhookReceiver } from "./webhook-receiver.js";
 
 const MIN_FAULT_DURATION_MS = 7000;
@@ -42,39 +44,14 @@ const episodes = options.episodes.split(",").flatMap((name) => {
   return selected;
 });
 const cluster = new Cluster(join(directory, "cluster"));
-/** @type {Promise<unknown>[]} */
-const backgroundCommands = [];
+const backup = new Backup(cluster, directory);
 
 /**
  * @param {Recorder} recorder
- * @param {string} step
- */
-async function runStep(recorder, step) {
-  const [verb, argument] = step.split(" ");
-  if (verb === "sleep") {
-    await sleep(Number(argument));
-  } else if (verb === "close") {
-    backgroundCommands.push(recorder.closeBatches().catch((error) => logProgress(error.message)));
-  } else if (verb === "switchover") {
-    await cluster.runCommand("switchover", `--to ${argument}`);
-  } else if (verb === "upgrade") {
-    await upgradeNode(cluster, directory, argument);
-  } else if (verb === "backup") {
-    await cluster.runCommand("backup run", `${join(directory, "archive")} --once`);
-    await cluster.runCommand("backup verify", join(directory, "archive"));
-  } else if (verb === "sigkill") {
-    const nodes = cluster.readManifest().nodes.filter((node) => node.site === argument);
-    nodes.forEach((node) => process.kill(node.pid, "SIGKILL"));
-  } else {
-    await cluster.runCommand("dev fault", step);
-  }
-}
-
-/**
- * @param {Recorder} recorder
+ * @param {StepRunner} stepRunner
  * @param {import("./episodes.js").Episode} episode
  */
-async function runEpisode(recorder, episode) {
+async function runEpisode(recorder, stepRunner, episode) {
   await recorder.recordInterval({ type: "recovery", name: "" }, () =>
     cluster.waitUntilReplicated(),
   );
@@ -84,11 +61,12 @@ async function runEpisode(recorder, episode) {
   const runSteps = async (steps) => {
     for (const template of steps) {
       const step = template
-        .replace("ACTIVE", active)
-        .replace("STANDBY", active === "a" ? "b" : "a");
-      await recorder.recordInterval({ type: "step", name: step }, () => runStep(recorder, step));
+        .replaceAll("ACTIVE", active)
+        .replaceAll("STANDBY", active === "a" ? "b" : "a");
+      await recorder.recordInterval({ type: "step", name: step }, () => stepRunner.runStep(step));
     }
   };
+  await runSteps(episode.preparations ?? []);
   const { name, keepsEpoch } = episode;
   const type = episode.stopsPayments ? "outage" : "episode";
   const edgeUrl = episode.failsFirstEdge && cluster.readManifest().edge_urls[0];
@@ -108,31 +86,36 @@ if (options["old-launcher"]) installOldRelease(directory, options["old-launcher"
 try {
   await cluster.runCommand("dev up", upArguments.join(" "));
   const recorder = new Recorder(directory, cluster, cluster.readTarget());
+  const stepRunner = new StepRunner(recorder, backup);
   await startWebhookReceiver(recorder.client, join(directory, "webhooks.jsonl"));
   recorder.startTraffic(options);
   const deadline = Date.now() + 1000 * Number(options.duration);
   try {
     await sleep(WARM_UP_MS);
-    for (const episode of episodes) if (Date.now() < deadline) await runEpisode(recorder, episode);
-    await runEpisode(recorder, FINAL_EPISODE);
+    for (const episode of episodes)
+      if (Date.now() < deadline) await runEpisode(recorder, stepRunner, episode);
+    await runEpisode(recorder, stepRunner, FINAL_EPISODE);
   } catch (error) {
     // The traffic so far is still settled and checked.
-    logProgress(`The episodes failed: ${error}`);
-    process.exitCode = 1;
+    reportFailure(error);
   }
   await recorder.stopTraffic();
-  await Promise.all(backgroundCommands);
+  await Promise.all(stepRunner.backgroundCommands);
   await recorder.closeBatches();
   await Promise.all([
     cluster.runCommand("dev acquirer-log", "", join(directory, "acquirers.jsonl")),
+    cluster.runCommand("settlement exceptions", "", join(directory, "exceptions.jsonl")),
     recorder.recordFinalState(),
   ]);
+  await cluster.runCommand("ledger check").catch(reportFailure);
 } finally {
+  await backup.killArchiver();
   await cluster.runCommand("dev down");
 }
 logProgress("The cluster has stopped; checking the record");
 const checker = fork(new URL("check.js", import.meta.url), [directory], {
   execArgv: ["--max-old-space-size=24000", "--max-semi-space-size=256"],
 });
-process.exitCode ||= (await once(checker, "exit"))[0] ?? 1;
+const [checkerExitCode] = await once(checker, "exit");
+process.exitCode ||= checkerExitCode ?? 1;
 process.exit();

@@ -66,7 +66,7 @@ const selectEpisodes = (timeline) => timeline.filter((e) => ["episode", "outage"
  * @param {TimelineEntry[]} timeline
  * @returns {TimelineEntry[]}
  */
-function getServiceIntervals(timeline) {
+export function getServiceIntervals(timeline) {
   const trafficEnd = timeline.find((entry) => entry.type === "drain");
   return selectEpisodes(timeline).flatMap((episode, index, episodes) => {
     const endedAt = (episodes[index + 1] ?? trafficEnd)?.startedAt ?? episode.endedAt;
@@ -191,9 +191,17 @@ export const TIMELINE_CHECKS = {
     const calls = exchanges.filter((e) => e.first && e.edge);
     /** @type {Map<string, number>[]} */
     const [excusedCounts, violationCounts] = [new Map(), new Map()];
+    // A concurrent copy of a call may submit the payment first. The call is then a retry.
+    const pendingCalls = new Map(calls.flatMap((e) => (e.status === 202 ? [[e.amount, e]] : [])));
+    const racedCalls = new Set(
+      exchanges.flatMap((copy) => {
+        const call = pendingCalls.get(copy.amount);
+        return call && copy !== call && copy.sentAt < call.receivedAt ? [call] : [];
+      }),
+    );
     for (const e of calls) {
       const hasWaited = e.receivedAt - e.sentAt >= MIN_DECISION_WAIT_MS;
-      if (isAnswer(e) && (e.status !== 202 || hasWaited)) continue;
+      if (isAnswer(e) && (e.status !== 202 || hasWaited || racedCalls.has(e))) continue;
       const isExcused = episodes.some(
         ({ type, failedEdges, startedAt, endedAt }) =>
           (type === "outage" || failedEdges?.includes(String(e.edge))) &&

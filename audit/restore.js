@@ -1,0 +1,130 @@
+// The operator's part of docs/backup.md: archiving, restoring and reviewing the gap.
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { LANTERN, logProgress, parseJsonLines, waitUntil } from "./cluster.js";
+import { readExchanges } from "./record.js";
+
+const RESTORED_EPOCH = 100;
+
+export class Backup {
+  /** @type {import("node:child_process").ChildProcess | undefined} */
+  #archiver;
+  #cluster;
+  #directory;
+  #archive;
+
+  /**
+   * @param {import("./cluster.js").Cluster} cluster
+   * @param {string} directory of the run
+   */
+  constructor(cluster, directory) {
+    this.#cluster = cluster;
+    this.#directory = directory;
+    this.#archive = join(directory, "archive");
+  }
+
+  async updateArchive() {
+    await this.#cluster.runCommand("backup run", `${this.#archive} --once`);
+    await this.verifyArchive();
+  }
+
+  /** Returns the time up to which the archive has every shard's entries. */
+  async verifyArchive() {
+    const output = await this.#cluster.runCommand("backup verify", this.#archive);
+    const times = [...output.matchAll(/up to date at (\S+)/g)].map(([, time]) => Date.parse(time));
+    if (times.length === 0) throw new Error(`backup verify printed no time: ${output}`);
+    return Math.min(...times);
+  }
+
+  startArchiver() {
+    const words = ["backup", "run", this.#archive, "--dir", this.#cluster.path];
+    this.#archiver = spawn(LANTERN, words, { stdio: "ignore" });
+  }
+
+  async killArchiver() {
+    if (this.#archiver?.kill("SIGKILL")) await once(this.#archiver, "exit");
+  }
+
+  /** Restores site a of a cluster whose nodes are all stopped and erased. */
+  async restoreCluster() {
+    const cluster = this.#cluster;
+    const { nodes } = cluster.readManifest();
+    const stores = nodes.filter(({ site, role }) => site === "a" && role === "store");
+    await Promise.all(
+      stores.map(({ name }) =>
+        cluster.runCommand("backup restore", `${this.#archive} --node ${name}`),
+      ),
+    );
+    await cluster.runCommand(
+      "cluster rebuild-witnesses",
+      `--witness witness-1 --epoch ${RESTORED_EPOCH} --active-site a`,
+    );
+    await Promise.all(stores.map(({ name }) => this.#startStore(name)));
+    const logReplicas = nodes.filter(({ role }) => role === "log-replica").map(({ name }) => name);
+    for (const target of ["a", "b", ...logReplicas, "third"]) {
+      await cluster.runCommand("dev fault", `restart ${target}`);
+    }
+    await waitUntil("the restored cluster serves under the recovery hold", 120_000, async () => {
+      const status = await cluster.getStatus().catch(() => undefined);
+      return Boolean(status?.serving && status.recovery_hold);
+    });
+  }
+
+  /** Adopts what a merchant was told is approved, voids the rest, and releases the hold. */
+  async reviewGap() {
+    const cluster = this.#cluster;
+    const gapFile = join(this.#directory, "gap.jsonl");
+    await cluster.runCommand("settlement reconcile", "", gapFile);
+    const gap = parseJsonLines(readFileSync(gapFile, "utf8")).filter((item) =>
+      ["unknown_reference", "unrecorded_capture"].includes(item.verdict),
+    );
+    /** @type {Map<string | undefined, import("./record.js").Exchange>} */
+    const approvalsById = new Map();
+    /** @type {Map<number, string | undefined>} */
+    const paymentIdsByAmount = new Map();
+    await readExchanges(this.#directory, (exchange) => {
+      if (exchange.status !== 200 || !["payment", "refund"].includes(exchange.kind)) return;
+      approvalsById.set(exchange.id, exchange);
+      if (exchange.kind === "payment") paymentIdsByAmount.set(exchange.amount, exchange.id);
+    });
+    const adoptions = [];
+    const voidIds = [];
+    for (const { exception_id: id, object_id: objectId, verdict } of gap) {
+      const approval = approvalsById.get(objectId);
+      if (verdict === "unrecorded_capture") {
+        adoptions.push({ id });
+      } else if (approval?.kind === "refund") {
+        const payment = paymentIdsByAmount.get(approval.amount);
+        adoptions.push({ id, payment, idempotency_key: approval.key });
+      } else if (approval) {
+        adoptions.push({ id, merchant: approval.merchant, idempotency_key: approval.key });
+      } else {
+        voidIds.push(id);
+      }
+    }
+    // A refund's payment may be in the gap too.
+    adoptions.sort((a, b) => Number("payment" in a) - Number("payment" in b));
+    logProgress(`The gap has ${adoptions.length} items to adopt and ${voidIds.length} to void`);
+    const adoptionFile = join(this.#directory, "adoptions.jsonl");
+    writeFileSync(adoptionFile, adoptions.map((line) => `${JSON.stringify(line)}\n`).join(""));
+    try {
+      await cluster.runCommand("settlement adopt", `--file ${adoptionFile}`);
+      if (voidIds.length > 0) await cluster.runCommand("settlement void", voidIds.join(" "));
+    } finally {
+      // The merchants' open operations cannot finish during the hold.
+      await cluster.runCommand("cluster release-hold", "--reason audit");
+    }
+  }
+
+  /** @param {string} name */
+  async #startStore(name) {
+    const logFile = join(this.#cluster.path, "logs", `${name}.log`);
+    const offset = readFileSync(logFile).length;
+    await this.#cluster.runCommand("dev fault", `restart ${name}`);
+    await waitUntil(`${name} has logged Started`, 120_000, async () =>
+      readFileSync(logFile).includes("Started", offset),
+    );
+  }
+}
