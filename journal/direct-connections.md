@@ -68,9 +68,14 @@ recovered from its first fault: the generator, which shares the cores, lagged by
 | Fault | Change |
 | --- | --- |
 | While no site was ready, half of the new connections went to the standby, which refused them. The active site misses a check when it is busy, and when the check reaches a draining gateway that the site's load balancer has not yet dropped | The global file prefers the site that was ready in the last seconds |
-| After a switchover the standby forwards the requests of retired connections. When the active site then froze, about 30 waited for the 30 s timeout although the standby served after 2 s. `lantern verify` reported that in the ECDSA run | Open |
-| A reset of a connection that waits for its handshake logged a warning: 13,600 in the overloaded run, of which the limit let 1,608 through | Open: its pipeline has no handler yet |
+| After a switchover the standby forwards the requests of retired connections. When the active site then froze, about 30 waited for the 30 s timeout although the standby served after 2 s. `lantern verify` reported that in the ECDSA run | They get 503 once their gateway has answered no probe for 2 s |
+| A reset of a connection that waits for its handshake logged a warning: 13,600 in the overloaded run, of which the limit let 1,608 through | The queue gives the pipeline an error handler, and skips the connection |
 
 Wrong guess: that preferring the site which does not answer 503 would do. During a drain both answer 503 for up to 1.2 s, and 7 requests were refused.
 With the final file and RSA, the gaps were 5.0, 4.3 and 4.0 s, and a gateway's drain lost no request.
 Requiring several failed checks before a site counts as unready would have delayed every takeover instead.
+
+The standby could have served a forwarded request itself after the takeover. A capture needs no idempotency key, however, so repeating it could answer
+"already captured" to the call that captured. Direct merchants must retry in a takeover anyway. A stopping gateway used to ignore probes, which would now
+have failed its slow requests, so it answers that it takes no more. One of release 0.1.0 still ignores them. Both cases are tested on the simulated clock; the
+HAProxy run was not repeated.

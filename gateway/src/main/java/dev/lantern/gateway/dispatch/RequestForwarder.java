@@ -2,6 +2,7 @@ package dev.lantern.gateway.dispatch;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Role;
@@ -19,7 +20,9 @@ import dev.lantern.gateway.proto.ForwardingProbe;
 import dev.lantern.gateway.proto.ForwardingProbeResponse;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -36,11 +39,16 @@ public final class RequestForwarder {
   /** Covers the longest hold at the other site, and the payment after it. */
   private static final long FORWARD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** After this long without a response to a probe, a gateway's open requests are refused. */
+  private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Scheduler scheduler;
   private final Rpc rpc;
   private final Topology topology;
   private final Address localAddress;
   private final CardCipher cipher;
-  private final List<Address> liveDestinations = new ArrayList<>();
+  private final Map<Address, Destination> destinations = new LinkedHashMap<>();
+  private final List<Destination> willingDestinations = new ArrayList<>();
   private int nextDestinationIndex;
   private final RequestBudget budget;
 
@@ -52,6 +60,7 @@ public final class RequestForwarder {
       CardCipher cipher,
       int maxRequestCount) {
     this.budget = new RequestBudget(maxRequestCount);
+    this.scheduler = scheduler;
     this.rpc = rpc;
     this.topology = topology;
     this.localAddress = localAddress;
@@ -64,9 +73,11 @@ public final class RequestForwarder {
       BooleanSupplier isWilling, BiConsumer<MerchantRequest, Consumer<MerchantResponse>> receiver) {
     rpc.registerHandler(
         ForwardingProbe.getDefaultInstance(),
-        (_, responder) -> {
-          if (isWilling.getAsBoolean()) {
-            responder.accept(ForwardingProbeResponse.getDefaultInstance());
+        (probe, responder) -> {
+          boolean isUnwilling = !isWilling.getAsBoolean();
+          if (!isUnwilling || probe.getAcceptsRefusal()) {
+            responder.accept(
+                ForwardingProbeResponse.newBuilder().setIsUnwilling(isUnwilling).build());
           }
         });
     rpc.registerHandler(
@@ -77,23 +88,19 @@ public final class RequestForwarder {
   /** Sends {@code request} once, or returns false if no gateway of the other site can take it. */
   boolean forwardRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
     int sizeBytes = request.getSizeBytes();
-    if (liveDestinations.isEmpty() || !budget.tryAcquire(sizeBytes)) {
+    if (willingDestinations.isEmpty() || !budget.tryAcquire(sizeBytes)) {
       return false;
     }
 
-    Consumer<MerchantResponse> finisher =
-        response -> {
-          budget.release(sizeBytes);
-          responder.accept(response);
-        };
-    nextDestinationIndex = (nextDestinationIndex + 1) % liveDestinations.size();
-    rpc.call(
-        liveDestinations.get(nextDestinationIndex),
-        encryptRequest(request),
-        ForwardResponse.getDefaultInstance(),
-        FORWARD_TIMEOUT_NANOS,
-        response -> finisher.accept(ForwardingCodec.decodeResponse(response)),
-        () -> finisher.accept(RefusalReason.GATEWAY_FAILURE.createResponse()));
+    nextDestinationIndex = (nextDestinationIndex + 1) % willingDestinations.size();
+    willingDestinations
+        .get(nextDestinationIndex)
+        .sendRequest(
+            request,
+            response -> {
+              budget.release(sizeBytes);
+              responder.accept(response);
+            });
     return true;
   }
 
@@ -101,20 +108,10 @@ public final class RequestForwarder {
     Topology.Node localNode = topology.getNode(localAddress.node());
     for (Topology.Node peer :
         topology.getNodes(Role.GATEWAY, localNode.location().getOtherSite())) {
-      Address destination =
-          new Address(peer.name(), 1 + localAddress.loopIndex() % peer.workerCount());
-      rpc.call(
-          destination,
-          ForwardingProbe.getDefaultInstance(),
-          ForwardingProbeResponse.getDefaultInstance(),
-          PROBE_TIMEOUT_NANOS,
-          _ -> {
-            if (!liveDestinations.contains(destination)) {
-              liveDestinations.add(destination);
-            }
-          },
-          () -> liveDestinations.remove(destination));
+      Address address = new Address(peer.name(), 1 + localAddress.loopIndex() % peer.workerCount());
+      destinations.computeIfAbsent(address, Destination::new).sendProbe();
     }
+    destinations.values().forEach(Destination::enforceSilenceTimeout);
   }
 
   private void receiveRequest(
@@ -138,5 +135,63 @@ public final class RequestForwarder {
   private ForwardRequest encryptRequest(MerchantRequest request) {
     byte[] content = ForwardingCodec.encodeRequest(request).build().toByteArray();
     return ForwardRequest.newBuilder().setEncryptedContent(cipher.encryptBytes(content)).build();
+  }
+
+  /** A gateway loop of the other site, and the requests that wait for its response. */
+  private final class Destination {
+    private final Address address;
+    private final SequenceMap<Consumer<MerchantResponse>> finishers = new SequenceMap<>();
+    private long requestCount;
+    private long lastProbeResponseNanos;
+
+    private Destination(Address address) {
+      this.address = address;
+    }
+
+    private void sendRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
+      long number = requestCount++;
+      Consumer<MerchantResponse> finisher =
+          response -> {
+            if (finishers.remove(number) != null) {
+              responder.accept(response);
+            }
+          };
+      finishers.add(number, finisher);
+      rpc.call(
+          address,
+          encryptRequest(request),
+          ForwardResponse.getDefaultInstance(),
+          FORWARD_TIMEOUT_NANOS,
+          response -> finisher.accept(ForwardingCodec.decodeResponse(response)),
+          () -> finisher.accept(RefusalReason.GATEWAY_FAILURE.createResponse()));
+    }
+
+    private void sendProbe() {
+      rpc.call(
+          address,
+          ForwardingProbe.newBuilder().setAcceptsRefusal(true).build(),
+          ForwardingProbeResponse.getDefaultInstance(),
+          PROBE_TIMEOUT_NANOS,
+          this::handleProbeResponse,
+          () -> willingDestinations.remove(this));
+    }
+
+    private void handleProbeResponse(ForwardingProbeResponse response) {
+      lastProbeResponseNanos = scheduler.getMonotonicNanos();
+      if (response.getIsUnwilling()) {
+        willingDestinations.remove(this);
+      } else if (!willingDestinations.contains(this)) {
+        willingDestinations.add(this);
+      }
+    }
+
+    /** The merchant's retry reaches whichever site serves by then. */
+    private void enforceSilenceTimeout() {
+      if (scheduler.getMonotonicNanos() - lastProbeResponseNanos >= SILENCE_TIMEOUT_NANOS) {
+        for (Consumer<MerchantResponse> finisher : List.copyOf(finishers.values())) {
+          finisher.accept(RefusalReason.GATEWAY_FAILURE.createResponse());
+        }
+      }
+    }
   }
 }

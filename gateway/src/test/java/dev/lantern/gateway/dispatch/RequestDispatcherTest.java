@@ -182,11 +182,7 @@ final class RequestDispatcherTest {
 
   @Test
   void forwardsFromARetiredConnectionLongAfterASwitchoverUnlessTheWitnessesAreLost() {
-    active.dispatcher.updateMode(GatewayMode.DRAINING);
-    active.stopServing();
-    standby.startServing(2);
-    otherStandby.startServing(2);
-    runFor(60_000);
+    completeSwitchover();
     active.sendPayment();
     active.isConnectionRetired = true;
     active.sendPayment();
@@ -196,6 +192,40 @@ final class RequestDispatcherTest {
 
     assertThat(active.getStatuses()).containsExactly(503, 200, 503);
     assertThat(active.submissionCount).isZero();
+  }
+
+  @Test
+  void refusesOnceWhatItForwardedToAGatewayThatHasFrozen() {
+    completeSwitchover();
+    active.isConnectionRetired = true;
+    active.sendPayment();
+    active.sendPayment();
+    runFor(500);
+    standby.process.pause();
+    runFor(2_600);
+    assertThat(active.getStatuses()).containsExactly(200, 503);
+
+    standby.process.resume();
+    runFor(60_000);
+    assertThat(active.getStatuses()).containsExactly(200, 503);
+    assertThat(active.dispatcher.getUnansweredCount()).isZero();
+  }
+
+  @Test
+  void aStoppingGatewayFinishesASlowForwardedRequestAndGetsNoMore() {
+    active.dispatcher.updateMode(GatewayMode.DRAINING);
+    active.sendPayment();
+    active.sendPayment();
+    standby.isStopping = true;
+    runFor(10_000);
+    active.sendPayment();
+    active.sendPayment();
+    standby.startServing(2);
+    otherStandby.startServing(2);
+    runFor(1_200);
+
+    assertThat(active.getStatuses()).containsExactly(200, 200, 200, 200);
+    assertThat(standby.submissionCount).isEqualTo(1);
   }
 
   @Test
@@ -324,6 +354,14 @@ final class RequestDispatcherTest {
       assertThat(active.submissionCount).isEqualTo(round * 10);
     }
     assertThat(active.getStatuses()).hasSize(100).containsOnly(200, 503);
+  }
+
+  private void completeSwitchover() {
+    active.dispatcher.updateMode(GatewayMode.DRAINING);
+    active.stopServing();
+    standby.startServing(2);
+    otherStandby.startServing(2);
+    runFor(60_000);
   }
 
   private SimulatedGateway startGateway(String node) {

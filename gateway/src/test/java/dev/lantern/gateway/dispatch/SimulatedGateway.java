@@ -62,6 +62,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   int submissionCount;
   int connectionCloseCount;
   boolean isConnectionRetired;
+  boolean isStopping;
   boolean reachesWitnesses = true;
 
   SimulatedGateway(SimulatedProcess process, Topology topology, boolean isLiveMode) {
@@ -189,7 +190,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
 
   @Override
   public boolean isStopping() {
-    return false;
+    return isStopping;
   }
 
   @Override
