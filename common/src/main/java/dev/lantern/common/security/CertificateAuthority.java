@@ -11,7 +11,9 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
+import java.security.spec.AlgorithmParameterSpec;
 import java.security.spec.ECGenParameterSpec;
+import java.security.spec.RSAKeyGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
@@ -30,7 +32,7 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** The cluster's own certificate authority. It issues ECDSA P-256 certificates. */
+/** The cluster's own certificate authority. Keys are ECDSA P-256 unless a method says RSA. */
 public final class CertificateAuthority {
   private static final Duration AUTHORITY_LIFETIME = Duration.ofDays(3650);
   private static final Duration CERTIFICATE_LIFETIME = Duration.ofDays(825);
@@ -54,7 +56,7 @@ public final class CertificateAuthority {
   public static void createAuthority(TlsIdentity output) throws IOException {
     X500Principal name = new X500Principal("CN=Lantern cluster authority");
     try {
-      KeyPair keys = generateKeyPair();
+      KeyPair keys = generateEcdsaKeyPair();
       X509v3CertificateBuilder builder =
           createBuilder(name, name, keys.getPublic(), AUTHORITY_LIFETIME)
               .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -68,7 +70,21 @@ public final class CertificateAuthority {
   /** Issues a certificate for {@code hosts} that no node accepts as a peer's. */
   public void issueServerCertificate(String name, Collection<String> hosts, TlsIdentity output)
       throws IOException {
-    issueCertificate(new X500Principal("CN=" + name), hosts, output, KeyPurposeId.id_kp_serverAuth);
+    issueCertificate(
+        new X500Principal("CN=" + name),
+        hosts,
+        generateEcdsaKeyPair(),
+        output,
+        KeyPurposeId.id_kp_serverAuth);
+  }
+
+  /** Like {@link #issueServerCertificate}, with an RSA key of {@code keyBits}. */
+  void issueRsaServerCertificate(
+      String name, Collection<String> hosts, int keyBits, TlsIdentity output) throws IOException {
+    KeyPair keys =
+        generateKeyPair("RSA", new RSAKeyGenParameterSpec(keyBits, RSAKeyGenParameterSpec.F4));
+    issueCertificate(
+        new X500Principal("CN=" + name), hosts, keys, output, KeyPurposeId.id_kp_serverAuth);
   }
 
   /** Issues the certificate with which {@code node} proves its name to its peers. */
@@ -77,18 +93,22 @@ public final class CertificateAuthority {
     issueCertificate(
         NodeNames.toSubject(node),
         hosts,
+        generateEcdsaKeyPair(),
         output,
         KeyPurposeId.id_kp_serverAuth,
         KeyPurposeId.id_kp_clientAuth);
   }
 
   private void issueCertificate(
-      X500Principal subject, Collection<String> hosts, TlsIdentity output, KeyPurposeId... purposes)
+      X500Principal subject,
+      Collection<String> hosts,
+      KeyPair keys,
+      TlsIdentity output,
+      KeyPurposeId... purposes)
       throws IOException {
     GeneralName[] names =
         hosts.stream().distinct().map(CertificateAuthority::toName).toArray(GeneralName[]::new);
     try {
-      KeyPair keys = generateKeyPair();
       X500Principal issuer = certificate.getSubjectX500Principal();
       X509v3CertificateBuilder builder =
           createBuilder(issuer, subject, keys.getPublic(), CERTIFICATE_LIFETIME)
@@ -112,10 +132,18 @@ public final class CertificateAuthority {
     return new GeneralName(isAddress ? GeneralName.iPAddress : GeneralName.dNSName, host);
   }
 
-  private static KeyPair generateKeyPair() throws GeneralSecurityException {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-    generator.initialize(new ECGenParameterSpec("secp256r1"));
-    return generator.generateKeyPair();
+  private static KeyPair generateEcdsaKeyPair() {
+    return generateKeyPair("EC", new ECGenParameterSpec("secp256r1"));
+  }
+
+  private static KeyPair generateKeyPair(String algorithm, AlgorithmParameterSpec parameters) {
+    try {
+      KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+      generator.initialize(parameters);
+      return generator.generateKeyPair();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Cannot generate a key with algorithm=" + algorithm, e);
+    }
   }
 
   private static X509v3CertificateBuilder createBuilder(

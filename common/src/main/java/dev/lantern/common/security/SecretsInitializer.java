@@ -19,6 +19,7 @@ import java.util.List;
 /** Creates secrets. It never replaces one, because stored data depends on the keys. */
 public final class SecretsInitializer {
   private static final List<String> LOOPBACK_HOSTS = List.of("localhost", "127.0.0.1");
+  private static final String MERCHANT_SUBJECT = "Lantern merchant API";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private SecretsInitializer() {}
@@ -54,10 +55,22 @@ public final class SecretsInitializer {
     if (!Files.exists(merchantIdentity.certificateFile())) {
       new CertificateAuthority(secrets)
           .issueServerCertificate(
-              "Lantern merchant API", listMerchantHosts(configuration), merchantIdentity);
+              MERCHANT_SUBJECT, listMerchantHosts(configuration), merchantIdentity);
       issuedFiles.add(merchantIdentity.certificateFile());
     }
     return issuedFiles;
+  }
+
+  /** Replaces the merchant certificate with one whose key is RSA, as many public ones are. */
+  public static void issueRsaMerchantCertificate(ClusterConfiguration configuration, int keyBits)
+      throws IOException {
+    Secrets secrets = new Secrets(configuration.secretsDirectory());
+    new CertificateAuthority(secrets)
+        .issueRsaServerCertificate(
+            MERCHANT_SUBJECT,
+            listMerchantHosts(configuration),
+            keyBits,
+            secrets.getMerchantIdentity());
   }
 
   /** Adds a card key that decrypts but does not yet encrypt, and returns its id. */

@@ -9,6 +9,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAKey;
 import javax.crypto.SecretKey;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +38,20 @@ class SecretsTest {
     assertThat(secrets.deriveKey("fingerprint"))
         .isEqualTo(fingerprintKey)
         .isNotEqualTo(secrets.deriveKey("other"));
+  }
+
+  @Test
+  void issuesRsaMerchantCertificateForTheSameHosts() throws Exception {
+    TlsIdentity identity = secrets.getMerchantIdentity();
+    X509Certificate original = Pem.readCertificates(identity.certificateFile())[0];
+
+    SecretsInitializer.issueRsaMerchantCertificate(configuration, 2_048);
+
+    X509Certificate issued = Pem.readCertificates(identity.certificateFile())[0];
+    issued.verify(Pem.readCertificates(secrets.getCaCertificateFile())[0].getPublicKey());
+    assertThat(((RSAKey) issued.getPublicKey()).getModulus().bitLength()).isEqualTo(2_048);
+    assertThat(issued.getSubjectAlternativeNames())
+        .containsExactlyElementsOf(original.getSubjectAlternativeNames());
   }
 
   @Test

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import com.sun.management.OperatingSystemMXBean;
 import dev.lantern.common.config.ClusterConfiguration;
 import java.lang.management.ManagementFactory;
+import java.util.Set;
 
 /** The shape of a sandbox cluster. {@link ClusterSettingsOptions} describes each component. */
 public record ClusterSettings(
@@ -31,8 +32,9 @@ public record ClusterSettings(
     int acquirerCutoffSeconds,
     boolean machineFaults,
     boolean directLinks,
-    // A directory of release 0.1.0 has no such setting, and so no edge.
-    @JsonSetter(nulls = Nulls.AS_EMPTY) int edgeCount) {
+    // A directory of release 0.1.0 has neither of these settings, and gets 0.
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int edgeCount,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int rsaKeyBits) {
   static final int MAX_EDGE_COUNT = 8;
 
   private static final int MAX_NODES_PER_GROUP = 100;
@@ -48,6 +50,9 @@ public record ClusterSettings(
     requireRange("--stores-per-site", storesPerSite, 1, MAX_NODES_PER_GROUP);
     requireRange("--log-replicas", logReplicaCount, 1, MAX_NODES_PER_GROUP);
     requireRange("--edges", edgeCount, 0, MAX_EDGE_COUNT);
+    require(
+        Set.of(0, 2048, 3072, 4096).contains(rsaKeyBits),
+        "--rsa-key-bits must be 0, 2048, 3072 or 4096");
     requireRange("--shards", shardCount, 1, ClusterConfiguration.MAX_PAYMENT_SHARD_COUNT);
     requireRange("--replicas-per-site", replicasPerSite, 1, Math.min(3, storesPerSite));
     requireRange("--gateway-workers", gatewayWorkerCount, 1, 64);
@@ -91,6 +96,7 @@ public record ClusterSettings(
         // Off because three of the cuts need the proxy on every link. Turn it on to measure the
         // product without that hop; journal/stand-in-cost.md has the gain.
         /* directLinks= */ false,
-        /* edgeCount= */ 2);
+        /* edgeCount= */ 2,
+        /* rsaKeyBits= */ 0);
   }
 }

@@ -36,6 +36,13 @@ public final class ClusterSettingsOptions {
       description = "With 0, merchants' connections end at the gateways. Default: 2.")
   private @Nullable Integer edgeCount;
 
+  @Option(
+      names = "--rsa-key-bits",
+      paramLabel = "N",
+      description =
+          "Gives the merchant certificate an RSA key, fixed at the first start. Default: 0, for ECDSA.")
+  private @Nullable Integer rsaKeyBits;
+
   @Option(names = "--gateways-per-site", paramLabel = "N", description = "Default: 2.")
   private @Nullable Integer gatewaysPerSite;
 
@@ -173,6 +180,7 @@ public final class ClusterSettingsOptions {
     requireUnchanged("--log-replicas", logReplicaCount, stored.logReplicaCount());
     requireUnchanged("--shards", shardCount, stored.shardCount());
     requireUnchanged("--replicas-per-site", replicasPerSite, stored.replicasPerSite());
+    requireUnchanged("--rsa-key-bits", rsaKeyBits, stored.rsaKeyBits());
     return applyTo(stored);
   }
 
@@ -199,7 +207,8 @@ public final class ClusterSettingsOptions {
           requireNonNullElse(acquirerCutoffSeconds, base.acquirerCutoffSeconds()),
           requireNonNullElse(machineFaults, base.machineFaults()),
           requireNonNullElse(directLinks, base.directLinks()),
-          requireNonNullElse(edgeCount, base.edgeCount()));
+          requireNonNullElse(edgeCount, base.edgeCount()),
+          requireNonNullElse(rsaKeyBits, base.rsaKeyBits()));
     } catch (IllegalArgumentException e) {
       throw new OperationException(String.valueOf(e.getMessage()));
     }

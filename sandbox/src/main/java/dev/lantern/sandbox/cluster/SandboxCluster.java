@@ -246,6 +246,10 @@ public final class SandboxCluster {
           ConfigurationFile.read(directory.getConfigurationFile()));
     } else {
       runCommand("init").requireSuccess();
+      if (settings.rsaKeyBits() > 0) {
+        SecretsInitializer.issueRsaMerchantCertificate(
+            ConfigurationFile.read(directory.getConfigurationFile()), settings.rsaKeyBits());
+      }
     }
     ClusterDirectory.writeJson(
         directory.getStandInFile(ProcessTable.NETWORK), layout.createNetworkConfiguration());
