@@ -1,7 +1,9 @@
 package dev.lantern.cli.load;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.lantern.sandbox.bench.BenchmarkResult;
 import dev.lantern.sandbox.bench.BenchmarkRun;
+import dev.lantern.sandbox.cluster.ClusterSettings;
 import dev.lantern.sandbox.cluster.ClusterSettingsOptions;
 import dev.lantern.sandbox.cluster.SandboxCluster;
 import dev.lantern.sandbox.load.LoadProfile;
@@ -9,6 +11,7 @@ import dev.lantern.sandbox.scenario.TemporaryCluster;
 import dev.lantern.sandbox.verify.VerificationReport;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +35,11 @@ abstract class BenchmarkCommand implements Callable<Integer> {
   private static final int CONNECTIONS_PER_EDGE = 16_000;
 
   private static final int MAX_EDGE_COUNT = 8;
+
+  /** Payments a second for each MiB of heap (journal/gateway-cost.md). */
+  private static final int RATE_PER_GATEWAY_HEAP_MB = 10;
+
+  private static final int RATE_PER_STORE_HEAP_MB = 20;
 
   @Spec private CommandSpec spec;
 
@@ -68,6 +76,7 @@ abstract class BenchmarkCommand implements Callable<Integer> {
     profile.validate();
     scaleAcquirerLimits();
     scaleEdges();
+    scaleHeaps();
     PrintWriter progress = spec.commandLine().getErr();
     BenchmarkResult result;
     try (TemporaryCluster temporary = TemporaryCluster.prepare(keptDirectory, settings)) {
@@ -91,6 +100,35 @@ abstract class BenchmarkCommand implements Callable<Integer> {
           profile.estimateConnectionCount(settings.applyToDefaults().merchantCount());
       edges.setValue(
           Math.clamp(Math.ceilDiv(connectionCount, CONNECTIONS_PER_EDGE), 2, MAX_EDGE_COUNT));
+    }
+  }
+
+  /**
+   * Unless specified, heaps grow with the rate, up to about 70% of the memory for all nodes. A
+   * deployed node takes a quarter of its machine's.
+   */
+  private void scaleHeaps() {
+    ClusterSettings shape = settings.applyToDefaults();
+    long memoryMb =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    int gatewayAndEdgeCount = 2 * shape.gatewaysPerSite() + shape.edgeCount();
+    int replicaProcessCount = 2 * shape.storesPerSite() + shape.logReplicaCount();
+    growHeap(
+        "--gateway-heap-mb",
+        shape.gatewayHeapMb(),
+        Math.min(
+            profile.getRate() / RATE_PER_GATEWAY_HEAP_MB,
+            memoryMb * 45 / 100 / gatewayAndEdgeCount));
+    growHeap(
+        "--store-heap-mb",
+        shape.storeHeapMb(),
+        Math.min(profile.getRate() / RATE_PER_STORE_HEAP_MB, memoryMb / 4 / replicaProcessCount));
+  }
+
+  private void growHeap(String optionName, int defaultMb, long scaledMb) {
+    OptionSpec option = spec.findOption(optionName);
+    if (option.getValue() == null && scaledMb > defaultMb) {
+      option.setValue(Math.toIntExact(scaledMb));
     }
   }
 
