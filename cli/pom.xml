@@ -84,7 +84,7 @@
 
   <properties>
     <distribution.formats>dir</distribution.formats>
-    <lantern.testsPerCore>0.16</lantern.testsPerCore>
+    <lantern.testsPerCore>0.13</lantern.testsPerCore>
   </properties>
 
   <build>
@@ -141,11 +141,12 @@
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables>
             <JAVA_HOME>${java.home}</JAVA_HOME>
+            <LANTERN_SANDBOX_SHARE_SESSION>true</LANTERN_SANDBOX_SHARE_SESSION>
           </environmentVariables>
           <systemPropertyVariables>
             <lantern.launcher>${project.build.directory}/lantern/lantern-${project.version}/bin/lantern</lantern.launcher>
             <lantern.clusters>${project.build.directory}/clusters</lantern.clusters>
-            <!-- A cluster is 17 JVMs, so one test runs for about each 6 cores. -->
+            <!-- A cluster is 19 JVMs, so one test runs for about each 8 cores. -->
             <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
             <junit.jupiter.execution.parallel.mode.classes.default>concurrent</junit.jupiter.execution.parallel.mode.classes.default>
             <junit.jupiter.execution.parallel.config.executor-service>worker_thread_pool</junit.jupiter.execution.parallel.config.executor-service>

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lantern.cli.fixture.TestCluster;
 import dev.lantern.common.Json;
+import dev.lantern.sandbox.cluster.Launcher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,6 +76,11 @@ final class StripeSdkIT {
           .pollInterval(Duration.ofMillis(10))
           .until(() -> Files.readString(outputFile).contains(step) || !process.isAlive());
     }
+
+    void sendSignal(String signal) {
+      String command = "kill -s " + signal + " " + process.pid();
+      Launcher.runProgram(List.of("sh", "-c", command), TIMEOUT).requireSuccess();
+    }
   }
 
   @RegisterExtension final TestCluster cluster = new TestCluster();
@@ -100,10 +106,12 @@ final class StripeSdkIT {
     requireExpectedOutputs();
 
     // Two pairs, so that the site is lost during refunds in one and during sales in the other.
-    startExamples().forEach(program -> program.waitForStep("stored card"));
-    startExamples().forEach(program -> program.waitForStep("stored card"));
+    List<Program> refundPair = startPausedExamples("decline:");
+    List<Program> salePair = startPausedExamples("stored card:");
+    refundPair.forEach(program -> program.sendSignal("CONT"));
+    salePair.forEach(program -> program.sendSignal("CONT"));
     cluster.injectFault("kill a");
-    assertThat(programs.subList(4, 6)).allMatch(program -> program.process().isAlive());
+    assertThat(salePair).allMatch(program -> program.process().isAlive());
     requireExpectedOutputs();
 
     cluster.runCommand("settlement", "close");
@@ -114,9 +122,18 @@ final class StripeSdkIT {
         .isEqualTo("verified event: same id true, description Café ☕\n");
   }
 
-  private List<Program> startExamples() throws IOException {
+  private void startExamples() throws IOException {
     for (List<String> command : List.of(NODE_COMMAND, JAVA_COMMAND)) {
       programs.add(startProgram(command, programs.size()));
+    }
+  }
+
+  /** Pauses each program after {@code step}, since one can finish before the other has started. */
+  private List<Program> startPausedExamples(String step) throws IOException {
+    for (List<String> command : List.of(NODE_COMMAND, JAVA_COMMAND)) {
+      programs.add(startProgram(command, programs.size()));
+      programs.getLast().waitForStep(step);
+      programs.getLast().sendSignal("STOP");
     }
     return List.copyOf(programs.subList(programs.size() - 2, programs.size()));
   }

@@ -37,6 +37,13 @@ public record ManagedProcess(
   private static final int CONNECT_TIMEOUT_MS = 1_000;
   private static final int LOG_TAIL_LINE_COUNT = 15;
 
+  /**
+   * Linux divides CPU time between sessions first. The integration tests set this variable, or all
+   * their clients together would get the share of one node; see journal/test-scheduling.md.
+   */
+  private static final boolean SHARES_SESSION =
+      Boolean.parseBoolean(System.getenv("LANTERN_SANDBOX_SHARE_SESSION"));
+
   /** Returns the pid of the last start, or 0. */
   public long readPid() {
     String identity = readIdentity();
@@ -54,9 +61,9 @@ public record ManagedProcess(
     return isRunning() && readProcFile("status").contains("State:\tT");
   }
 
-  /** Starts the process in a session of its own, which the terminal's signals do not reach. */
+  /** Starts the process, by default in a new session, which the terminal's signals do not reach. */
   void start() {
-    List<String> command = new ArrayList<>(List.of("setsid"));
+    List<String> command = new ArrayList<>(SHARES_SESSION ? List.of() : List.of("setsid"));
     command.addAll(Launcher.createCommand(arguments));
     ProcessBuilder builder =
         new ProcessBuilder(command)
