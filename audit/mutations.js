@@ -84,6 +84,14 @@ const PAYMENT_MUTATIONS = [
   ["one-attempt", (p) => copyEvent(p, "authorization", { approved: false })],
   ["outcome-matches-acquirer", (p) => copyEvent(p, "authorization", { event: "reversal" })],
   ["outcome-matches-acquirer", (p) => (p.exchanges[0].outcome = "declined")],
+  [
+    "outcome-matches-acquirer",
+    (p) => {
+      p.exchanges[0].outcome = "declined";
+      p.events = getEvents(p, "authorization").map((event) => ({ ...event, acquirer: "a" }));
+      copyEvent(p, "authorization", { event: "reversal" });
+    },
+  ],
   ["strays-voided-by-close", (p) => copyEvent(p, "authorization", { transaction_id: "stray" })],
   ["retry-returns-original", (p) => addRetry(p, { bodyHash: "other" })],
   ["retry-returns-original", (p) => addRetry(p, { status: 202 })],

@@ -9,6 +9,7 @@ import { UNKEYED_KINDS, getOpenInterval, getUpgradeTime, groupByKey, isFinal } f
  */
 
 const MAX_PENDING_MS = 600_000;
+const ISO_ACQUIRERS = ["a", "e"];
 /** Lantern knows an acquirer's clock to 2 s, and a simulator looks for its cutoff once a second. */
 const CUTOFF_TOLERANCE_MS = 2000;
 /** The checks that also hold for a payment in the gap of a restore; see docs/backup.md. */
@@ -112,14 +113,17 @@ export function getExpectedEventTypes(payment) {
 /**
  * @param {import("./record.js").AcquirerEvent} event
  * @param {TimelineEntry[]} timeline
+ * @param {string} mode of the simulator, which lasts until `normal`
  */
-function isDuplicatingRequests(event, timeline) {
-  const steps = timeline.filter(({ name }) => name.startsWith(`acquirer ${event.acquirer} `));
+function isReceivedInMode(event, timeline, mode) {
+  const prefixes = [`acquirer ${event.acquirer} `, "acquirer all "];
+  const steps = timeline.filter(({ name }) => prefixes.some((prefix) => name.startsWith(prefix)));
   return steps.some(
     (step, index) =>
-      step.name.endsWith("duplicate-requests") &&
+      step.name.includes(mode) &&
       event.received_at_ms >= step.startedAt &&
-      event.received_at_ms <= (steps[index + 1]?.endedAt ?? Infinity),
+      event.received_at_ms <=
+        (steps.slice(index).find(({ name }) => name.endsWith("normal"))?.endedAt ?? Infinity),
   );
 }
 
@@ -201,17 +205,23 @@ export const PAYMENT_CHECKS = {
     if (requests.length <= 1) return;
     const [first, second] = requests;
     const isCopy = first.acquirer === second.acquirer && first.reference === second.reference;
-    if (requests.length === 2 && isCopy && isDuplicatingRequests(first, timeline)) return;
+    if (requests.length === 2 && isCopy && isReceivedInMode(first, timeline, "duplicate-requests"))
+      return;
     return `${requests.length} authorization requests`;
   },
 
-  "outcome-matches-acquirer"(payment) {
+  "outcome-matches-acquirer"(payment, timeline) {
     const outcome = getOutcome(payment);
     const requests = getEvents(payment, "authorization");
-    if (outcome === "declined" && requests.every((request) => request.approved)) {
+    const reversedIds = getEvents(payment, "reversal").map((event) => event.transaction_id);
+    // A partial approval is declined and voided. Its record looks like that of a full one.
+    const mayBePartial = (/** @type {typeof requests[0]} */ request) =>
+      ISO_ACQUIRERS.includes(request.acquirer) &&
+      reversedIds.includes(request.transaction_id) &&
+      isReceivedInMode(request, timeline, "partial-approval");
+    if (outcome === "declined" && requests.every((r) => r.approved && !mayBePartial(r))) {
       return "declined without a decline by an acquirer";
     }
-    const reversedIds = getEvents(payment, "reversal").map((event) => event.transaction_id);
     const standing = requests.filter((r) => r.approved && !reversedIds.includes(r.transaction_id));
     const isCanceled = countApprovedKeys(payment, "cancel") > 0;
     if (outcome === "approved" && !isCanceled && standing.length === 0)

@@ -30,7 +30,7 @@ import { parseJsonLines } from "./cluster.js";
  */
 
 /** Smaller amounts belong to other clients, such as `lantern load`, and are ignored. */
-export const FIRST_AMOUNT = 100_000_000;
+export const FIRST_AMOUNT = 50_000_000;
 export const UNKEYED_KINDS = ["changed", "retrieve", "foreign"];
 
 /**
