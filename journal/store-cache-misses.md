@@ -59,7 +59,10 @@ one standby store ran the old version and the other the new one, under the same 
 - **An entry is encoded once.** `EntryRange.entries` is declared as bytes, which is the same on the wire. Parsing a received
   message fell from 1.6% of a standby store to 1.2%, and appending it from 1.0% to 0.5%: about 0.2 µs a follower.
 
-ROUNDS
+## Rounds and fsyncs
+
+A shard with over 15,000 commands a second now sends a round every 4 ms and not every 2. A standby store synced about 1,300 times
+a second, and above 5 MB/s now does so at most every 2 ms. [gateway-cost.md](gateway-cost.md#pacing) has the gain of each.
 
 ## Not built
 

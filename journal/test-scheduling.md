@@ -1,0 +1,24 @@
+# CPU shares in the integration tests
+
+## Problem
+
+Tests with real processes failed now and then although no node had stalled. In CI, one takeover had no timely second. On a busy machine,
+a generator recorded nothing for 5 s, and a command's 5 s pings of four healthy gateways all timed out.
+
+## Cause
+
+The sandbox starts each node in a session of its own. With `kernel.sched_autogroup_enabled`, Linux divides CPU time between sessions
+before it divides it between threads. While two other tests each start 19 JVMs, the one session that holds every test's
+generator, commands and browser has a share of less than one core. This is inferred from the setting and from which
+processes stalled. The failure in CI was never reproduced.
+
+## Options
+
+| Option | Why not, or why |
+| --- | --- |
+| Longer limits | They are the product's promises |
+| A session for each command | Generators in the tests' own JVM, the browser and the SDK examples would still share one |
+| No sessions at all | `dev up` must outlive its terminal |
+| **The tests' nodes stay in the tests' session** | Chosen. Every thread then has the same weight |
+
+A cluster has also grown from 17 JVMs to 19, so 32 cores now run four at a time and not five.
