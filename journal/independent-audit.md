@@ -3,7 +3,8 @@
 This audit was model-run. A model that wrote none of the product listed the promises, and checked
 them with the client and checker in [audit/](../audit/README.md). A first model wrote that client and
 left no results; a second one extended it and made runs 1 to 7. A third compared the promises with the
-docs after the last round of changes, extended the checks, and made the later runs.
+docs after the last round of changes, extended the checks, and made runs 8 to 11. A fourth made the
+[runs for 0.2.0](#release-020).
 
 ## Promises and their checks
 
@@ -44,6 +45,11 @@ docs after the last round of changes, extended the checks, and made the later ru
 | Nothing confirmed is lost when power is lost everywhere (R1, R6) | failure model | All of the above, on separate machines |
 | A node with an empty disk catches up before it counts (R6) | failure model | The `wipe` episodes, followed by the loss of the other site |
 | Operator commands work with either site destroyed | operations | `contract.js`, and the end of each run |
+| A takeover or a cut link is a slow response through an edge, never an error or a replay | edge | `edges-hide-faults`, `first-call-is-not-a-replay` |
+| Polling with `ending_before` skips nothing | api | `lists-match-responses` |
+| Charges settle, and strays are voided, by the scheduled cutoff | settlement | `settled-by-cutoff`, `strays-voided-by-close` |
+| A restore loses only the gap, and `reconcile` shows every approval in it | backup | `gap-keeps-approvals` and the checks of money for the gap; every check for the rest |
+| A cluster of 0.1.0 is upgraded while it serves | changelog | Every check, over the `upgrade` episodes |
 | No card number or API key is stored or logged | security | `contract.js` searches the data and logs |
 
 Each run plants violations in a copy of its own record, at least one for each check, and fails if a
@@ -56,13 +62,12 @@ check misses one.
 | Copying the intent does not halve throughput; 300 million payments a month | The benchmarks in [performance.md](../docs/performance.md) |
 | A gateway contacts an acquirer only under a lease (E1). The acquirers' records do not name the sender. | The simulator |
 | The takeover gaps in the failure model, to a tenth of a second. The audit measures whole seconds. | `lantern bench` |
-| Voids before a scheduled daily cutoff. The audit closes batches on command. | `ScheduledCutoffIT`, `StrayAuthorizationIT` |
 | "Failed" within 10 minutes while an acquirer stays down (P6); expiry after 7 days; three days of webhook retries | Tests on a simulated clock |
 | Old, corrupt, hung or full disks, and wrong clocks | `DiskRecoveryIT`, `NodeFailureIT`, the simulator |
-| The conversion of 0.1.0's databases; the background verification of data files | `FormatUpgradeTest`, `ScrubberTest` |
+| The background verification of data files | `ScrubberTest` |
 | Max-min fairness, and the 5 s limits on holding and queueing, which a client cannot tell from other delays | `AdmissionControllerTest`, `RequestQueueingTest` |
 | The connection limits for one address | `GlobalLoadBalancerIT`, unit tests |
-| Backup and restore, retiring a site, adopting survivors, moving replicas | `BackupIT`, `OperatorCommandsIT` |
+| Retiring a site, adopting survivors, moving replicas | `OperatorCommandsIT` |
 | The Stripe SDKs, the other request limits, key revocation within 5 s, mutual TLS | `StripeSdkIT`, `PaymentApiIT`, `MerchantIT`, unit tests |
 
 ## Runs
@@ -107,9 +112,9 @@ added a cut of the acquirer links; its 139 strays were all voided.
 | 10 | `cut-database` with a storm, `cut-acquirers-held`, `wipe-nodes`, `cut-witness-inbound`, `held-requests-of-dead-site`, `cut-ingress`, `loss-after-cut-sites`, `isolated-site` |
 | 11 | `two-takeovers` with a storm, `no-witness`, `stale-standby-takes-over`, `log-replica-lost-in-use`, `both-sites-crash`, `pause-gateway`, `takeover-during-close` |
 
-### The final commit
+### Runs 8 to 11
 
-`0c18cc0` is the last commit that changed the product. Run 8 was the rehearsal for it. Each run was made
+`0c18cc0` was the last commit of its round that changed the product. Run 8 was the rehearsal for it. Each run was made
 once. Run 9's times count from the start of the command that injected the fault; a cut took about 1 s.
 *Refused* and *slow* are the end of the last second in which over 1% of the new payments went unserved, or had
 over 500 ms added.
@@ -138,7 +143,7 @@ checked on one machine only, and `duplicates-at-takeover` and the acquirers' fau
 
 ## Findings
 
-No run lost an approval, charged a customer twice or gave a wrong answer.
+None of runs 1 to 11 lost an approval, charged a customer twice or gave a wrong answer.
 
 1. **A retry storm can saturate the site's load balancer (runs 3 and 5).** Connections stalled, and in
    each run one closed with about 28,000 requests unanswered, so over 1% of the new payments were missed
@@ -187,3 +192,44 @@ a run. And the 30 s check blamed an interval for the payments that were in fligh
 began, which raised two false alarms in run 3. The first correction ignored the 2.5 s before each
 fault. The [code review](code-review.md) found that looser than necessary, so since run 5 the check
 excuses only a request from those 2.5 s that was still unanswered when the fault began.
+
+## Release 0.2.0
+
+Runs 1 to 11 used one multiplexed client, acquirers that never refused, and no scheduled cutoff. These runs used
+an HTTP/1.1 pool for each of 2,000 merchants, with captures, refunds, webhooks and list polling. The product was
+`67a51a3`. Each run had 5 to 12 cores of a shared 32-core machine, no optimizing compiler, six shards, and the acquirers'
+lags scaled by 0.1. Each was made once, and ended with the loss of the active site.
+
+| Run | Scenario | Cores | Rate | Payments | Takeovers | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12 | A restore: 802 items adopted, 19 voided | 12, shared | 250/s | 25,301 | 1 | No wrong charge. Finding 12, and an error in the audit's list polling. |
+| 13 | `cutoffs` | 6 | 250/s | 92,573 | 4 | Every check passed, once partial approvals were allowed for. 277 strays were voided. |
+| 14 | `upgrade` from `7dee7a3` | 6 | 250/s | 105,990 | 3 | Every check passed. |
+| 15 | `restore`: 725 items adopted, 41 voided | 5 | 250/s | 37,116 | 2 | One payment failed two checks: finding 11. |
+
+11. **After a restore, a capture's retry can get a final refusal and still settle (run 15).** The gap held an authorization's approval and its
+    capture. The retry arrived while the authorization was in doubt again, and got 400 `payment_intent_unexpected_state` with status
+    `processing`. The authorization was approved 1.8 s later, the operator adopted the capture, and it settled once. A 503 would have
+    kept the merchant retrying. This was 1 of the gap's 1,104 payments. `settled-exactly-once` and the balance check still report such a case.
+12. **A restore loses two things that the backup guide did not list (run 12).** An authorization that was approved and canceled within
+    the gap is in no line of `reconcile`; there were 7, and no money is involved. A list cursor that names a lost object gets
+    400, so a merchant must continue from an item older than the gap. The audit now expects both.
+
+### Errors of the audit
+
+- The HTTP/1.1 client never recovered from its first storm. A handshake cost Node.js 4.7 ms and a request 0.23 ms, so a process that
+  fell behind opened a connection for every overdue request. It sat at 100% of a core with 9,900 sockets, while the cluster was
+  idle and had nothing in doubt. Four times the processes and a bound on the storm were not enough. A limit of four concurrent handshakes for each pool was.
+  The client is therefore gentler on the edges' handshakes than real SDKs are. Those two runs were abandoned.
+- The amounts had nine digits, which 0.1.0 refuses. The first upgrade run took no payment.
+- `outcome-matches-acquirer` reported 113 declines in run 13 that the acquirer had approved. The acquirers' records do not mark a partial approval.
+  The check now accepts such a decline only at an ISO acquirer, during that fault mode, and if it was reversed. All 113 were.
+- After the restore in run 12, the pollers compared whole seconds with the gap's start in milliseconds, and kept lost cursors.
+
+### Not covered
+
+- Separate machines and real power loss were not available, and nothing imitated them. Runs 8 and 9 remain the last with them, and predate the edges.
+- 12,000/s with 36,000 retries/s. The highest rate was 1,000/s; a higher one was not tried.
+- Cutoffs on consecutive days of one running cluster. The sandbox sets its one daily cutoff at each start, so run 13 killed and restarted every node between its three.
+- Adding edges without a stop, and the changelog's steps for currencies, systemd and HAProxy. Run 14 added its edges with a restart, so its merchants
+  connected directly while the releases were mixed. The stops of the two active gateways of 0.1.0 reset 11 new payments, whose retries were answered.
