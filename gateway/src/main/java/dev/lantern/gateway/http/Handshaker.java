@@ -27,8 +27,8 @@ final class Handshaker {
   /** Faster than a core can finish them, so that only the queue's burst limits an iteration. */
   private static final Duration START_INTERVAL = Duration.ofNanos(100_000);
 
-  /** An SDK's request waits on the connection that it opened, and fails if that is closed. */
-  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(30);
+  /** An SDK's request waits 80 s on the connection that it opened, and fails if that is closed. */
+  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(60);
 
   private static final AttributeKey<ConnectionGroup> GROUP = AttributeKey.valueOf("group");
 
