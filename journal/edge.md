@@ -60,8 +60,65 @@ The full storm then failed twice, with 612 and 840 errors, and a third of it pas
 connection is freed, so 96,000 requests each need a handshake, which takes these edges over 5 s. Requests that wait for a handshake
 cause more connections. The generators also lagged, by 154 and 270 ms at p99.
 
-Not tried: an ECDSA certificate, a faster RSA implementation, and serving handshakes oldest first. Answering a duplicate of a held key at once would free
+Answering a duplicate of a held key at once would free
 its connection, but the only truthful answer is 409, which a client without retries sees as an error.
+
+## Cheaper handshakes
+
+3727a41 signs with AWS-LC through a private key method, and runs handshakes on every spare core. 0c41b40 lowers an edge's compile thresholds to a tenth.
+
+The records of their runs on separate machines were lost, and this is all that is known. Between the two commits, at 12,000/s with 36,000 retries/s and RSA-2048,
+the cluster's first takeover collapsed with 27,575 errors, because the handshake code was not yet compiled. The next five had no error, and handshakes
+reached about 25,000/s. Their gaps are unknown, and so is the effect of 0c41b40.
+
+The runs below used 10 cores of a 32-core Xeon virtual machine, which other work shared at idle priority or on other cores. Each is the first takeover
+of a new cluster. Two edges shared two cores, and everything else eight.
+
+```sh
+lantern bench takeover --fault kill --rate 500 --storm-rate 1500 --merchants 1666 --rsa-key-bits 2048 \
+  --light-jvm false --stores-per-site 1 --gateways-per-site 1 --log-replicas 1 --shards 4 --gateway-workers 2 \
+  --direct-links true --edges 2 --acquirer-lag-scale 0.05 --warm-up 30 --duration 14 --storm-start 2 \
+  --storm-duration 12 --check responses
+```
+
+| Variant, alternated; no run had an error | Handshake threads' CPU ms for each new connection | Gap, s | Longest wait, s | Compilers' cores in the first 2 s |
+| --- | --- | --- | --- | --- |
+| Both commits | 0.87, 1.02, 0.95 | 1.7, 1.8, 1.9 | 2.0, 3.8, 3.1 | 0.7, 1.1, 1.2 |
+| BoringSSL signs | 1.47, 1.62, 1.13 | 2.0, 4.9, 1.9 | 4.0, 5.2, 2.5 | 0.8, 1.1, 0.8 |
+| Default compile thresholds at the edges | 1.02, 1.00, 0.89 | 1.8, 1.9, 1.8 | 2.5, 3.0, 2.0 | 0.5, 0.6, 0.5 |
+| Both commits, ECDSA | 0.55, 0.54, 0.52 | 1.7, 1.7, 1.8 | 2.0, 1.9, 2.0 | 0.8, 0.8, 0.4 |
+
+AWS-LC saves a third. The additional threads were not measured, since these edges have one. **The lower thresholds gained nothing here,** and the compilers
+took more of the storm's first seconds. These edges had made 1,000 handshakes each before the fault, and one at peak has made 5,000, so the runs do not settle the case
+that the option is for. A warm-up with real handshakes would not depend on traffic, and was not tried.
+
+## Beyond the handshake capacity
+
+The same setup with longer storms. Merchants scale with the rate.
+
+| Payments + retries a second | Key; edge cores | Requests / handshake capacity | Errors | Gap | Longest wait | Generator's lag, p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 750 + 2,250, three runs | RSA-2048; 4 | About 1 | 0 | 1.8, 2.7, 4.5 s | 2.2, 2.3, 3.7 s | 68, 243, 890 ms |
+| 1,500 + 4,500 | RSA-2048; 2 | 4 | 0 | 6.8 s | 10.6 s | 691 ms |
+| 500 + 1,500 | RSA-4096; 2 | 4 | 0 | 2.1 s | 6.6 s | 5 ms |
+| 1,500 + 4,500 | RSA-4096; 2 | 13 | 754 | 23.0 s | 30.5 s | 5 ms |
+
+RSA-4096 costs an edge 2.9 ms and the client little, so it overloads only the edges. The guess was that this would collapse, and it did not. Once the site serves, pools reuse
+their connections, new connections fall to the usual rate, and the queue drains during the storm. Serving the newest first keeps new payments fast meanwhile: in the last row their
+p50 was back at 100 ms within 7 s. The longest wait is about 2 s times the third column.
+
+The last row's errors were all failed connects, at the queue's timeout of 30 s. SDKs wait for 80 s, so it is now 60 s.
+The collapse on separate machines was not reproduced, so its cause is not established.
+
+## Restarts, a killed edge and payments in doubt
+
+| Run | Result |
+| --- | --- |
+| Payments in doubt in the three runs at 750/s, with the acquirers' real lags and a sixteenth of their limits | 88.8, 87.7 and 89.6% got their final answer in the submitting call, and the rest a 202 |
+| Rolling restart of a default sandbox's 17 nodes, at 500/s from 300 merchants | No error in 107,111 requests, and at most 1.0 s added. The load ended before the last three nodes. |
+| One of two edges killed at that load, three times | 274, 273 and 255 errors. Gaps of 90, 72 and 92 ms. No 202, and no payment voided or in doubt |
+
+Unexplained: after one witness's restart, `lantern status` reported three times that one shard had no working leader, although no request failed.
 
 ## A cutoff at peak
 
