@@ -107,7 +107,7 @@ RSA-4096 costs an edge 2.9 ms and the client little, so it overloads only the ed
 their connections, new connections fall to the usual rate, and the queue drains during the storm. Serving the newest first keeps new payments fast meanwhile: in the last row their
 p50 was back at 100 ms within 7 s. The longest wait is about 2 s times the third column.
 
-The last row's errors were all failed connects, at the queue's timeout of 30 s. SDKs wait for 80 s, so it is now 60 s.
+The last row's errors were all failed connects, at the queue's timeout of 30 s. SDKs wait for 80 s, so it is now 60 s. One run with that had no error, a gap of 34.9 s and a longest wait of 39.0 s.
 The collapse on separate machines was not reproduced, so its cause is not established.
 
 ## Restarts, a killed edge and payments in doubt
@@ -115,7 +115,7 @@ The collapse on separate machines was not reproduced, so its cause is not establ
 | Run | Result |
 | --- | --- |
 | Payments in doubt in the three runs at 750/s, with the acquirers' real lags and a sixteenth of their limits | 88.8, 87.7 and 89.6% got their final answer in the submitting call, and the rest a 202 |
-| Rolling restart of a default sandbox's 17 nodes, at 500/s from 300 merchants | No error in 107,111 requests, and at most 1.0 s added. The load ended before the last three nodes. |
+| Rolling restart of a default sandbox's 17 nodes, at 500/s from 300 merchants | No error in 107,111 requests, and at most 1.0 s added. The load ended before the last three nodes. A second run restarted both edges, without an error in 35,243 |
 | One of two edges killed at that load, three times | 274, 273 and 255 errors. Gaps of 90, 72 and 92 ms. No 202, and no payment voided or in doubt |
 
 Unexplained: after one witness's restart, `lantern status` reported three times that one shard had no working leader, although no request failed.
