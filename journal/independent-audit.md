@@ -211,7 +211,7 @@ lags scaled by 0.1. Each was made once, and ended with the loss of the active si
 In run 16 no first call through an edge got an error in a takeover. After a single fault the new epoch answered within 3.0 s of the start of the
 command that injected it, which took about 1 s. Killing an edge broke 1,378 calls over 21 s, because each merchant of this client
 leaves a dead edge only after its own error. The cores were 55 to 84% busy, with up to 31% stolen in single seconds, so the
-latencies say little. Every run detected all its planted violations, which now number 51.
+latencies say little. Every run detected all its planted violations, which now number 51. `contract.js` passed at `27b3f9e`.
 
 11. **After a restore, a capture's retry can get a final refusal and still settle (run 15).** The gap held an authorization's approval and its
     capture. The retry arrived while the authorization was in doubt again, and got 400 `payment_intent_unexpected_state` with status
