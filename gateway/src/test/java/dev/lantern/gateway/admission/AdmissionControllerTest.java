@@ -30,6 +30,15 @@ final class AdmissionControllerTest {
   }
 
   @Test
+  void refusesNothingAtAStepFromIdleOrInRepeatedShortStalls() {
+    traffic.offerTraffic(0.0001, 0, 20);
+    for (int period = 0; period < 5; period++) {
+      assertThat(traffic.offerTraffic(0.6, 0.2, 4).refusedCount).isZero();
+      traffic.stallBottleneck(400);
+    }
+  }
+
+  @Test
   void refusesNothingAfterAStallOfTheJournal() {
     traffic.stallBottleneck(1_500);
     Figures figures = traffic.offerTraffic(0.45, 0.15, 10);
@@ -50,7 +59,7 @@ final class AdmissionControllerTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1.2, 0, 300", "0.5, 1.5, 200", "0.5, 5, 200"})
+  @CsvSource({"1.2, 0, 300", "0.5, 1.5, 200", "0.5, 2.5, 200", "0.5, 5, 200"})
   void keepsGoodputAndSmallMerchantsLatencyUnderOverload(
       double zipfLoad, double flashSaleLoad, int maxLatencyMillis) {
     traffic.offerTraffic(zipfLoad, flashSaleLoad, 8);
@@ -70,6 +79,16 @@ final class AdmissionControllerTest {
     // The small merchants send 35% of the requests, which is 70% of the capacity.
     assertThat(figures.goodput).isGreaterThan(0.97 * CAPACITY);
     assertThat(figures.smallRefusedCount).isLessThan(figures.refusedCount / 20);
+    assertThat(figures.intentLatencyMillis.getValueAtPercentile(99)).isLessThan(250);
+  }
+
+  @Test
+  void boundsTheIntentLatencyWhenAllMerchantsTripleTheCapacity() {
+    traffic.offerTraffic(3, 0, 8);
+    Figures figures = traffic.offerTraffic(3, 0, 20);
+
+    assertThat(figures.goodput).isGreaterThan(0.97 * CAPACITY);
+    assertThat(figures.intentLatencyMillis.getValueAtPercentile(99)).isLessThan(200);
   }
 
   @Test
@@ -94,7 +113,7 @@ final class AdmissionControllerTest {
     traffic.offerTraffic(2, 0, 10);
     traffic.offerTraffic(0.8, 0, 10);
 
-    assertThat(traffic.offerTraffic(0.8, 0, 5).refusedCount).isZero();
+    assertThat(traffic.offerTraffic(0.8, 0, 10).refusedCount).isZero();
   }
 
   @ParameterizedTest
@@ -103,6 +122,18 @@ final class AdmissionControllerTest {
     traffic.fixedDelayMillis = delayMillis;
 
     assertThat(traffic.offerTraffic(0.4, 0.1, 40).refusedCount).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"240, 1", "900, 0.33", "100, 1"})
+  void stopsRefusingAfterAChangeOfSuchADelay(int delayMillis, double delayedShare) {
+    traffic.fixedDelayMillis = 400;
+    traffic.offerTraffic(0.5, 0, 2);
+    traffic.fixedDelayMillis = delayMillis;
+    traffic.delayedShare = delayedShare;
+    traffic.offerTraffic(0.5, 0, 10);
+
+    assertThat(traffic.offerTraffic(0.5, 0, 30).refusedCount).isZero();
   }
 
   @ParameterizedTest
@@ -123,13 +154,26 @@ final class AdmissionControllerTest {
     traffic.offerTraffic(0.5, 1.5, 10);
     Figures figures = traffic.offerTraffic(0.5, 1.5, 20);
     assertThat(figures.goodput).isGreaterThan(0.9 * CAPACITY);
-    assertThat(figures.smallLatencyMillis.getValueAtPercentile(99)).isLessThan(60 + 240 + 250);
+    assertThat(figures.smallLatencyMillis.getValueAtPercentile(99)).isLessThan(60 + 240 + 210);
 
     traffic.fixedDelayMillis = 0;
     traffic.offerTraffic(0.5, 0, 20);
     traffic.offerTraffic(0.5, 1.5, 8);
     assertThat(traffic.offerTraffic(0.5, 1.5, 10).smallLatencyMillis.getValueAtPercentile(99))
         .isLessThan(200);
+  }
+
+  /** A window that stays small without detecting the delay would sustain the overload itself. */
+  @ParameterizedTest
+  @ValueSource(ints = {55, 120})
+  void recoversFromAFixedDelayThatBeginsDuringAnOverload(int delayMillis) {
+    traffic.offerTraffic(0.5, 1.5, 15);
+    traffic.fixedDelayMillis = delayMillis;
+    traffic.offerTraffic(0.5, 1.5, 30);
+    assertThat(traffic.offerTraffic(0.5, 1.5, 10).goodput).isGreaterThan(0.97 * CAPACITY);
+
+    traffic.offerTraffic(0.3, 0.5, 20);
+    assertThat(traffic.offerTraffic(0.3, 0.5, 10).refusedCount).isZero();
   }
 
   @Test
@@ -162,6 +206,27 @@ final class AdmissionControllerTest {
 
     assertThat(figures.goodput).isGreaterThan(0.9 * CAPACITY);
     assertThat(figures.smallLatencyMillis.getValueAtPercentile(99)).isLessThan(450);
+  }
+
+  @Test
+  void controlsAnOverloadByAllMerchantsOfAStoreThatAnswersInBursts() {
+    traffic.burstPeriodNanos = MILLISECONDS.toNanos(150);
+    traffic.offerTraffic(2, 0, 10);
+    Figures figures = traffic.offerTraffic(2, 0, 10);
+
+    assertThat(figures.goodput).isGreaterThan(0.9 * CAPACITY);
+    assertThat(figures.intentLatencyMillis.getValueAtPercentile(99)).isLessThan(600);
+  }
+
+  @Test
+  void controlsAnOverloadByAllMerchantsWhenTheCapacityDrops() {
+    traffic.offerTraffic(1.5, 0, 2);
+    traffic.capacity = CAPACITY / 4;
+    traffic.offerTraffic(1.5, 0, 20);
+    Figures figures = traffic.offerTraffic(1.5, 0, 10);
+
+    assertThat(figures.goodput).isGreaterThan(0.9 * traffic.capacity);
+    assertThat(figures.intentLatencyMillis.getValueAtPercentile(99)).isLessThan(300);
   }
 
   @ParameterizedTest

@@ -26,7 +26,12 @@ final class SimulatedTraffic {
 
   /** What happened during one call of {@link #offerTraffic}. */
   static final class Figures {
+    /** From arrival to commit, so including the wait in the gateway. */
     final Histogram smallLatencyMillis = new Histogram(3);
+
+    /** From admission to commit, for all merchants. */
+    final Histogram intentLatencyMillis = new Histogram(3);
+
     final Set<RefusalReason> refusals = EnumSet.noneOf(RefusalReason.class);
     double goodput;
     int refusedCount;
@@ -38,6 +43,7 @@ final class SimulatedTraffic {
   int capacity = CAPACITY;
   long burstPeriodNanos = 1;
   int fixedDelayMillis;
+  double delayedShare = 1;
   double firstShardQueueingFactor = 1;
   int deadShard = -1;
   int acquirerSlotCount = Integer.MAX_VALUE;
@@ -133,7 +139,12 @@ final class SimulatedTraffic {
       long commitNanos = Math.ceilDiv(bottleneckFreeNanos, burstPeriodNanos) * burstPeriodNanos;
       long queueingNanos =
           (long) ((commitNanos - nowNanos) * (shard == 1 ? firstShardQueueingFactor : 1));
-      long latencyNanos = queueingNanos + ROUND_TRIP_NANOS + MILLISECONDS.toNanos(fixedDelayMillis);
+      long latencyNanos =
+          queueingNanos
+              + ROUND_TRIP_NANOS
+              + (world.getRandom().nextDouble() < delayedShare
+                  ? MILLISECONDS.toNanos(fixedDelayMillis)
+                  : 0);
       if (latencyNanos > INTENT_TIMEOUT_NANOS) {
         world.schedule(INTENT_TIMEOUT_NANOS, permit::release);
         return;
@@ -144,6 +155,7 @@ final class SimulatedTraffic {
             permit.recordIntent();
             permit.release();
             figures.goodput++;
+            figures.intentLatencyMillis.recordValue(latencyNanos / 1_000_000);
             if (merchant >= FIRST_SMALL_MERCHANT) {
               figures.smallLatencyMillis.recordValue(
                   (world.getNowNanos() - arrivalNanos) / 1_000_000);
