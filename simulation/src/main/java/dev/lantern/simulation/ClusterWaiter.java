@@ -35,8 +35,7 @@ final class ClusterWaiter {
       // location, so the adopted logs must still be complete, which the journal checkers verify.
       cluster.submitCommand(
           OperatorAction.OPERATOR_ACTION_ADOPT_SURVIVORS, "", () -> hasAdoptedSurvivors = true);
-      waitWhileReplicasMove();
-      requireWithin("redundancy returns", cluster::isFullyRedundant, REDUNDANCY_TIMEOUT_NANOS);
+      requireRedundancy();
     }
     requireCondition("the hold is released", this::releaseHold);
   }
@@ -66,16 +65,19 @@ final class ClusterWaiter {
    * A retired store's replicas move one at a time, so a large cluster needs longer than any fixed
    * timeout. Each period must move one, and a cluster of up to three shards gets none.
    */
-  private void waitWhileReplicasMove() {
+  private void requireRedundancy() {
     for (int count = cluster.getTopology().getPaymentShardCount() / 4; count > 0; count--) {
       List<List<String>> placement = getPlacement();
-      if (waitUntil(cluster::isFullyRedundant, REDUNDANCY_TIMEOUT_NANOS)) {
+      // The condition can also hold for one poll between two moves.
+      if (waitUntil(cluster::isFullyRedundant, REDUNDANCY_TIMEOUT_NANOS)
+          && waitUntil(cluster::isFullyRedundant, POLL_PERIOD_NANOS)) {
         return;
       }
       if (placement.equals(getPlacement())) {
         requireWithin("redundancy returns", cluster::isFullyRedundant, POLL_PERIOD_NANOS);
       }
     }
+    requireWithin("redundancy returns", cluster::isFullyRedundant, REDUNDANCY_TIMEOUT_NANOS);
   }
 
   private List<List<String>> getPlacement() {

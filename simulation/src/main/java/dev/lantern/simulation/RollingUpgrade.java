@@ -1,14 +1,17 @@
 package dev.lantern.simulation;
 
+import com.google.protobuf.Message;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.consensus.RecordFormat;
+import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.WitnessRecord;
 import dev.lantern.replication.witness.InitialState;
 import dev.lantern.simulation.check.FaultHistory;
 import dev.lantern.simulation.machine.WitnessMachine;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.UnaryOperator;
 
 /**
  * Keeps a new cluster at the format of release 0.1.0 for a while. Every node runs today's code, but
@@ -19,6 +22,8 @@ final class RollingUpgrade {
 
   private final SimulatedCluster cluster;
   private final FaultHistory history;
+  private final Map<String, Long> viewRevisionsByNode = new HashMap<>();
+  private long upgradeRevision = Long.MAX_VALUE;
 
   /** Requires that {@code cluster} has not run yet. */
   RollingUpgrade(SimulatedCluster cluster, FaultHistory history) {
@@ -47,12 +52,31 @@ final class RollingUpgrade {
 
   /** Lets the witnesses see that every node runs this release. */
   void finishUpgrade() {
-    cluster.getWorld().setMessageRewriter(UnaryOperator.identity());
+    cluster.getWorld().setMessageRewriter(this::recordViewRevision);
     awaitCurrentFormat();
   }
 
+  private Message recordViewRevision(Message message) {
+    if (message instanceof NodeReport report) {
+      viewRevisionsByNode.put(report.getNode(), report.getViewRevision());
+    }
+    return message;
+  }
+
+  /** A shard leader that is cut off from the witnesses keeps the previous format. */
+  private boolean hasReachedShardLeaders(ClusterView view) {
+    return view.getShardsList().stream()
+        .allMatch(shard ->
+            viewRevisionsByNode.getOrDefault(shard.getLeader().getNode(), 0L) >= upgradeRevision);
+  }
+
   private void awaitCurrentFormat() {
-    if (ClusterFormat.isCurrent(cluster.getView())) {
+    ClusterView view = cluster.getView();
+    boolean isCurrent = ClusterFormat.isCurrent(view);
+    if (isCurrent) {
+      upgradeRevision = Math.min(upgradeRevision, view.getRevision());
+    }
+    if (isCurrent && hasReachedShardLeaders(view)) {
       cluster.addTrace("The format is current");
       history.setUpgradedAtMs(cluster.getWorld().getWallClockMillis());
     } else {

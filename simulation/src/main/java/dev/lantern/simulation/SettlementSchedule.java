@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the minute around each cutoff is simulated. The hours in between are skipped, which the
  * product sees as a suspension of every machine. Idle ticks and heartbeats are most of the events,
- * so their periods are doubled except while nodes fail and recover; see journal/simulation-cost.md.
+ * so their periods are doubled except while nodes fail and recover; see docs/testing.md.
  */
 public final class SettlementSchedule {
   private static final long DAY_MS = TimeUnit.DAYS.toMillis(1);

@@ -160,7 +160,9 @@ public final class SettlementChecker {
   private boolean isUnansweredRefund(Operation operation) {
     return operation.getKind() == OperationKind.REFUND
         && operation.getOutcome() == Outcome.PENDING
-        && acquirer.hasFailedCallAbout(operation.getReference())
+        && (acquirer.hasFailedCallAbout(operation.getReference())
+            || acquirer.hasFailedCallAboutRefund(
+                operation.getOriginalTransactionId(), operation.getAmount()))
         && !hasOpenExceptionAboutPayment(operation);
   }
 
