@@ -20,8 +20,33 @@ The jump has a cost in realism: work that takes minutes of retries, such as a re
 5xx, gets only a minute a day. The first version reported those as liveness failures. A schedule
 that still has a pending key now runs 15 more minutes, and counts cutoffs from the decision.
 
-The target was 0.3 core-seconds a schedule. It cost 0.56 with the code of 0.1.0 and costs 0.8 to 1.1
-today, on virtual machines with eight cores. In a profile, 41% is the witnesses' tick.
+The target was 0.3 core-seconds a schedule. It cost 0.56 with the code of 0.1.0 and 0.8 to 1.1
+after the fixes, on virtual machines with eight cores. In a profile, 41% was the witnesses' tick.
+
+## Making a schedule cheaper
+
+A timing wheel replaced the event heap (e1333a0), the witnesses' tick got cheaper (050e247), and
+idle ticks run at half their rate (64f8156). What each gained alone was not recorded. The last has a price: a
+reverted fix for restores was found in 111 of 2,000 seeds, not 152, so those days keep exact ticks (4149b59).
+
+A schedule now costs 0.43 core-seconds over 1,200 seeds, compilation included, on a shared 32-core virtual machine
+(Xeon, 2.1 GHz). That is not the machine of the figures above. The profile is flat: the witnesses' tick
+has 22%, the shards' tick 13%, and no method of the project over 3.5% with its library calls. JVM options were
+tried once each, concurrently, on 400 seeds with two threads, the serial collector and huge pages:
+
+| Options | Core-seconds |
+| --- | --- |
+| A young generation of 1 GiB | 162, of which about a third is outside the schedules' threads |
+| One of 32 MiB, to fit the cache | 180 |
+| Compact object headers | 163 |
+| More inlining and type profiling | 194 |
+| **Less inlining**: `-XX:InlineSmallCode=1000 -XX:FreqInlineSize=120` | 143 |
+
+Such short runs mostly compare the compiler's work, so `bin/simulate` keeps its options. Nothing came near
+the factor of three that a million schedules in 35 core-hours would have needed.
+
+`chrt --idle` alone did not confine a campaign to idle time. With scheduler autogroups it ranks threads
+only within one terminal session, so the campaign also needs `setsid`, and 19 in its `/proc/PID/autogroup`.
 
 ## The invariants had to be stricter than the promise
 
@@ -73,6 +98,10 @@ a matter of speed, and no failing seed was traced to a lost `settle` command.
 | With real processes: an adopted refund is exported under a reference that the acquirer never saw | The ledger posts it through an attempt that is never sent |
 | A refund is uploaded twice after a restore (37739) | The report and the ledger had it under different references in one batch, so it counted as missing and was resubmitted |
 | A capture is voided, or a sale settles twice, after a restore | The request had been duplicated, and the resolver adopted the copy that the lost history had not used. Found by tests written for the seeds under "Changed expectations" |
+| A capture is declined although it settled (938f584) | Its first send got no result, and eight rejected repetitions counted as a decline. Found once the checker was [tightened](review-changed-tests.md#expectations-that-changed-since-7dee7a3) |
+| Cancellations and queued refunds wait until the next close (050e247) | The search for a gap started only if a poll saw the recovery hold, which could end between two polls |
+| An approved capture never settles, with no exception (506d989) | The search dropped a captured line whose authorization was still in doubt |
+| By reading, not by a schedule: a lost sale raises no exception (d9186d9) | The search waited for the visibility lag only after a change of epoch, and adopting survivors needs none |
 
 A payment that is open in the archive and gets no answer has three possible ends. Keeping it pending
 would stop its batch, because only captures and refunds can move to the next one. Voiding it can take
@@ -94,10 +123,33 @@ it [now stays pending](refused-batches-and-withheld-payments.md).
   excused only if a cut held it in the network, or if it is a copy.
 - A settled stray was excused only if its sender's clock was ahead. It is now also excused by a refused
   call or a recent disruption. Replication schedules record neither, so their check is unchanged.
+- A payment may stay pending, and may settle, behind its open `void_withheld` exception (b33fa5c, be99b3c). A refund
+  that the lost history declined may be paid after a restore (08b09c7). A reference whose inquiry is refused
+  does not extend the search for a gap (be99b3c).
+- A refund whose inquiries fail has 41 minutes, not 15, to get an outcome or an exception: the fifth void raises
+  it, and each can follow 8 minutes of inquiries (be99b3c). That rule looked only at the refund's first
+  reference. In seed 184522 the refund was deferred without a send, and the inquiries about its later attempts
+  failed. The rule now covers any attempt with the same charge and amount. The product raised the exception at the fifth void.
+- An upgrade ends when every shard leader has reported the view with the new format, not when the witnesses commit it.
+  In seed 175351 the witnesses raised the format while they were isolated. A refund that a gateway without a lease could not
+  send then failed as not sent, as in 0.1.0, instead of being deferred. The answer was true, and nothing was paid.
+- A large cluster gets 90 s more to regain redundancy whenever a replica has moved. In replication seed 2005713, with
+  64 shards, it was fully redundant for one poll between two moves, which ended that allowance while a shard still moved
+  every 5 s. The allowance now ends after two consecutive polls. Accepting the first poll also passed, but would check less.
 
-## Failures that remain
+## Campaigns
 
-Seeds 0 to 49,999 ran on commit 6ee9e63, with the faults that each seed picks, and 12 failed. Three
-were fixed by e37c06a. The other failures have a fix or a changed expectation; see also
-[the close under a backlog](close-under-a-backlog.md#other-seeds-of-the-same-run). Seeds 0 to 50,049 then passed on the product code of fcdef4f.
-No run of a million has been made; it needs about 270 core-hours. A seed reproduces only on the same code.
+Each seed picks its own faults, and reproduces only on the same code.
+
+| Commit | Kind | Seeds | Failed |
+| --- | --- | --- | --- |
+| 6ee9e63 | Settlement | 0 to 49,999 | 12. Three were fixed by e37c06a, and the others have a fix or a changed expectation; see also [the close under a backlog](close-under-a-backlog.md#other-seeds-of-the-same-run) |
+| fcdef4f | Settlement | 0 to 50,049 | None, before the checker was tightened |
+| d9186d9 | Settlement | 100,000 to 163,999 | None. An interrupted run of later seeds, which is not counted, found 184522 |
+| 30f5292 | Settlement | 168,000 to 231,999 | 175351 and 184522 |
+| 30f5292 | Replication | 2,000,000 to 2,009,999 | 2005713 |
+| 30f5292 | Edge | 2,000,000 to 2,004,999 | None |
+
+The last three changed expectations are those three seeds, which pass with them on the product code of 30f5292.
+The runs that found 938f584, 050e247 and 506d989 were not recorded. No run of a million settlement schedules
+has been made; it needs about 110 core-hours.
