@@ -316,8 +316,51 @@ Other variants of the window, in simulation:
 | Shrinking after one slow interval | Small merchants' share of refusals 2.1% | 204 ms at 3 x |
 | Twice the growth | 2.7% | Up to 60 ms more, and 543 ms after the drop |
 
+### On real processes
+
+The scripts are in `4d44cef`; the window's build is `67a51a3`. A sandbox with one gateway and one store a site ran on
+8 cores of a shared 32-core Xeon. The bottleneck's worker threads shared one core with busy loops: 11 for the store,
+3 for the gateway (5 behind an edge) and 4 for the edge. One merchant sent 83% of the load over HTTP/2, and a refusal
+was retried twice. Each figure is one run's, over 10 s that began 11 s after the restriction. Other work ran at idle
+priority or on other cores. Stolen time was at most 1.2% unless stated. Capacity was not measured separately.
+
+| Bottleneck, connections | Offered/s | Goodput/s: window | One limit | Small merchants' added p99 ms: window | One limit |
+| --- | --- | --- | --- | --- | --- |
+| Store, separate | 7,500 | 4,255 | 4,824 | 1,183 | 883 |
+| Store, shared | 10,000 | 4,964 | 4,504 | 1,279 | 1,226 |
+| | 21,000 | 1,787 (3.3% stolen) | 2,567 | 11,231 | 3,905 |
+| | 24,000 | 4,155 | 4,700 | 1,686 | 1,380 |
+| Gateway, separate | 7,500 | 5,673 | 5,258 | 648 | 571 |
+| | 21,000 | 4,879 | 5,831 | 1,406 | 909 |
+| Gateway, shared | 21,000 | 4,412 (3.3% stolen) | 5,597 | 15,935 | 16,639 |
+| Edge, separate | 5,000 | 5,004 | | 452 | |
+| | 12,000 | 2,323 (12.6% stolen) | 3,670 | 9,063 | 6,683 |
+| Gateway behind an edge | 5,000 | 4,241 | | 1,782 | |
+| | 12,000 | 1,323 (12.6% stolen) | 2,118 | 2,713 | 15,615 |
+
+One limit was ahead in most pairs, and neither came near 250 ms. Small merchants' first attempts that were not served,
+window and then one limit: 15% and 2% at the store at 21,000/s, 50% for both on the gateway's shared connections,
+1.5% and 0.1% at the edge, and 92% and 13% behind it. The window had 682 pending or failed responses in the first of
+these. In the last it had 177, and one limit 20.
+
+The lower target gained no latency at the store: 5,729/s and 1,247 ms at 10,000/s, and 4,594/s and 1,608 ms at 24,000/s.
+At a gateway it has the window's rate limit, and served 6,888/s with 518 ms at 18,000/s, against one limit's 5,567/s with
+823 ms. Runs therefore vary by as much as the designs differ.
+
+Five earlier pairs shared their cores with a run of the whole test suite. Goodput/s and p99, window and then one limit:
+
+| Disturbed run | Window | One limit |
+| --- | --- | --- |
+| Store, 7 busy loops, 12,000/s | 11,380; 0.7 s | 8,293; 1.0 s |
+| Gateway, shared connections, 12,000/s | 5,311; 14 s | 6,183; 14 s |
+| Store, 21,000/s | 7,698; 1.1 s | 7,880; 0.7 s |
+| Gateway, 21,000/s | 5,444; 1.7 s | 5,877; 0.8 s |
+| Through an edge, two pairs of two restrictions each | 1,218 to 2,481; 11 to 41 s | 818 to 3,397; 4 to 17 s |
+
 ## Still open
 
+- A saturated edge does not protect small merchants, and they are refused too when its gateway stays saturated.
+- One limit deserves another attempt, with a window that can reach its minimum. It was not run through a takeover.
 - A saturated gateway cannot protect merchants that share a connection with a heavy one.
 - With the stores as the bottleneck, unlimited retries eventually saturate the gateway too: at 77,000 refusals a
   second, small merchants on shared connections had a p50 of 1.2 s.
