@@ -146,9 +146,11 @@ Each seed picks its own faults, and reproduces only on the same code.
 | 6ee9e63 | Settlement | 0 to 49,999 | 12. Three were fixed by e37c06a, and the others have a fix or a changed expectation; see also [the close under a backlog](close-under-a-backlog.md#other-seeds-of-the-same-run) |
 | fcdef4f | Settlement | 0 to 50,049 | None, before the checker was tightened |
 | d9186d9 | Settlement | 100,000 to 163,999 | None. An interrupted run of later seeds, which is not counted, found 184522 |
-| 30f5292 | Settlement | 168,000 to 231,999 | 175351 and 184522 |
+| 30f5292 | Settlement | 168,000 to 263,999 | 175351 and 184522 |
 | 30f5292 | Replication | 2,000,000 to 2,009,999 | 2005713 |
 | 30f5292 | Edge | 2,000,000 to 2,004,999 | None |
+| 382205a | Replication | 2,005,000 to 2,014,999 | None |
+| 382205a | Edge | 2,005,000 to 2,009,999 | None |
 
 The last three changed expectations are those three seeds, which pass with them on the product code of 30f5292.
 The runs that found 938f584, 050e247 and 506d989 were not recorded. No run of a million settlement schedules
