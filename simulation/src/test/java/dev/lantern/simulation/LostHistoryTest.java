@@ -170,6 +170,39 @@ class LostHistoryTest {
     }
   }
 
+  /** The queued refund has key-5. Any other key names a second refund of the same amount. */
+  @ParameterizedTest
+  @CsvSource({"'',1", "key-5,1", "lost-key,2"})
+  void adoptsALostRefundAsAQueuedOneUnlessTheirKeysDiffer(String key, int expectedRefundCount) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.startPayments(5);
+    fixture.runFor(Duration.ofSeconds(3));
+    Operation sale = findApprovals(fixture, OperationKind.SALE).getFirst();
+    new LostHistory(fixture).sendRefund(sale, 40);
+    fixture.runFor(Duration.ofSeconds(15));
+    fixture.acquirer.setMode(Mode.DOWN);
+    fixture.submitOperation(
+        Operation.newBuilder()
+            .setKind(OperationKind.REFUND)
+            .setPaymentReference(sale.getReference())
+            .setAmount(40));
+    fixture.runFor(Duration.ofSeconds(3));
+    setHold(fixture);
+    fixture.acquirer.setMode(Mode.NORMAL);
+    var adoption =
+        ResolveException.newBuilder()
+            .setPaymentReference(sale.getReference())
+            .setIdempotencyKey(ByteString.copyFromUtf8(key));
+
+    assertThat(resolveException(fixture, searchGap(fixture).getFirst(), adoption)).isEmpty();
+    releaseHold(fixture);
+    fixture.runFor(Duration.ofMinutes(1));
+    fixture.closeBatch();
+
+    assertThat(findRefundedIds(fixture)).hasSize(expectedRefundCount);
+    assertBalanceIsSettled(fixture);
+  }
+
   /** The lost history voided the refund's first attempt, and paid the second. */
   @Test
   void paysARefundOnceThatStaysInDoubtWhileTheGapIsSearched() {

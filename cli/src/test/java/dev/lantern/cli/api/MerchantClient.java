@@ -20,15 +20,16 @@ import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** One merchant's requests through the edge. Every response is checked against the OpenAPI file. */
-final class MerchantClient {
-  static final String PAYMENTS = "/v1/payment_intents";
-  static final String SALE = "amount=2000&currency=usd&confirm=true&payment_method=pm_card_visa";
+public final class MerchantClient {
+  public static final String PAYMENTS = "/v1/payment_intents";
+  public static final String SALE =
+      "amount=2000&currency=usd&confirm=true&payment_method=pm_card_visa";
   static final String AUTHORIZATION = SALE + "&capture_method=manual";
 
   private static final Set<Integer> RETRYABLE_STATUSES = Set.of(202, 429, 503);
 
   /** A response, with access to its JSON by pointer. */
-  record Response(HttpResponse<String> http) {
+  public record Response(HttpResponse<String> http) {
     int getStatus() {
       return http.statusCode();
     }
@@ -59,7 +60,7 @@ final class MerchantClient {
     }
 
     /** Returns the status, and the error's code and parameter, separated by spaces. */
-    String describeError() {
+    public String describeError() {
       return String.join(
               " ", String.valueOf(getStatus()), getText("/error/code"), getText("/error/param"))
           .strip()
@@ -77,7 +78,7 @@ final class MerchantClient {
   private final String baseUrl;
   private final String apiKey;
 
-  MerchantClient(TestCluster cluster, OpenApiDocument openApi, int merchantIndex)
+  public MerchantClient(TestCluster cluster, OpenApiDocument openApi, int merchantIndex)
       throws IOException {
     this.client = cluster.createHttpClient();
     this.openApi = openApi;
@@ -111,7 +112,7 @@ final class MerchantClient {
     return post(path, form, createKey());
   }
 
-  Response post(String path, String form, String key) {
+  public Response post(String path, String form, String key) {
     return sendUntilFinal(createPost(path, form).header("Idempotency-Key", key));
   }
 

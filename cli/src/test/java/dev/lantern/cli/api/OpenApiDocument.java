@@ -18,7 +18,7 @@ import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Checks real responses against {@code docs/openapi.yaml}, and records what they covered. */
-final class OpenApiDocument {
+public final class OpenApiDocument {
   private final JsonNode document = new YAMLMapper().readTree(Path.of("../docs/openapi.yaml"));
   private final SchemaRegistry registry =
       SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);

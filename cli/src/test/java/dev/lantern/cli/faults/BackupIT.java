@@ -4,6 +4,8 @@ import static dev.lantern.cli.faults.FaultAssertions.FAULT_DURATION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.lantern.cli.api.MerchantClient;
+import dev.lantern.cli.api.OpenApiDocument;
 import dev.lantern.common.Json;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.ConfigurationFile;
@@ -113,10 +115,12 @@ final class BackupIT extends FaultTestBase {
         "void",
         settledLine.get("exception_id").asString(),
         openLine.get("exception_id").asString());
-    adoptTransactions(
-        gap.stream().filter(line -> !List.of(settledLine, openLine).contains(line)).toList(),
-        lostApprovals);
+    List<JsonNode> adoptedLines =
+        gap.stream().filter(line -> !List.of(settledLine, openLine).contains(line)).toList();
+    adoptTransactions(adoptedLines, lostApprovals);
     cluster.runCommand("cluster", "release-hold", "--reason=test");
+    assertRetryReportsSuccess(
+        lostApprovals.get(adoptedLines.getFirst().get("object_id").asString()));
     await()
         .atMost(Duration.ofMinutes(1))
         .until(() -> readJsonLines("settlement", "exceptions").isEmpty());
@@ -148,6 +152,22 @@ final class BackupIT extends FaultTestBase {
     }
     Path file = Files.write(cluster.getDirectory().resolve("adoptions.jsonl"), adoptions);
     cluster.runCommand("settlement", "adopt", "--file=" + file);
+  }
+
+  /** The second retry names a payment method that does not exist, like one lost in the gap. */
+  private void assertRetryReportsSuccess(JsonNode payment) throws IOException {
+    int merchantIndex =
+        Files.readAllLines(cluster.getSandbox().getDirectory().getMerchantsFile()).stream()
+            .map(line -> line.contains(payment.get("merchant_id").asString()))
+            .toList()
+            .indexOf(true);
+    MerchantClient merchant = new MerchantClient(cluster, new OpenApiDocument(), merchantIndex);
+    String key = payment.get("idempotency_key").asString();
+    for (String paymentMethod : List.of("pm_card_visa", "pm_lost")) {
+      String form = MerchantClient.SALE.replace("pm_card_visa", paymentMethod);
+      assertThat(merchant.post(MerchantClient.PAYMENTS, form, key).describeError())
+          .isEqualTo("400 request_already_succeeded");
+    }
   }
 
   /** The hold stops new payments. */

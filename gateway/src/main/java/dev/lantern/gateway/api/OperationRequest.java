@@ -86,6 +86,7 @@ record OperationRequest(
     boolean isRefund = resultType == ObjectType.REFUND;
     return switch (rejection) {
       case KEY_REUSED -> ApiError.KEY_REUSED;
+      case KEY_ADOPTED -> ApiError.KEY_ADOPTED;
       case PAYMENT_NOT_FOUND ->
           target == null ? ApiError.INTERNAL : target.createMissingError().getError();
       case UNEXPECTED_STATE ->

@@ -2,6 +2,7 @@ package dev.lantern.gateway.api;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.gateway.admission.AdmissionController;
+import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.objects.ObjectType;
@@ -103,7 +104,9 @@ final class SubmissionService {
           response -> {
             OperationView view = response.getView();
             if (!view.getOperation().getFingerprint().equals(computeFingerprint(submission))) {
-              throw refusal;
+              throw Operations.hasAdoptedKey(view.getOperation())
+                  ? new ApiException(ApiError.KEY_ADOPTED)
+                  : refusal;
             }
             SubmissionResult answer =
                 view.getOperation().getOutcome() == Outcome.PENDING

@@ -30,6 +30,16 @@ public record ApiError(
           null,
           null,
           "This Idempotency-Key was already used with different parameters or another endpoint.");
+  public static final ApiError KEY_ADOPTED =
+      new ApiError(
+          400,
+          "idempotency_error",
+          "request_already_succeeded",
+          null,
+          null,
+          "The first request with this Idempotency-Key succeeded, but its response was lost in a"
+              + " data recovery and cannot be replayed. Do not send it again under another key:"
+              + " that would charge or refund the customer twice.");
   static final ApiError RATE_LIMITED =
       new ApiError(
           429,

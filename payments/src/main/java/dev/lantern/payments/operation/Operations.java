@@ -53,6 +53,15 @@ public final class Operations {
     return isExternal(kind) && kind != OperationKind.AUTHORIZATION;
   }
 
+  /**
+   * Returns whether an operator restored the key of {@code operation}, but not its request (S5).
+   */
+  public static boolean hasAdoptedKey(Operation operation) {
+    return !operation.getIdempotencyKey().isEmpty()
+        && operation.getFingerprint().isEmpty()
+        && !Attempts.hasParent(operation);
+  }
+
   /** Returns whether {@code operation} has ledger postings. */
   public static boolean isPosted(Operation operation) {
     return operation.getOutcome() == Outcome.APPROVED

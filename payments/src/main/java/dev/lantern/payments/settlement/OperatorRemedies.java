@@ -1,5 +1,6 @@
 package dev.lantern.payments.settlement;
 
+import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.Attempts;
@@ -390,12 +391,15 @@ public final class OperatorRemedies {
           .anyMatch(open -> open.getIntent().getPaymentReference() == paymentReference)) {
         return "the payment has an operation in doubt, which this refund may repeat";
       }
-      // The lost history may have sent a refund that the ledger still has in its queue.
+      // The lost history may have sent a refund that the ledger still has in its queue. Another key
+      // names another refund, and the queued one must still be paid.
+      ByteString key = request.getIdempotencyKey();
       Operation.Builder refund =
           shard.getDeferredOperations().getOperations().stream()
               .filter(queued -> queued.getPaymentReference() == paymentReference)
               .filter(queued -> queued.getKind() == OperationKind.REFUND)
               .filter(queued -> queued.getAmount() == line.getAmount())
+              .filter(queued -> key.isEmpty() || key.equals(queued.getIdempotencyKey()))
               .findFirst()
               .map(queued ->
                   Attempts.createRequest(queued).toBuilder().setReference(line.getReference()))
@@ -404,7 +408,10 @@ public final class OperatorRemedies {
         settlement.getPreGapRefunds().releaseAmount(payment, line.getAmount());
       }
       return adoptOperation(
-          refund, "the payment does not allow a refund of amount=" + line.getAmount());
+          refund,
+          "the payment does not allow a refund of amount="
+              + line.getAmount()
+              + (key.isEmpty() ? "" : ", or the idempotency key belongs to another request"));
     }
 
     private String adoptCapture() {

@@ -104,7 +104,9 @@ final class IntentService {
     Operation request = begin.getOperation();
     boolean isPending = existing.getOutcome() == Outcome.PENDING;
     if (!existing.getFingerprint().equals(request.getFingerprint())) {
-      responder.accept(createRejection(Rejection.KEY_REUSED));
+      responder.accept(
+          createRejection(
+              Operations.hasAdoptedKey(existing) ? Rejection.KEY_ADOPTED : Rejection.KEY_REUSED));
     } else if (isPending
         && !existing.hasDeferral()
         && existing.getAttemptId() == request.getAttemptId()
@@ -189,7 +191,7 @@ final class IntentService {
       return false;
     }
     if (isDeferrable(request)) {
-      return !state.getDeferredOperations().isFull(acquirer);
+      return state.getDeferredOperations().hasCapacityFor(request);
     }
     return settlement.isAccepting(request)
         && !(Operations.isPayment(request.getKind()) && exceedsRecoveryCapacity(acquirer));
