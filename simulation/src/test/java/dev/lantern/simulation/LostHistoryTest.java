@@ -10,7 +10,6 @@ import static dev.lantern.simulation.RecoveryScenarios.findApprovals;
 import static dev.lantern.simulation.RecoveryScenarios.submitFollowUps;
 import static dev.lantern.simulation.SettlementScenarios.auditLedger;
 import static dev.lantern.simulation.SettlementScenarios.closeUnrecordedBatch;
-import static dev.lantern.simulation.SettlementScenarios.createOperation;
 import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
 import static dev.lantern.simulation.SettlementScenarios.findRefundedIds;
 import static dev.lantern.simulation.SettlementScenarios.findUnsettled;
@@ -27,9 +26,6 @@ import com.google.protobuf.Empty;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
-import dev.lantern.payments.acquirer.proto.AcquirerOperation;
-import dev.lantern.payments.acquirer.proto.CaptureCall;
-import dev.lantern.payments.acquirer.proto.RefundCall;
 import dev.lantern.payments.acquirer.proto.UploadBatchPartCall;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Balance;
@@ -48,9 +44,7 @@ import dev.lantern.simulation.acquirer.ModelAcquirer;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -564,52 +558,6 @@ class LostHistoryTest {
               .setBatch(step.setAcquirer(ACQUIRER_NAME).setBatchId(1))
               .build(),
           Empty.getDefaultInstance());
-    }
-  }
-
-  /** Sends operations under the references that the shards would assign next. */
-  private static final class LostHistory {
-    private final SettlementFixture fixture;
-    private final Map<Integer, Long> lastSequences = new HashMap<>();
-
-    private LostHistory(SettlementFixture fixture) {
-      this.fixture = fixture;
-    }
-
-    private long sendSale() {
-      return sendUnrecordedSale(fixture, assignReference(1));
-    }
-
-    private long sendCapture(Operation authorization) {
-      return sendCapture(authorization, 700);
-    }
-
-    private long sendCapture(Operation authorization, long amount) {
-      var capture =
-          CaptureCall.newBuilder()
-              .setOperation(createFollowUp(authorization, amount))
-              .setAuthorizationTransactionId(authorization.getDecision().getTransactionId());
-      return sendUnrecordedCall(fixture, AcquirerCall.newBuilder().setCapture(capture))
-          .getTransactionId();
-    }
-
-    private long sendRefund(Operation sale, long amount) {
-      var refund =
-          RefundCall.newBuilder()
-              .setOperation(createFollowUp(sale, amount))
-              .setChargeTransactionId(sale.getDecision().getTransactionId());
-      return sendUnrecordedCall(fixture, AcquirerCall.newBuilder().setRefund(refund))
-          .getTransactionId();
-    }
-
-    private AcquirerOperation createFollowUp(Operation payment, long amount) {
-      return createOperation(
-          fixture, assignReference(References.getShard(payment.getReference())), amount);
-    }
-
-    /** No shard of these tests has 50 operations. */
-    private long assignReference(int shard) {
-      return References.createReference(shard, 50 + lastSequences.merge(shard, 1L, Long::sum));
     }
   }
 }

@@ -182,6 +182,9 @@ public final class ShardSettlement implements SettlementState {
     if (!precedesGap(payment.getReference())) {
       return LostCapture.NONE;
     }
+    if (payment.getOutcome() == Outcome.PENDING) {
+      return LostCapture.POSSIBLE;
+    }
     String acquirer = payment.getAcquirer();
     SettlementException exception =
         exceptions.findException(

@@ -71,6 +71,10 @@ final class PaymentLifecycle {
         || payment.getMerchant() != request.getMerchant()) {
       return new Admission.Rejected(Rejection.PAYMENT_NOT_FOUND);
     }
+    // A rejection is final, but the merchant may hold an approval or a capture from a gap.
+    if (payment.getOutcome() == Outcome.PENDING && mayHaveLostCapture(payment)) {
+      return new Admission.Busy();
+    }
     PaymentState state = getState(payment);
     if (payment.getOutcome() != Outcome.APPROVED || state.getCancelReference() != 0) {
       return new Admission.Rejected(Rejection.UNEXPECTED_STATE);
@@ -81,7 +85,9 @@ final class PaymentLifecycle {
     }
     boolean isRefund = request.getKind() == OperationKind.REFUND;
     if (isRefund != isCaptured) {
-      return new Admission.Rejected(Rejection.UNEXPECTED_STATE);
+      return isRefund && mayHaveLostCapture(payment)
+          ? new Admission.Busy()
+          : new Admission.Rejected(Rejection.UNEXPECTED_STATE);
     }
     // The void of a cancellation would also reverse a capture that the ledger has lost.
     LostCapture lostCapture =
@@ -94,6 +100,10 @@ final class PaymentLifecycle {
           : new Admission.Busy();
     }
     return checkAmount(request, payment, state);
+  }
+
+  private boolean mayHaveLostCapture(Operation payment) {
+    return lostCaptureFinder.apply(payment) != LostCapture.NONE;
   }
 
   private Admission checkAmount(Operation request, Operation payment, PaymentState state) {

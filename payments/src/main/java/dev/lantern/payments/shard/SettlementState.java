@@ -21,7 +21,7 @@ public interface SettlementState {
   /** What is known about a capture that the ledger lacks. */
   enum LostCapture {
     NONE,
-    /** The search of a gap that follows the payment has not ended. */
+    /** A gap follows the payment, and its search has not ended or the payment is pending. */
     POSSIBLE,
     FOUND
   }

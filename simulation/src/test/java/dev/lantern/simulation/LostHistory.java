@@ -1,0 +1,60 @@
+package dev.lantern.simulation;
+
+import static dev.lantern.simulation.SettlementScenarios.createOperation;
+import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedCall;
+import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
+
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.acquirer.proto.AcquirerOperation;
+import dev.lantern.payments.acquirer.proto.CaptureCall;
+import dev.lantern.payments.acquirer.proto.RefundCall;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.Operation;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Sends operations under the references that the shards would assign next. */
+final class LostHistory {
+  private final SettlementFixture fixture;
+  private final Map<Integer, Long> lastSequences = new HashMap<>();
+
+  LostHistory(SettlementFixture fixture) {
+    this.fixture = fixture;
+  }
+
+  long sendSale() {
+    return sendUnrecordedSale(fixture, assignReference(1));
+  }
+
+  long sendCapture(Operation authorization) {
+    return sendCapture(authorization, 700);
+  }
+
+  long sendCapture(Operation authorization, long amount) {
+    var capture =
+        CaptureCall.newBuilder()
+            .setOperation(createFollowUp(authorization, amount))
+            .setAuthorizationTransactionId(authorization.getDecision().getTransactionId());
+    return sendUnrecordedCall(fixture, AcquirerCall.newBuilder().setCapture(capture))
+        .getTransactionId();
+  }
+
+  long sendRefund(Operation sale, long amount) {
+    var refund =
+        RefundCall.newBuilder()
+            .setOperation(createFollowUp(sale, amount))
+            .setChargeTransactionId(sale.getDecision().getTransactionId());
+    return sendUnrecordedCall(fixture, AcquirerCall.newBuilder().setRefund(refund))
+        .getTransactionId();
+  }
+
+  private AcquirerOperation createFollowUp(Operation payment, long amount) {
+    return createOperation(
+        fixture, assignReference(References.getShard(payment.getReference())), amount);
+  }
+
+  /** No shard of these tests has 50 operations. */
+  private long assignReference(int shard) {
+    return References.createReference(shard, 50 + lastSequences.merge(shard, 1L, Long::sum));
+  }
+}
