@@ -49,7 +49,7 @@ final answer in its own call.
 
 ## On separate machines
 
-[Performance](../docs/performance.md#merchants-own-connections) has the last campaign. Before it:
+[earlier-figures.md](earlier-figures.md#merchants-own-connections) has the last campaign. Before it:
 
 - The first four runs were invalid. The script read several lines as the active site, and cut off both sites. Two of them had no error through
   the resulting outage of 17 s, because the edges held every request.

@@ -21,8 +21,8 @@ that ran nothing else. "Wait" is the time that its virtual CPUs waited for the h
 | A connection's HTTP/2 responses share one buffer | 4c6c589 |
 
 No record of each change's own gain, or of the allocation, has survived. Together with the pacing below, they took the gateways from
-73 to 75 µs (0158d65, on another machine of the type) to 58 µs at 120,000/s. Half of that only won back what this release's
-features and Netty's HTTP/2 layer had added to 7dee7a3.
+73 to 75 µs (0158d65, on another machine of the type) to 58 µs at 120,000/s. About half of that only won back what this release's
+other changes had added to 7dee7a3.
 
 | 30 s after 60 s of warm-up | Commit | p50 ms | p99 ms | Refused | Gateways µs | Replicas µs | Wait s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -54,6 +54,16 @@ Commit 5dfb4c1 (branch `experiment/pacing-switches`) has a switch for each. The 
 
 Each saves 2 to 5 µs by itself, which is close to the noise of single runs. All four save 12% and add 4 ms to p50, and they stay.
 The guess before these runs was that the added waits would make p99 worse. It fell, because the loops have more slack in a burst.
+
+At 70,000/s the loops have slack anyway, and the waits show. Two runs each, with a wait of 1 to 13 s:
+
+| Changes | p50 ms | p99 ms | Gateways µs | Replicas µs |
+| --- | --- | --- | --- | --- |
+| Routing and rounds | 134, 132 | 144, 141 | 96, 95 | 101, 99 |
+| Those and the journal's | 135, 134 | 144, 144 | 94, 92 | 94, 95 |
+| All four | 137, 136 | 148, 145 | 85, 83 | 104, 92 |
+
+So pacing costs the target of 145 ms at this rate, and buys CPU time and a shorter tail at higher ones.
 
 ## Why the targets are out of reach on one machine
 

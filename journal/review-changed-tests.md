@@ -74,10 +74,28 @@ that the two releases exchange. Of the same day's changes: the form decoder and 
 generator, the replacement of a late attempt, the encoding of journal entries and peer messages, the queued account
 updates, the buffers of records and keys, the RSA signer, and refused batches.
 
+## A third reading: 93aba97 and later
+
+| Harm | Fault | Fix | Test |
+| --- | --- | --- | --- |
+| Two refunds reported, one paid | Adopting a lost refund merged it with a queued one of the same amount, even if the operator gave another key | Another key names another refund | `adoptsALostRefundAsAQueuedOneUnlessTheirKeysDiffer`, which failed first |
+| 503 for every merchant | One merchant could fill a shard's 16 MiB of deferred operations | A merchant may hold three times the free space | `DeferredQuotaTest`, which failed first |
+| An invitation to charge twice | A retry under an adopted key was told that its parameters differed, or that its lost payment method did not exist | The code `request_already_succeeded` | `BackupIT`, run only after the fix |
+
+Replaying the adopted payment with status 200 was the other option for the last one. It has no card or metadata, and no
+fingerprint to compare, so that would break both promises of a replay: the same bytes, and only for the same request.
+
+A fixed quota for each merchant would have cut a flash sale's captures during a drain far more than to 75%. Only the leader checks the
+share, so it needs no format version. Operations in flight can exceed it, and that excess is not charged to the others.
+
+Read without a finding: the pacing of fsyncs, rounds and gateway loops; routing in runs; the edge's fair queue; captures in doubt; the gap
+search's start and visibility delay; the forwarder's silence timeout; and the limit for each address.
+
 ## Limits that remain
 
 - After a restore, a merchant's retry of a lost refund is paid again unless the operator has adopted its key, which
   `adopt` now accepts for refunds too. Queuing new refunds behind the lost ones would need no key, but adoption would
   then merge a second, intended refund of the same amount with the first, and tell the merchant that both were paid.
-- A retry under an adopted key gets an idempotency error, whose text suggests another key.
-- One merchant can fill a shard's 16 MiB of deferred operations during an acquirer's outage, and others then get 503.
+- Five merchants that each take their whole share of the deferred operations, one after another, still fill the 16 MiB.
+- Behind a proxy that hides the merchants' addresses, a process accepts 97% of its connection limit. Its idle timeout then
+  falls only to 36 s, not 10 s.
