@@ -63,7 +63,7 @@ No run had a wrong answer or a false takeover.
 
 ## The gateway's CPU as the bottleneck
 
-The later runs use the method of docs/performance.md: the node under test has a core of its own,
+The later runs use the method of earlier-figures.md: the node under test has a core of its own,
 shared with busy loops to lower its capacity, and the generators and stand-ins have other cores. The
 host was noisy. The same loop served between 5,100/s and 9,900/s within one run, so single runs show
 collapses, but not differences of 10%.
@@ -241,7 +241,7 @@ cold burst and never rose above the demand. With the window the last refusal cam
 
 ### On the final version
 
-docs/performance.md has the runs on `bf4be10`. Finding a capacity to compare with took three attempts:
+earlier-figures.md has the runs on `bf4be10`. Finding a capacity to compare with took three attempts:
 
 | Reference | Result | Fault |
 | --- | --- | --- |
