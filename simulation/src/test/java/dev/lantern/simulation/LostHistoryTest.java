@@ -6,6 +6,7 @@ import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REFUND;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REVERSE;
 import static dev.lantern.simulation.AcquirerContract.ACQUIRER_NAME;
 import static dev.lantern.simulation.RecoveryScenarios.createFixture;
+import static dev.lantern.simulation.RecoveryScenarios.createRefundRequest;
 import static dev.lantern.simulation.RecoveryScenarios.findApprovals;
 import static dev.lantern.simulation.RecoveryScenarios.submitFollowUps;
 import static dev.lantern.simulation.SettlementScenarios.auditLedger;
@@ -139,12 +140,7 @@ class LostHistoryTest {
   @Test
   void paysNoRetryOfALostRefundWhoseKeyIsAdopted() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
-    fixture.startPayments(5);
-    fixture.runFor(Duration.ofSeconds(3));
-    Operation sale = findApprovals(fixture, OperationKind.SALE).getFirst();
-    new LostHistory(fixture).sendRefund(sale, 40);
-    // Longer than the visibility lag, as a change of epoch would be.
-    fixture.runFor(Duration.ofSeconds(15));
+    Operation sale = createSaleWithLostRefund(fixture, 40);
     // The fixture's next request has this key.
     var adoption =
         ResolveException.newBuilder()
@@ -154,11 +150,7 @@ class LostHistoryTest {
     releaseHold(fixture);
 
     for (int count = 0; count < 2; count++) {
-      fixture.submitOperation(
-          Operation.newBuilder()
-              .setKind(OperationKind.REFUND)
-              .setPaymentReference(sale.getReference())
-              .setAmount(40));
+      fixture.submitOperation(createRefundRequest(sale, 40));
       fixture.runFor(Duration.ofSeconds(10));
       assertThat(fixture.getSentCalls(REFUND)).hasSize(count);
     }
@@ -169,17 +161,9 @@ class LostHistoryTest {
   @CsvSource({"'',1", "key-5,1", "lost-key,2"})
   void adoptsALostRefundAsAQueuedOneUnlessTheirKeysDiffer(String key, int expectedRefundCount) {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
-    fixture.startPayments(5);
-    fixture.runFor(Duration.ofSeconds(3));
-    Operation sale = findApprovals(fixture, OperationKind.SALE).getFirst();
-    new LostHistory(fixture).sendRefund(sale, 40);
-    fixture.runFor(Duration.ofSeconds(15));
+    Operation sale = createSaleWithLostRefund(fixture, 40);
     fixture.acquirer.setMode(Mode.DOWN);
-    fixture.submitOperation(
-        Operation.newBuilder()
-            .setKind(OperationKind.REFUND)
-            .setPaymentReference(sale.getReference())
-            .setAmount(40));
+    fixture.submitOperation(createRefundRequest(sale, 40));
     fixture.runFor(Duration.ofSeconds(3));
     setHold(fixture);
     fixture.acquirer.setMode(Mode.NORMAL);
@@ -205,11 +189,7 @@ class LostHistoryTest {
     fixture.runFor(Duration.ofSeconds(3));
     Operation sale = findApprovals(fixture, OperationKind.SALE).getFirst();
     Runnable healLinks = fixture.cluster.getAcquirerLinks().addCut(_ -> true, false);
-    fixture.submitOperation(
-        Operation.newBuilder()
-            .setKind(OperationKind.REFUND)
-            .setPaymentReference(sale.getReference())
-            .setAmount(40));
+    fixture.submitOperation(createRefundRequest(sale, 40));
     fixture.runFor(Duration.ofSeconds(1));
 
     Runnable endFault =
@@ -559,5 +539,15 @@ class LostHistoryTest {
               .build(),
           Empty.getDefaultInstance());
     }
+  }
+
+  private static Operation createSaleWithLostRefund(SettlementFixture fixture, long amount) {
+    fixture.startPayments(5);
+    fixture.runFor(Duration.ofSeconds(3));
+    Operation sale = findApprovals(fixture, OperationKind.SALE).getFirst();
+    new LostHistory(fixture).sendRefund(sale, amount);
+    // Longer than the visibility lag, as a change of epoch would be.
+    fixture.runFor(Duration.ofSeconds(15));
+    return sale;
   }
 }

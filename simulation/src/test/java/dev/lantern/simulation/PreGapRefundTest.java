@@ -5,6 +5,7 @@ import static dev.lantern.simulation.LostHistoryTest.rejectCalls;
 import static dev.lantern.simulation.LostHistoryTest.releaseHold;
 import static dev.lantern.simulation.LostHistoryTest.searchGap;
 import static dev.lantern.simulation.LostHistoryTest.setHold;
+import static dev.lantern.simulation.RecoveryScenarios.createRefundRequest;
 import static dev.lantern.simulation.RecoveryScenarios.findApprovals;
 import static dev.lantern.simulation.SettlementScenarios.createOperation;
 import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
@@ -90,11 +91,7 @@ class PreGapRefundTest {
                     .setOperation(createOperation(fixture, lostReference, lostAmount))));
     fixture.runFor(Duration.ofSeconds(5));
     Runnable acceptRefunds = rejectCalls(fixture, AcquirerCall.KindCase.REFUND);
-    fixture.submitOperation(
-        Operation.newBuilder()
-            .setKind(OperationKind.REFUND)
-            .setPaymentReference(sale.getReference())
-            .setAmount(queuedAmount));
+    fixture.submitOperation(createRefundRequest(sale, queuedAmount));
     fixture.runFor(Duration.ofSeconds(1));
     setHold(fixture);
     acceptRefunds.run();

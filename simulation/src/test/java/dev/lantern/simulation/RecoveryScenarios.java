@@ -58,6 +58,13 @@ final class RecoveryScenarios {
     }
   }
 
+  static Operation.Builder createRefundRequest(Operation sale, long amount) {
+    return Operation.newBuilder()
+        .setKind(OperationKind.REFUND)
+        .setPaymentReference(sale.getReference())
+        .setAmount(amount);
+  }
+
   static List<Operation> findApprovals(SettlementFixture fixture, OperationKind kind) {
     return fixture.cluster.getPaymentChecker().getFinalOperations().stream()
         .filter(operation -> operation.getKind() == kind)

@@ -78,8 +78,7 @@ final class StripeSdkIT {
     }
 
     void sendSignal(String signal) {
-      String command = "kill -s " + signal + " " + process.pid();
-      Launcher.runProgram(List.of("sh", "-c", command), TIMEOUT).requireSuccess();
+      Launcher.sendSignal(signal, List.of(process.pid()), TIMEOUT).requireSuccess();
     }
   }
 

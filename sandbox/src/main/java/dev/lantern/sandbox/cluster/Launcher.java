@@ -36,6 +36,14 @@ public final class Launcher {
     return command;
   }
 
+  /** Sends {@code signal}, such as {@code STOP}, to all of {@code pids} at once. */
+  public static Result sendSignal(String signal, List<Long> pids, Duration timeout) {
+    // The shell's kill is used because /bin/kill is not installed everywhere.
+    List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", signal));
+    pids.forEach(pid -> command.add(pid.toString()));
+    return runProgram(command, timeout);
+  }
+
   /** Runs {@code command} to its end, or kills it after {@code timeout}. */
   public static Result runProgram(List<String> command, Duration timeout) {
     try {

@@ -117,10 +117,8 @@ public record ManagedProcess(
     List<ManagedProcess> runningProcesses =
         processes.stream().filter(ManagedProcess::isRunning).toList();
     if (!runningProcesses.isEmpty()) {
-      // The shell's kill is used because /bin/kill is not installed everywhere.
-      List<String> command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", signal));
-      runningProcesses.forEach(process -> command.add(Long.toString(process.readPid())));
-      Launcher.runProgram(command, SIGNAL_TIMEOUT);
+      Launcher.sendSignal(
+          signal, runningProcesses.stream().map(ManagedProcess::readPid).toList(), SIGNAL_TIMEOUT);
     }
     return runningProcesses;
   }
