@@ -289,6 +289,10 @@ In parentheses is the small merchants' p99 with their wait in the gateway, where
 
 Of the 24,001, all but 345 had arrived earlier and timed out in the queue. No design meets all the old limits.
 
+**Two of today's limits depend on the random sequence.** Commit 32bd762 added a draw for each intent, which changed the seeded arrivals of every
+test. Without that draw, 3 x takes 214 ms against its limit of 200, and the flash sale with a delay 512 ms against 510. The other 37 cases
+pass either way. So the 3 x test does not show that the window meets the old limit.
+
 ### Why they lost
 
 By that table, one limit is the best. A scenario that no test had decided against it: a fixed delay that begins

@@ -227,6 +227,7 @@ latencies say little. Every run detected all its planted violations, which now n
   fell behind opened a connection for every overdue request. It sat at 100% of a core with 9,900 sockets, while the cluster was
   idle and had nothing in doubt. Four times the processes and a bound on the storm were not enough. A limit of four concurrent handshakes for each pool was.
   The client is therefore gentler on the edges' handshakes than real SDKs are. Those two runs were abandoned.
+- The storm drops retries, uncounted, while a process has 400 open. Its stated rate is therefore an upper bound.
 - The amounts had nine digits, which 0.1.0 refuses. The first upgrade run took no payment.
 - `outcome-matches-acquirer` reported 113 declines in run 13 that the acquirer had approved. The acquirers' records do not mark a partial approval.
   The check now accepts such a decline only at an ISO acquirer, during that fault mode, and if it was reversed. All 113 were.

@@ -91,6 +91,18 @@ share, so it needs no format version. Operations in flight can exceed it, and th
 Read without a finding: the pacing of fsyncs, rounds and gateway loops; routing in runs; the edge's fair queue; captures in doubt; the gap
 search's start and visibility delay; the forwarder's silence timeout; and the limit for each address.
 
+## Numbers that changed after 67a51a3
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+| --- | --- |
+| The audit's first amount, 100 to 50 million | No check is looser. 0.1.0 refuses nine digits, which the audit now no longer covers |
+| The audit's payments for each process, 1,000 to 250 | The total rate is unchanged |
+| No refusal for 10 s, not 5; a p99 of 510 ms, not 550 | Stricter, but the second [depends on the random sequence](admission-control.md#against-the-first-designs-test-limits) |
+| The audit's limits on open retries and concurrent handshakes | **A lighter workload.** Not restored: the client collapses without them |
+| `hasFailedCallAboutRefund` | **Looser than needed:** it also gives 41 minutes to another refund of the same charge and amount. Not narrowed |
+
 ## Limits that remain
 
 - After a restore, a merchant's retry of a lost refund is paid again unless the operator has adopted its key, which

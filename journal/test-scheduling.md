@@ -22,3 +22,12 @@ processes stalled. The failure in CI was never reproduced.
 | **The tests' nodes stay in the tests' session** | Chosen. Every thread then has the same weight |
 
 A cluster has also grown from 17 JVMs to 19, so 32 cores now run four at a time and not five.
+
+## Runs
+
+| Stolen time | `.ci/run` |
+| --- | --- |
+| 21 to 32% when sampled, and 80% in the worst second | 32 minutes. One case each of `MaintenanceIT`, `NodeFailureIT`, `OperatorCommandsIT` and `TakeoverIT` failed |
+| 0.6%, with the same product code | 25 minutes. Passed |
+
+So the tests still need a host that withholds little CPU time.
