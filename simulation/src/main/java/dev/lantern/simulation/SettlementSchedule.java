@@ -126,8 +126,10 @@ public final class SettlementSchedule {
     runCalmDay(/* hasTraffic= */ false);
     createCheckers(merchants.getAnswersAt(waitEndMs)).forEach(SettlementChecker::checkRecords);
     List<SettlementChecker> checkers = createCheckers(merchants.getLastAnswers());
-    if (checkers.stream().anyMatch(SettlementChecker::hasUnansweredRefund)) {
-      checkers.forEach(SettlementChecker::checkOperationsExceptUnansweredRefunds);
+    if (checkers.stream()
+        .anyMatch(checker -> checker.hasUnansweredRefund(operator::readOperation))) {
+      checkers.forEach(
+          checker -> checker.checkOperationsExceptUnansweredRefunds(operator::readOperation));
       world.runFor(MAX_UNANSWERED_REFUND_NANOS - MAX_PENDING_NANOS);
       checkers = createCheckers(merchants.getLastAnswers());
     }

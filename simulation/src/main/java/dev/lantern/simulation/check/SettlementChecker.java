@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -147,23 +148,30 @@ public final class SettlementChecker {
   }
 
   /** Returns whether a refund has no outcome and no exception, and inquiries about it fail. */
-  public boolean hasUnansweredRefund() {
-    return operations.stream().anyMatch(this::isUnansweredRefund);
+  public boolean hasUnansweredRefund(LongFunction<Operation> operationReader) {
+    return operations.stream()
+        .anyMatch(operation -> isUnansweredRefund(operation, operationReader));
   }
 
-  public void checkOperationsExceptUnansweredRefunds() {
+  public void checkOperationsExceptUnansweredRefunds(LongFunction<Operation> operationReader) {
     operations.stream()
-        .filter(operation -> !isUnansweredRefund(operation))
+        .filter(operation -> !isUnansweredRefund(operation, operationReader))
         .forEach(this::checkOperation);
   }
 
-  private boolean isUnansweredRefund(Operation operation) {
+  private boolean isUnansweredRefund(Operation operation, LongFunction<Operation> operationReader) {
     return operation.getKind() == OperationKind.REFUND
         && operation.getOutcome() == Outcome.PENDING
+        && !hasOpenExceptionAboutPayment(operation)
         && (acquirer.hasFailedCallAbout(operation.getReference())
-            || acquirer.hasFailedCallAboutRefund(
-                operation.getOriginalTransactionId(), operation.getAmount()))
-        && !hasOpenExceptionAboutPayment(operation);
+            || hasFailedCallAboutAttempt(operation, operationReader));
+  }
+
+  private boolean hasFailedCallAboutAttempt(
+      Operation refund, LongFunction<Operation> operationReader) {
+    return acquirer.findRefundsWithFailedCalls(refund.getOriginalTransactionId()).stream()
+        .map(operationReader::apply)
+        .anyMatch(attempt -> attempt.getParentReference() == refund.getReference());
   }
 
   private void checkApproval(
