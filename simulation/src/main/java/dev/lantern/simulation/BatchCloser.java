@@ -3,6 +3,7 @@ package dev.lantern.simulation;
 import com.google.protobuf.Empty;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.payments.settlement.proto.BatchCommand;
+import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
@@ -45,9 +46,15 @@ final class BatchCloser {
     }
   }
 
+  /** Also requests the batch after each unfinished one, which lets a refused batch be skipped. */
+  void requestNextCloses() {
+    openCloses.forEach(close -> close.isNextRequested = true);
+  }
+
   private final class Close {
     private final String acquirer;
     private long batchId;
+    private boolean isNextRequested;
 
     private Close(String acquirer) {
       this.acquirer = acquirer;
@@ -74,13 +81,15 @@ final class BatchCloser {
       if (batchId == 0) {
         batchId = state.getBatchId();
       }
+      long requestedId =
+          isNextRequested && state.getStage() != BatchStage.OPEN ? batchId + 1 : batchId;
       if (state.getBatchId() > batchId) {
         openCloses.remove(this);
-      } else if (state.getRequestedBatchId() < batchId) {
+      } else if (state.getRequestedBatchId() < requestedId) {
         BatchCommand.Builder request =
             BatchCommand.newBuilder()
                 .setAcquirer(acquirer)
-                .setBatchId(batchId)
+                .setBatchId(requestedId)
                 .setRequestClose(true);
         client.call(
             HOME_SHARD,

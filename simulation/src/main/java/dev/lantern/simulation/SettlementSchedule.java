@@ -208,6 +208,9 @@ public final class SettlementSchedule {
     merchants.stop();
     BatchCloser closer = new BatchCloser(cluster);
     closer.startClose();
+    if (faults.contains(SettlementFault.REFUSED_BATCH)) {
+      closer.requestNextCloses();
+    }
     // An operation whose inquiries are refused is voided only after eight minutes.
     waiter.requireWithin(
         "a close on command ends",
@@ -293,10 +296,6 @@ public final class SettlementSchedule {
     // Before the upgrade ends, nothing protects against these.
     if (drawnFaults.contains(SettlementFault.UPGRADE)) {
       drawnFaults.removeAll(EnumSet.of(RESTORE, CONFIGURATION_CHANGE));
-    }
-    // BatchCloser waits for the oldest batch, and so never requests the close that replaces it.
-    if (drawnFaults.contains(MANUAL_CLOSE)) {
-      drawnFaults.remove(SettlementFault.REFUSED_BATCH);
     }
     return drawnFaults;
   }
