@@ -7,6 +7,7 @@ import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.merchants.MerchantIds;
 import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.PaymentStatus;
 import dev.lantern.payments.operation.References;

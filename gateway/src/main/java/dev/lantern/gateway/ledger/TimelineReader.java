@@ -11,6 +11,7 @@ import dev.lantern.gateway.merchants.MerchantAdminApi;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.merchants.MerchantIds;
 import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.PaymentStatus;
 import dev.lantern.payments.operation.References;

@@ -16,7 +16,7 @@ import dev.lantern.gateway.settlement.SettlementAdminApi.AdoptRequest;
 import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionList;
 import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionView;
 import dev.lantern.payments.merchants.MerchantDirectory;
-import dev.lantern.payments.operation.KeyHash;
+import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.settlement.CutoffSchedule;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -149,11 +150,13 @@ record ExceptionRoutes(
     ByteString key = command.getIdempotencyKey();
     String refusal = "the merchant and the idempotency key do not belong to this payment";
     // A payment lives in the shard of its key, and a refund in that of its payment.
-    if (key.isEmpty()
-        || command.getMerchant() == 0
-        || KeyHash.getShard(
-                new KeyHash().hashKey(command.getMerchant(), key), reader.getShardCount())
-            == shard) {
+    Optional<ByteString> encodedKey =
+        key.isEmpty() || command.getMerchant() == 0
+            ? Optional.of(key)
+            : KeyEncodings.findEncodingInShard(
+                key.toStringUtf8(), command.getMerchant(), shard, reader.getShardCount());
+    if (encodedKey.isPresent()) {
+      command.setIdempotencyKey(encodedKey.orElseThrow());
       ExceptionResolution resolution =
           reader.callShard(shard, command.build(), ExceptionResolution.getDefaultInstance());
       refusal = resolution.getRefusal();

@@ -49,6 +49,11 @@ public final class JournalGaps {
     return !gaps.isEmpty() && sequence < gaps.getLast().getFirstSequence();
   }
 
+  /** Unlike {@link #precedesGap}, includes the operations that were adopted from the last gap. */
+  boolean precedesEndOfGap(long sequence) {
+    return !gaps.isEmpty() && sequence < gaps.getLast().getEndSequence();
+  }
+
   /** Returns what remains of each gap after an acquirer's {@code searchedEnds}, by gap index. */
   List<GapRange> findUnsearchedRanges(List<Long> searchedEnds) {
     List<GapRange> ranges = new ArrayList<>();

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -399,7 +400,9 @@ public final class OperatorRemedies {
               .filter(queued -> queued.getPaymentReference() == paymentReference)
               .filter(queued -> queued.getKind() == OperationKind.REFUND)
               .filter(queued -> queued.getAmount() == line.getAmount())
-              .filter(queued -> key.isEmpty() || key.equals(queued.getIdempotencyKey()))
+              .filter(queued ->
+                  key.isEmpty()
+                      || key.equals(KeyEncodings.convertToUtf8(queued.getIdempotencyKey())))
               .findFirst()
               .map(queued ->
                   Attempts.createRequest(queued).toBuilder().setReference(line.getReference()))

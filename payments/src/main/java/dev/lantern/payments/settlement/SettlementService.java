@@ -130,6 +130,11 @@ final class SettlementService implements SettlementLeader {
   }
 
   @Override
+  public boolean mayRepeatLostOperation(Operation request) {
+    return state.mayRepeatLostOperation(request);
+  }
+
+  @Override
   public boolean isConfigured(String acquirer) {
     return profiles.isConfigured(acquirer);
   }

@@ -210,6 +210,21 @@ public final class ShardSettlement implements SettlementState {
         && (!exception.getIsClosed() || getBatches(acquirer).isResubmissionPending(line));
   }
 
+  /** An acquirer's line does not name the payment of a refund, so only the amount can match. */
+  boolean mayRepeatLostOperation(Operation request) {
+    if (!Attempts.isDeferrable(request.getKind())
+        || Attempts.hasParent(request)
+        || !gaps.precedesEndOfGap(References.getSequence(request.getPaymentReference()))) {
+      return false;
+    }
+    if (request.getKind() == OperationKind.CAPTURE) {
+      Operation payment = shard.findOperation(request.getPaymentReference());
+      return payment != null && findLostCapture(payment) != LostCapture.NONE;
+    }
+    return hasUnsearchedGap(request.getAcquirer())
+        || exceptions.getLostRefunds().containsAmount(request.getAcquirer(), request.getAmount());
+  }
+
   WithheldVoids getWithheldVoids() {
     return withheldVoids;
   }

@@ -1,7 +1,9 @@
 package dev.lantern.payments.shard;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.BeginIntent;
@@ -91,12 +93,25 @@ final class IntentService {
         state
             .getOperations()
             .probeKey(begin.getKeyHash(), request.getMerchant(), request.getIdempotencyKey());
-    Operation existing = keySlot.operation();
+    Operation existing =
+        keySlot.operation() == null ? findAdoptedAsUtf8(request) : keySlot.operation();
     if (existing != null) {
       serveExistingKey(begin, existing, responder, isConfirmed);
     } else if (!deferWhileProposed(keySlot.slot(), () -> serveRequest(begin, responder, false))) {
       serveNewKey(begin, keySlot.slot(), responder, isConfirmed);
     }
+  }
+
+  /** An operator adopts a key as text, without knowing that the merchant sends it as Latin-1. */
+  private @Nullable Operation findAdoptedAsUtf8(Operation request) {
+    if (request.getIdempotencyKey().isValidUtf8()) {
+      return null;
+    }
+    ByteString key = KeyEncodings.convertToUtf8(request.getIdempotencyKey());
+    long keyHash = new KeyHash().hashKey(request.getMerchant(), key);
+    Operation operation =
+        state.getOperations().probeKey(keyHash, request.getMerchant(), key).operation();
+    return operation != null && Operations.hasAdoptedKey(operation) ? operation : null;
   }
 
   private void serveExistingKey(
@@ -177,6 +192,9 @@ final class IntentService {
     }
     if (Operations.isExternal(admitted.getKind()) && !isAcquirerAvailable(admitted)) {
       return Status.ACQUIRER_DRAINING;
+    }
+    if (settlement.mayRepeatLostOperation(admitted)) {
+      return Status.PAYMENT_BUSY;
     }
     boolean isKeyLocal =
         KeyHash.getShard(begin.getKeyHash(), paymentShardCount) == state.getShard();

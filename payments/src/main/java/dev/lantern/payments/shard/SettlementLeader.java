@@ -7,6 +7,15 @@ public interface SettlementLeader {
   /** Returns whether a new external operation may start at {@code request}'s acquirer (S3). */
   boolean isAccepting(Operation request);
 
+  /**
+   * Returns whether the admitted {@code request} may be a merchant's retry of a capture or refund
+   * whose key was lost in a gap (S5). The acquirer would decline that capture, and pay that refund
+   * again.
+   */
+  default boolean mayRepeatLostOperation(Operation request) {
+    return false;
+  }
+
   boolean isConfigured(String acquirer);
 
   /** Returns how many operations of all shards the configured {@code acquirer} can resolve (P7). */
