@@ -103,11 +103,47 @@ A model that wrote none of these changes read them.
 | The audit's limits on open retries and concurrent handshakes | **A lighter workload.** Not restored: the client collapses without them |
 | `hasFailedCallAboutRefund` | **Looser than needed:** it also gives 41 minutes to another refund of the same charge and amount. Not narrowed |
 
+## The simulator's last changed expectations
+
+A model that wrote none of them compared each with the manual. None hides a product fault that the reading could find.
+
+| Change | Verdict |
+| --- | --- |
+| A withheld payment may settle (be99b3c) | Justified: the manual says that a host settles it until an operator acts. It needs the open `void_withheld` exception with its reference, and the settled line must still be refunded or have an open exception |
+| 41 minutes for a refund (be99b3c) | Justified. The manual sets no limit for a refund, and its five voids take 5 × 8 minutes and 15 s of delays. **Wider than its reason:** one transient failure of an inquiry or a void grants it. No check of the acquirer's records follows the extra 26 minutes |
+| That limit for any attempt (e35adbf), then only for the refund's own (7605823) | The first was too loose. The second is exact: the ledger must name the refund as the attempt's parent |
+| A refused reference does not extend the search for a gap (be99b3c) | Justified in kind. **Looser than the manual:** the search skips a reference only after six failed inquiries, but any one failed capture, inquiry or void removes it here, even from before the restore. The check also ignores the other acquirers' references, which extend the search. It matters only at an acquirer without a list, after a run of 128 |
+| An upgrade ends when the shard leaders know the format (e35adbf) | Justified: a leader that is cut off cannot know it, and its answer, "not sent", is true. No invariant requires that the upgrade ends, and until it does, a settled stray and a failed refund are excused. It ended in all 6 schedules that were traced |
+| Redundancy on two consecutive polls (e35adbf) | As strict as before: success still takes two polls, a period without a move still fails, and the number of periods has the same bound |
+
+## A fourth reading: retries after a restore
+
+The default was as bad as the limit had been stated, and worse for captures. Seven cases of `RetryAfterGapTest` failed before the fixes.
+
+| Harm | Fault | Fix |
+| --- | --- | --- |
+| A refund paid twice, also a full one | Once the hold was released, the retry of a lost refund was a new refund | A refund of a payment from before the gap's end gets 503 until the gap is searched, and while an open exception of its shard and acquirer names a refund of its amount |
+| "Declined" for a customer who was charged | The retry of a lost capture had a new reference, so the acquirer declined it | It gets 503 until the gap is searched, and while the exception of that capture is open |
+| A refund paid twice although the operator gave its key | The operator's text became UTF-8, and some clients send a header as Latin-1. Such a payment's key was mostly refused | A leader also looks a Latin-1 key up as UTF-8, and accepts only an adopted match. A payment adopts the encoding that belongs to its shard |
+
+The simulator could find none of these, because its merchants end all retries at a restore. Only the leader checks the first two, so they need
+no format version. They cost availability: after any hold, captures and refunds of older payments wait for the search, as cancellations already did.
+
+Two other designs were rejected by reasoning. Queuing a new refund behind the lost ones needs no key, but adoption would then merge a second,
+intended refund of the same amount with the first, and tell the merchant that both were paid. Refusing every refund that the sum of the lost ones
+could exceed would stop nearly all full refunds of older payments until the last exception is ended.
+
+With the fixes, replication seeds 0 to 2,999, settlement seeds 0 to 599, edge seeds 0 to 199, and 400 schedules with a restore, node faults and an operator passed.
+
+Read without a finding: c555ea5, df69980, 3c118a7 (apart from the above), d9186d9, 938f584, 506d989, b293fbb, 072bc15, 0adfb66, 89544f2, 4c6c589,
+db32cbd, dc5d771, b885800, 83c4810, 679ad50, 85b55f4, af3baf2, 4d6e05d, 277a439, 1fac040, f8b6bbb, 64e5aaf and 0c53fdd. Not read: the edge's
+fair queue, and the witness's cheaper tick.
+
 ## Limits that remain
 
-- After a restore, a merchant's retry of a lost refund is paid again unless the operator has adopted its key, which
-  `adopt` now accepts for refunds too. Queuing new refunds behind the lost ones would need no key, but adoption would
-  then merge a second, intended refund of the same amount with the first, and tell the merchant that both were paid.
+- The retry of a lost partial refund is paid again if the operator adopts that refund without its key, or closes its exception. Until
+  a lost refund is adopted, a refund of another amount can also exceed what its payment has left.
+- A capture, cancellation or refund of a payment that was itself lost gets `resource_missing`, not 503, until the payment is adopted.
 - Five merchants that each take their whole share of the deferred operations, one after another, still fill the 16 MiB.
 - Behind a proxy that hides the merchants' addresses, a process accepts 97% of its connection limit. Its idle timeout then
   falls only to 36 s, not 10 s.
