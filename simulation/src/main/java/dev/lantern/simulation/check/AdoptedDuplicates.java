@@ -14,7 +14,8 @@ import java.util.function.LongFunction;
 /**
  * Finds the payments that the acquirer approved twice, and for which a restored ledger adopted the
  * other approval than the lost history did. No merchant is told a transaction id, so the adopted
- * approval takes over every obligation of the first, unless that was captured or has settled.
+ * approval takes over every obligation of the first, unless only the first was captured or has
+ * settled.
  *
  * @param ledgerReader returns the ledger's current operation with a reference
  */
@@ -45,7 +46,6 @@ public record AdoptedDuplicates(
     }
     ModelTransaction approval = acquirer.getTransaction(answer.getDecision().getTransactionId());
     return approval.getKind() != TransactionKind.TRANSACTION_KIND_CAPTURE
-        && !approval.isSettled()
         && acquirer.hasReceivedCopyOf(approval);
   }
 
@@ -59,7 +59,18 @@ public record AdoptedDuplicates(
             && stored.getIdempotencyKey().equals(answer.getIdempotencyKey())
             && stored.getAmount() == answer.getAmount()
             && acquirer.getTransaction(storedId).getReference() == answer.getReference();
-    return isSamePayment ? storedId : answer.getDecision().getTransactionId();
+    long lostId = answer.getDecision().getTransactionId();
+    return isSamePayment && isEquivalent(lostId, storedId) ? storedId : lostId;
+  }
+
+  /**
+   * If both approvals settled in one batch, the refund of either leaves the customer one charge.
+   */
+  private boolean isEquivalent(long lostId, long storedId) {
+    ModelTransaction lost = acquirer.getTransaction(lostId);
+    ModelTransaction stored = acquirer.getTransaction(storedId);
+    return !lost.isSettled()
+        || (stored.isSettled() && stored.getSettledAtMs() == lost.getSettledAtMs());
   }
 
   private static Operation replaceIds(Operation answer, Map<Long, Long> adoptedIds) {
