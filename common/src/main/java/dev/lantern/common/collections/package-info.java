@@ -1,0 +1,2 @@
+/** Collections for the request path, which the JDK lacks. */
+package dev.lantern.common.collections;

@@ -1,0 +1,5 @@
+/**
+ * The processes of a gateway and an edge. {@link dev.lantern.gateway.GatewayProcess} and {@link
+ * dev.lantern.gateway.EdgeProcess} assemble them from the subpackages. See docs/gateway.md.
+ */
+package dev.lantern.gateway;
