@@ -36,6 +36,17 @@ Its route uses the last in-doubt counts, because new ones take 1 s while a shard
 A witness without a quorum does not imply an outage, since it may be the one that is cut off, so the
 page states an outage only when every gateway reports that it has no lease.
 
+## A witness that has just started
+
+A witness kept no reports across a restart, but gave a status as soon as it followed a leader. Polling its own
+status every 30 ms showed it: in each of three restarts in the sandbox it named running nodes as failed for about 0.1 s,
+with "no leader works" or "no working gateway". `lantern status` showed that when the restarted witness led, or when the leader's status
+took over 400 ms to reach it. The witness now answers 503 until every node has reported, or for 2 s. Five restarts then showed no false fault.
+
+The first fix withheld a status that named a failed node. The test showed that this ends one tick early, because the
+shards' states follow the reports only at the next tick. A follower that is cut off from a site, and also cannot get the
+leader's status, still reports that site as failed.
+
 ## The archive's age
 
 | Option | Result |

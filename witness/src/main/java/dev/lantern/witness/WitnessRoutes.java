@@ -102,6 +102,8 @@ public final class WitnessRoutes {
                 requireText("operator", body.operator()) + "@" + request.getClientAddress())
             .setReason(requireText("reason", body.reason()))
             .build();
+    // Status 503 after the commit would make the client repeat the command and its audit record.
+    source.getLocalStatus();
     CommandResult result =
         LoopCalls.awaitResult(
             controlLoop, LOOP_TIMEOUT, onResult -> node.submitCommand(command, onResult));

@@ -40,6 +40,9 @@ public final class WitnessNode {
   /** Lets relayed reports reach a new leader before it judges any node. */
   private static final long LEADER_WARM_UP_MILLIS = 200;
 
+  /** After this witness starts, a running node needs up to this long to connect and report. */
+  private static final long FIRST_REPORT_TIMEOUT_MILLIS = 2000;
+
   private static final int MAX_QUEUED_COMMANDS = 16;
 
   private record QueuedCommand(OperatorCommand command, Consumer<CommandResult> onResult) {}
@@ -64,6 +67,7 @@ public final class WitnessNode {
   private long lastTickNanos;
   private long ledTerm;
   private long warmUpEndMillis;
+  private boolean isAwaitingFirstReports = true;
 
   /** Starts the witness. {@code eventLog} receives one line for each decision. */
   public WitnessNode(
@@ -107,17 +111,23 @@ public final class WitnessNode {
     return group.isLeader();
   }
 
-  /** Returns the cluster's status, unless this witness has no leader or a stale state. */
+  /**
+   * Returns the cluster's status, unless this witness has no leader or a stale state, or started
+   * too recently to tell a failed node from one that has yet to report.
+   */
   public Optional<ClusterStatus> findStatus() {
     StatusReporter reporter = new StatusReporter(topology, health, controller);
     return group
         .findLeader()
-        .filter(_ -> state.hasView() && health.findLaterState(state.getView()).isEmpty())
+        .filter(_ -> !isAwaitingFirstReports && health.findLaterState(state.getView()).isEmpty())
         .map(leader -> reporter.createStatus(state, leader.node()));
   }
 
   /** Describes why {@link #findStatus} returns nothing. */
   public String describeObstacle() {
+    if (isAwaitingFirstReports && group.findLeader().isPresent()) {
+      return "it restarted and waits for the nodes' reports";
+    }
     return health
         .findLaterState(state.getView())
         .filter(_ -> group.isLeader())
@@ -156,8 +166,18 @@ public final class WitnessNode {
       topology.unlistRemovedNodes(this::isInUse);
       shareObservation();
       controller.observeCluster(state.getView());
+      isAwaitingFirstReports =
+          isAwaitingFirstReports
+              && health.getNowMillis() < FIRST_REPORT_TIMEOUT_MILLIS
+              && !topology.getNodes().stream().allMatch(this::isHealthy);
       proposeDecisions(health.getNowMillis() >= warmUpEndMillis);
     }
+  }
+
+  private boolean isHealthy(Topology.Node node) {
+    return node.role() == Role.WITNESS
+        ? health.isWitnessVoting(node.name())
+        : health.findFault(node.name()).isEmpty();
   }
 
   private boolean isInUse(String node) {

@@ -117,6 +117,35 @@ class ServiceDiagnosisTest {
     assertThat(cluster.runUntil(() -> cluster.isServing("b"), 20_000)).isFalse();
   }
 
+  @Test
+  void restartedWitnessGivesNoStatusBeforeTheFirstReportsArrive() {
+    cluster.killNodes("witness-1");
+    cluster.runFor(1000);
+    cluster.cutOneWay("a-store", "witness-1");
+    cluster.startNodes("witness-1");
+    WitnessNode witness = cluster.getWitness("witness-1");
+
+    cluster.runFor(1500);
+    assertThat(witness.findStatus().map(ClusterStatus::payments)).isEmpty();
+    assertThat(witness.describeObstacle()).contains("waits for the nodes' reports");
+
+    cluster.cuts.clear();
+    cluster.waitUntil(() -> witness.findStatus().isPresent(), 300);
+    assertThat(witness.findStatus().orElseThrow().payments().causes()).isEmpty();
+  }
+
+  @Test
+  void restartedWitnessReportsAStoppedNodeAfterTheTimeout() {
+    List.of("witness-1", "b-store-1").forEach(cluster::killNodes);
+    cluster.startNodes("witness-1");
+    cluster.runFor(2100);
+
+    assertThat(cluster.getWitness("witness-1").findStatus().orElseThrow().nodes())
+        .filteredOn(node -> node.fault() != null)
+        .extracting(ClusterStatus.Node::name)
+        .containsExactly("b-store-1");
+  }
+
   private void assertPayments(String state, String... causeFragments) {
     cluster.runFor(4000);
     Payments payments = cluster.getStatus().payments();
