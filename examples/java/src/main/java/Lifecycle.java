@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
+import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -280,6 +281,7 @@ public final class Lifecycle {
     factory.init(authorities);
     SSLContext context = SSLContext.getInstance("TLS");
     context.init(null, factory.getTrustManagers(), null);
-    SSLContext.setDefault(context);
+    // SSLContext.setDefault has no effect once the JVM has used HTTPS, as Maven's may have.
+    HttpsURLConnection.setDefaultSSLSocketFactory(context.getSocketFactory());
   }
 }
