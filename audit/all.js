@@ -90,7 +90,7 @@ await Promise.all(
     );
     logProgress(`${name} ${exitCode === 0 ? "passed" : "FAILED"}: ${logFile}`);
     readFileSync(logFile, "utf8")
-      .match(/^(FAIL|\s*not ok) .*/gm)
+      .match(/^(FAIL|Storm in|Handshake limit:|\s*not ok) .*/gm)
       ?.forEach((line) => console.log(line));
     if (exitCode !== 0) process.exitCode = 1;
   }),

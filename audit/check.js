@@ -1,5 +1,5 @@
 // Checks the record in a run's directory, prints the verdicts, and exits with 1 on any violation.
-import { readFileSync, writeFileSync } from "node:fs";
+import { existsSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { findAccountDifferences } from "./accounts.js";
 import { parseJsonLines } from "./cluster.js";
@@ -66,6 +66,29 @@ function printSendRate(title, exchanges) {
   console.log(`${title} a second: median ${rates[rates.length >> 1]}, 20th highest ${rates[19]}`);
 }
 
+/**
+ * Shows by how much the client's own limits weakened each storm.
+ * @param {string} file
+ */
+function printStorms(file) {
+  /** @type {import("./merchants.js").Storm[]} */
+  const storms = existsSync(file) ? parseJsonLines(readFileSync(file, "utf8")) : [];
+  if (storms.length === 0) console.log("Storms: none");
+  for (const epoch of new Set(storms.map((storm) => storm.epoch))) {
+    const parts = storms.filter((storm) => storm.epoch === epoch);
+    const [sentCount, droppedCount, queuedCount] = /** @type {const} */ ([
+      "sentCount",
+      "droppedCount",
+      "queuedCount",
+    ]).map((field) => parts.reduce((sum, part) => sum + part[field], 0));
+    const sentRate = Math.round((1000 * sentCount) / parts[0].durationMs);
+    console.log(
+      `Storm in epoch ${epoch}: sent ${sentCount} retries (${sentRate}/s), dropped ${droppedCount}, ` +
+        `delayed ${queuedCount} at the handshake limit; client processes: ${parts.length}`,
+    );
+  }
+}
+
 const directory = process.argv[2];
 const { payments, timeline, inquiryTimes, accounts, lists } = await readRecord(directory);
 payments.forEach((payment) => payment.exchanges.sort((a, b) => a.sentAt - b.sentAt));
@@ -93,6 +116,12 @@ printSendRate(
   payments.flatMap((payment) => payment.exchanges.slice(0, 1)),
 );
 printSendRate("Requests", exchanges);
+printStorms(join(directory, "storms.jsonl"));
+const queueDelaysMs = exchanges.flatMap(({ queuedMs }) => queuedMs ?? []);
+console.log(
+  `Handshake limit: delayed ${queueDelaysMs.length} of ${exchanges.length} requests, ` +
+    `by up to ${queueDelaysMs.reduce((longest, delayMs) => Math.max(longest, delayMs), 0)} ms`,
+);
 printCounts(
   "reversals of strays",
   payments.flatMap((payment) =>

@@ -11,7 +11,11 @@ const REQUEST_TIMEOUT_MS = 80_000;
  */
 const MAX_CONCURRENT_HANDSHAKES = 4;
 
-/** @typedef {import("./http2-connection.js").Response & {edge?: string, socketError?: string}} Response */
+/**
+ * `queuedMs` is present if the request waited in its pool because of MAX_CONCURRENT_HANDSHAKES.
+ * @typedef {import("./http2-connection.js").Response & {edge?: string, socketError?: string,
+ *   queuedMs?: number}} Response
+ */
 
 /**
  * Keeps `agent.maxSockets` at MAX_CONCURRENT_HANDSHAKES above the established connections.
@@ -63,6 +67,8 @@ export class Http1Pools {
     const url = this.urls[urlIndex % this.urls.length];
     const method = body === undefined ? "GET" : "POST";
     const options = { agent, method, path, headers, timeout: REQUEST_TIMEOUT_MS };
+    /** @type {number | undefined} */
+    let queuedMs;
     /** @type {Response} */
     const response = await new Promise((resolve, reject) => {
       const outgoing = request(url, options, (incoming) => {
@@ -71,9 +77,13 @@ export class Http1Pools {
       });
       outgoing.on("timeout", () => outgoing.destroy()).on("error", reject);
       outgoing.on("socket", (socket) => trackConnection(agent, socket));
+      if (Object.values(agent.requests).some((queue) => queue?.at(-1) === outgoing)) {
+        const queuedAt = Date.now();
+        outgoing.on("socket", () => (queuedMs = Date.now() - queuedAt));
+      }
       outgoing.end(body);
     }).catch((error) => ({ status: 0, headers: {}, body: "", socketError: error.message }));
     if ([0, 503].includes(response.status)) pool.urlIndex = urlIndex + 1;
-    return { ...response, edge: url.host };
+    return { ...response, edge: url.host, queuedMs };
   }
 }

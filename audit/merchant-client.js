@@ -58,7 +58,7 @@ export class MerchantClient {
   async sendOperation(operation, bypassesEdge) {
     const sentAt = Date.now();
     const hasEdges = this.#hasEdges;
-    const { status, headers, body, edge, socketError } = await this.#sendRequest(
+    const { status, headers, body, edge, socketError, queuedMs } = await this.#sendRequest(
       operation,
       bypassesEdge,
     );
@@ -74,6 +74,7 @@ export class MerchantClient {
       first: undefined,
       edge: hasEdges ? edge : undefined,
       sentAt,
+      queuedMs,
       receivedAt: Date.now(),
       status,
       site: headers["lantern-site"],

@@ -3,7 +3,7 @@
 // identifier that Lantern assigns.
 import { randomInt } from "node:crypto";
 import { on } from "node:events";
-import { createWriteStream } from "node:fs";
+import { appendFileSync, createWriteStream } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { MerchantClient } from "./merchant-client.js";
 import { FIRST_AMOUNT, isFinal } from "./record.js";
@@ -11,8 +11,10 @@ import { FIRST_AMOUNT, isFinal } from "./record.js";
 /**
  * @typedef {import("./merchant-client.js").Operation} Operation
  * @typedef {{target: import("./merchant-client.js").Target, historyFile: string, rate: number,
- *   stormEpochs: number[], index: number, count: number}} Options
+ *   stormFile: string, stormEpochs: number[], index: number, count: number}} Options
  * @typedef {"stop" | "pause-arrivals" | "resume-arrivals" | Options["target"]} Command
+ * @typedef {{epoch: number, durationMs: number, sentCount: number, droppedCount: number,
+ *   queuedCount: number}} Storm One process's part. `queuedCount` is included in `sentCount`.
  */
 
 const OPERATION_TIMEOUT_MS = 660_000;
@@ -63,21 +65,40 @@ function startOpenLoop(getExpectedCount, runTask) {
   }, 10);
 }
 
-/** Retries the payments that are open now in turn, without backoff or jitter. */
-async function runRetryStorm() {
+/**
+ * Retries the payments that are open now in turn, without backoff or jitter, and records how many
+ * of the scheduled retries it sent.
+ * @param {number} epoch
+ */
+async function runRetryStorm(epoch) {
   const payments = [...openPayments];
+  /** @type {Storm} */
+  const storm = {
+    epoch,
+    durationMs: STORM_DURATION_MS,
+    sentCount: 0,
+    droppedCount: 0,
+    queuedCount: 0,
+  };
   let openCount = 0;
   const timer = startOpenLoop(
     (elapsedMs) => (elapsedMs * STORM_RATE_FACTOR * options.rate) / 1000,
     async (sequence) => {
-      if (openCount === MAX_OPEN_STORM_REQUESTS) return;
+      if (openCount === MAX_OPEN_STORM_REQUESTS) {
+        storm.droppedCount++;
+        return;
+      }
+      storm.sentCount++;
       openCount++;
-      await sendAndRecord(payments[sequence % payments.length], 0);
+      const { queuedMs } = await sendAndRecord(payments[sequence % payments.length], 0);
+      if (queuedMs !== undefined) storm.queuedCount++;
       openCount--;
     },
   );
   await sleep(STORM_DURATION_MS);
   clearInterval(timer);
+  while (openCount > 0) await sleep(100);
+  appendFileSync(options.stormFile, `${JSON.stringify(storm)}\n`);
 }
 
 /**
@@ -94,7 +115,7 @@ async function sendAndRecord(operation, gatewayShare, isFirst = false) {
   }
   history.write(`${JSON.stringify(exchange)}\n`);
   if (exchange.id && openPayments.size > 0 && remainingStormEpochs.delete(Number(exchange.epoch))) {
-    trackTask(runRetryStorm());
+    trackTask(runRetryStorm(Number(exchange.epoch)));
   }
   return exchange;
 }

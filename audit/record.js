@@ -6,11 +6,12 @@ import { parseJsonLines } from "./cluster.js";
 
 /**
  * One request and its response. `first` marks a new payment's first request to the public
- * URL, and `edge` is the host and port of the edge that received a request.
+ * URL, and `edge` is the host and port of the edge that received a request. `queuedMs` is the time
+ * after `sentAt` for which the client's handshake limit held the request.
  * @typedef {{kind: "payment" | "changed" | "capture" | "cancel" | "refund" | "retrieve" | "foreign",
  *   merchant: string, key: string,
  *   amount: number, manual?: boolean, first?: boolean, edge?: string, sentAt: number, receivedAt: number,
- *   status: number, site?: string, epoch?: number, replayed?: boolean, acquirerMs: number,
+ *   queuedMs?: number, status: number, site?: string, epoch?: number, replayed?: boolean, acquirerMs: number,
  *   retryable?: boolean, id?: string, objectAmount?: number, objectStatus?: string,
  *   outcome?: string, error?: string, bodyHash: string}} Exchange
  * @typedef {{id: string, merchant_id: string, idempotency_key: string, amount: number,

@@ -73,6 +73,7 @@ export class Recorder {
         target: this.target,
         historyFile: join(this.directory, `history-${index}.jsonl`),
         rate: Number(options.rate) / count,
+        stormFile: join(this.directory, "storms.jsonl"),
         stormEpochs: options["storm-epochs"].split(",").filter(Boolean).map(Number),
         index,
         count,

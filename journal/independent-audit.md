@@ -215,8 +215,9 @@ latencies say little. Every run detected all its planted violations, which now n
 
 11. **After a restore, a capture's retry can get a final refusal and still settle (run 15).** The gap held an authorization's approval and its
     capture. The retry arrived while the authorization was in doubt again, and got 400 `payment_intent_unexpected_state` with status
-    `processing`. The authorization was approved 1.8 s later, the operator adopted the capture, and it settled once. A 503 would have
-    kept the merchant retrying. This was 1 of the gap's 1,104 payments. `settled-exactly-once` and the balance check still report such a case.
+    `processing`. The authorization was approved 1.8 s later, the operator adopted the capture, and it settled once. This was 1 of the gap's 1,104 payments.
+    That wrong answer is fixed in `df69980`: such a request now gets 503, which keeps the merchant retrying. `FollowUpAfterGapTest`
+    covers a capture, a cancellation and a refund. `settled-exactly-once` and the balance check would report a recurrence.
 12. **A restore loses two things that the backup guide did not list (run 12).** An authorization that was approved and canceled within
     the gap is in no line of `reconcile`; there were 7, and no money is involved. A list cursor that names a lost object gets
     400, so a merchant must continue from an item older than the gap. The audit now expects both.
@@ -227,7 +228,8 @@ latencies say little. Every run detected all its planted violations, which now n
   fell behind opened a connection for every overdue request. It sat at 100% of a core with 9,900 sockets, while the cluster was
   idle and had nothing in doubt. Four times the processes and a bound on the storm were not enough. A limit of four concurrent handshakes for each pool was.
   The client is therefore gentler on the edges' handshakes than real SDKs are. Those two runs were abandoned.
-- The storm drops retries, uncounted, while a process has 400 open. Its stated rate is therefore an upper bound.
+- The storm drops retries while a process has 400 open. Run 16 did not count them, so its stated rate is an upper bound.
+  The report now gives the retries that were sent and dropped, and the requests that the handshake limit delayed.
 - The amounts had nine digits, which 0.1.0 refuses. The first upgrade run took no payment.
 - `outcome-matches-acquirer` reported 113 declines in run 13 that the acquirer had approved. The acquirers' records do not mark a partial approval.
   The check now accepts such a decline only at an ISO acquirer, during that fault mode, and if it was reversed. All 113 were.
