@@ -22,6 +22,11 @@ final class LostHistory {
     this.fixture = fixture;
   }
 
+  /** Skips sequence numbers of shard 1, as a recovery hold in the lost history does. */
+  void skipSequences() {
+    lastSequences.merge(1, 1L << 31, Long::sum);
+  }
+
   long sendSale() {
     return sendUnrecordedSale(fixture, assignReference(1));
   }

@@ -63,8 +63,12 @@ class RetryAfterGapTest {
     assertThat(fixture.getSentCalls(REFUND)).isEmpty();
   }
 
-  @Test
-  void sendsNoRetryOfALostRefundOfAnAdoptedPayment() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsNoRetryOfALostRefundOfAnAdoptedPayment(boolean hadRecoveryHold) {
+    if (hadRecoveryHold) {
+      history.skipSequences();
+    }
     Operation.Builder sale = Operation.newBuilder();
     sale.getDecisionBuilder().setTransactionId(history.sendSale());
     sale.setReference(fixture.acquirer.getTransactions().getFirst().getReference());

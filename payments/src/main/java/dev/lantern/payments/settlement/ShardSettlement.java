@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One payment shard's replicated voids, batches and exceptions. */
 public final class ShardSettlement implements SettlementState {
@@ -186,12 +187,7 @@ public final class ShardSettlement implements SettlementState {
       return LostCapture.POSSIBLE;
     }
     String acquirer = payment.getAcquirer();
-    SettlementException exception =
-        exceptions.findException(
-            Transactions.createKey(
-                acquirer,
-                ExceptionKind.UNRECORDED_TRANSACTION,
-                payment.getDecision().getTransactionId()));
+    SettlementException exception = findUnrecordedException(payment);
     if (exception != null && !exception.getIsClosed()) {
       return LostCapture.FOUND;
     }
@@ -214,15 +210,35 @@ public final class ShardSettlement implements SettlementState {
   boolean mayRepeatLostOperation(Operation request) {
     if (!Attempts.isDeferrable(request.getKind())
         || Attempts.hasParent(request)
-        || !gaps.precedesEndOfGap(References.getSequence(request.getPaymentReference()))) {
+        || gaps.getGaps().isEmpty()) {
       return false;
     }
     if (request.getKind() == OperationKind.CAPTURE) {
       Operation payment = shard.findOperation(request.getPaymentReference());
       return payment != null && findLostCapture(payment) != LostCapture.NONE;
     }
-    return hasUnsearchedGap(request.getAcquirer())
-        || exceptions.getLostRefunds().containsAmount(request.getAcquirer(), request.getAmount());
+    String acquirer = request.getAcquirer();
+    return (hasUnsearchedGap(acquirer)
+            || exceptions.getLostRefunds().containsAmount(acquirer, request.getAmount()))
+        && isKnownToLostHistory(request.getPaymentReference());
+  }
+
+  /** A payment lies beyond the end of the gap if the lost history had a recovery hold before it. */
+  private boolean isKnownToLostHistory(long paymentReference) {
+    if (gaps.precedesEndOfGap(References.getSequence(paymentReference))) {
+      return true;
+    }
+    Operation payment = shard.findOperation(paymentReference);
+    SettlementException exception = payment == null ? null : findUnrecordedException(payment);
+    return exception != null && exception.getRemedy() == Remedy.ADOPTED;
+  }
+
+  private @Nullable SettlementException findUnrecordedException(Operation payment) {
+    return exceptions.findException(
+        Transactions.createKey(
+            payment.getAcquirer(),
+            ExceptionKind.UNRECORDED_TRANSACTION,
+            payment.getDecision().getTransactionId()));
   }
 
   WithheldVoids getWithheldVoids() {
