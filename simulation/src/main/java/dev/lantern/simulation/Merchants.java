@@ -3,6 +3,7 @@ package dev.lantern.simulation;
 import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.SubmissionResult;
+import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class Merchants {
   private static final long MEAN_ARRIVAL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long MAX_JOB_DELAY_NANOS = TimeUnit.SECONDS.toNanos(40);
   private static final int MERCHANT_COUNT = 3;
   private static final int PAYMENTS_PER_LIST = 8;
   private static final int BACKLOG_MERCHANT = MERCHANT_COUNT + 1;
@@ -39,6 +41,7 @@ final class Merchants {
   private final List<Request> requests = new ArrayList<>();
   private final Map<Long, Long> refundableAmountsByPayment = new HashMap<>();
   private boolean isStopped;
+  private boolean hasEndedRefusedRetries;
 
   Merchants(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -75,6 +78,7 @@ final class Merchants {
     for (Request request : requests) {
       if (!request.isAnswered) {
         request.isAnswered = true;
+        request.wasUnansweredAtRestore = true;
         request.lastAnswer = null;
         history.abandonRequest(
             request.operation.getIdempotencyKey().toStringUtf8(),
@@ -82,6 +86,31 @@ final class Merchants {
       }
       request.isAbandoned = true;
     }
+  }
+
+  /**
+   * Sends again, under the same key, each capture and refund that had no answer at the restore or
+   * got its outcome in the gap. An SDK does so at once, and a job queue later. Requires {@link
+   * #abandonRequests}.
+   */
+  void retryFollowUps(FaultHistory history) {
+    for (Request request : List.copyOf(requests)) {
+      if (request.operation.getKind() == OperationKind.REFUND) {
+        history.addRefundRequest(request.operation);
+      }
+      if (Attempts.isDeferrable(request.operation.getKind()) && request.mayBeLost(history)) {
+        Request retry = new Retry(request.operation, history);
+        requests.add(retry);
+        world.schedule(
+            random.nextLong(random.nextBoolean() ? MAX_RETRY_DELAY_NANOS : MAX_JOB_DELAY_NANOS),
+            retry::sendUntilAnswered);
+      }
+    }
+  }
+
+  /** Ends each retry of {@link #retryFollowUps} that is being refused because of the gap. */
+  void endRefusedRetries() {
+    hasEndedRefusedRetries = true;
   }
 
   /** Returns the outcome of each key that has one, and the operations that are still pending. */
@@ -188,15 +217,26 @@ final class Merchants {
     }
   }
 
-  private final class Request {
-    private final Operation operation;
-    private boolean isAnswered;
+  private class Request {
+    final Operation operation;
+    boolean isAnswered;
     private boolean isAbandoned;
+    private boolean wasUnansweredAtRestore;
     private @Nullable Operation lastAnswer;
     private long decidedAtMs;
 
     private Request(Operation operation) {
       this.operation = operation;
+    }
+
+    private boolean mayBeLost(FaultHistory history) {
+      return wasUnansweredAtRestore
+          || (lastAnswer != null && history.overlapsGap(decidedAtMs, decidedAtMs));
+    }
+
+    /** Returns the key under which {@link PaymentChecker} requires a single outcome. */
+    ByteString getCheckedKey() {
+      return operation.getIdempotencyKey();
     }
 
     private @Nullable Operation findAnswerAt(long timeMs) {
@@ -216,24 +256,38 @@ final class Merchants {
     }
 
     private void sendUntilAnswered() {
-      if (isAnswered) {
-        return;
+      if (!isAnswered) {
+        sendAttempt();
+        world.schedule(random.nextLong(MAX_RETRY_DELAY_NANOS), this::sendUntilAnswered);
       }
-      ByteString key = operation.getIdempotencyKey();
+    }
+
+    void sendAttempt() {
+      ByteString key = getCheckedKey();
       boolean wasFinal = checker.isFinal(key);
       GatewayMachine gateway = cluster.pickGateway();
       gateway.submitOperation(
           operation,
-          AuthorizeCall.newBuilder().setCardNumber(key.toStringUtf8()).build(),
+          AuthorizeCall.newBuilder()
+              .setCardNumber(operation.getIdempotencyKey().toStringUtf8())
+              .build(),
           answer -> {
             boolean isNewOutcome = !checker.isFinal(key);
             checker.checkAnswer(key, wasFinal, answer, gateway.getLeaseEpoch());
             handleAnswer(answer, isNewOutcome);
           });
-      world.schedule(random.nextLong(MAX_RETRY_DELAY_NANOS), this::sendUntilAnswered);
     }
 
-    private void handleAnswer(SubmissionResult answer, boolean isNewOutcome) {
+    void handleAnswer(SubmissionResult answer, boolean isNewOutcome) {
+      recordAnswer(answer, isNewOutcome);
+      if (answer instanceof SubmissionResult.Completed completed
+          && isNewOutcome
+          && completed.view().getOperation().getOutcome() == Outcome.APPROVED) {
+        handleApproval(completed.view().getOperation());
+      }
+    }
+
+    final void recordAnswer(SubmissionResult answer, boolean isNewOutcome) {
       if (answer instanceof SubmissionResult.Completed completed) {
         lastAnswer = completed.view().getOperation();
         decidedAtMs = isNewOutcome ? world.getWallClockMillis() : decidedAtMs;
@@ -243,10 +297,53 @@ final class Merchants {
       isAnswered |=
           answer instanceof SubmissionResult.Completed
               || answer instanceof SubmissionResult.Rejected;
-      if (answer instanceof SubmissionResult.Completed completed
-          && isNewOutcome
-          && completed.view().getOperation().getOutcome() == Outcome.APPROVED) {
-        handleApproval(completed.view().getOperation());
+    }
+  }
+
+  /** A request after a restore. It has an answer of its own only if the ledger lost its key. */
+  private final class Retry extends Request {
+    private final FaultHistory history;
+    private boolean isRefused;
+    private boolean isAdmitted;
+
+    private Retry(Operation operation, FaultHistory history) {
+      super(operation);
+      this.history = history;
+    }
+
+    @Override
+    ByteString getCheckedKey() {
+      return operation.getIdempotencyKey().concat(ByteString.copyFromUtf8(" after the restore"));
+    }
+
+    /** An attempt that is still in flight can be admitted, so the timer must keep running. */
+    @Override
+    void sendAttempt() {
+      if (isAdmitted || !isRefused || !hasEndedRefusedRetries) {
+        super.sendAttempt();
+      }
+    }
+
+    @Override
+    void handleAnswer(SubmissionResult answer, boolean isNewOutcome) {
+      switch (answer) {
+        case SubmissionResult.Completed completed ->
+            handleOperation(completed.view().getOperation(), answer, isNewOutcome);
+        case SubmissionResult.Pending pending ->
+            handleOperation(pending.view().getOperation(), answer, isNewOutcome);
+        case SubmissionResult.Rejected _ -> isAnswered = true;
+        case SubmissionResult.Unavailable unavailable ->
+            isRefused = unavailable.reason() == SubmissionResult.Reason.PAYMENT_BUSY;
+      }
+    }
+
+    private void handleOperation(Operation stored, SubmissionResult answer, boolean isNewOutcome) {
+      if (stored.getIntentEpoch() < SimulatedArchive.RESTORED_EPOCH) {
+        isAnswered = true;
+      } else {
+        isAdmitted = true;
+        history.addReadmission(stored.getReference());
+        recordAnswer(answer, isNewOutcome);
       }
     }
   }

@@ -24,6 +24,7 @@ final class RollingUpgrade {
   private final FaultHistory history;
   private final Map<String, Long> viewRevisionsByNode = new HashMap<>();
   private long upgradeRevision = Long.MAX_VALUE;
+  private boolean isFinished;
 
   /** Requires that {@code cluster} has not run yet. */
   RollingUpgrade(SimulatedCluster cluster, FaultHistory history) {
@@ -56,6 +57,11 @@ final class RollingUpgrade {
     awaitCurrentFormat();
   }
 
+  /** Returns whether every shard leader has reported a view with the current format. */
+  boolean isFinished() {
+    return isFinished;
+  }
+
   private Message recordViewRevision(Message message) {
     if (message instanceof NodeReport report) {
       viewRevisionsByNode.put(report.getNode(), report.getViewRevision());
@@ -78,6 +84,7 @@ final class RollingUpgrade {
     }
     if (isCurrent && hasReachedShardLeaders(view)) {
       cluster.addTrace("The format is current");
+      isFinished = true;
       history.setUpgradedAtMs(cluster.getWorld().getWallClockMillis());
     } else {
       cluster.getWorld().schedule(POLL_PERIOD_NANOS, this::awaitCurrentFormat);

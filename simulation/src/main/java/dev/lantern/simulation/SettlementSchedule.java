@@ -47,6 +47,7 @@ public final class SettlementSchedule {
   private static final long MAX_CLUSTER_FAULT_MS = 10_000;
   private static final long MAX_COMMIT_MS = 1_000;
   private static final long MAX_REVIEW_MS = 10_000;
+  private static final long MAX_UPGRADE_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long MAX_PENDING_NANOS = TimeUnit.MINUTES.toNanos(15);
 
   /** The fifth void of a refund raises an exception, and each can follow 8 minutes of inquiries. */
@@ -93,8 +94,10 @@ public final class SettlementSchedule {
 
   private Schedule.Result run() {
     cluster.addTrace("Faults: " + faults);
+    RollingUpgrade upgrade = null;
     if (faults.contains(SettlementFault.UPGRADE)) {
-      scheduleAtMs(drawFaultTimeMs(), new RollingUpgrade(cluster, history)::finishUpgrade);
+      upgrade = new RollingUpgrade(cluster, history);
+      scheduleAtMs(drawFaultTimeMs(), upgrade::finishUpgrade);
     }
     runUntilMs(getNowMs() + START_UP_MS);
     world.setCoarseTicks(hasCoarseFaultyDays);
@@ -102,11 +105,15 @@ public final class SettlementSchedule {
       runFaultyDay(dayCount == 1);
     }
     world.setCoarseTicks(true);
+    if (upgrade != null && !upgrade.isFinished()) {
+      waiter.requireWithin("an upgrade ends", upgrade::isFinished, MAX_UPGRADE_NANOS);
+    }
     resolveExceptions();
     if (faults.contains(MANUAL_CLOSE)) {
       closeManually();
     }
     long firstCalmCutoffMs = cutoffMs;
+    scheduleAtMs(cutoffMs - DRAIN_MARGIN_MS, merchants::endRefusedRetries);
     runCalmDay(/* hasTraffic= */ true);
     if (!isSettled()) {
       runCalmDay(/* hasTraffic= */ false);
@@ -122,18 +129,24 @@ public final class SettlementSchedule {
   /** A void, capture or refund that keeps failing needs more attempts than fit into short days. */
   private void finishPendingOperations() {
     world.runFor(MAX_PENDING_NANOS);
-    long waitEndMs = getNowMs();
-    runCalmDay(/* hasTraffic= */ false);
-    createCheckers(merchants.getAnswersAt(waitEndMs)).forEach(SettlementChecker::checkRecords);
+    checkRecordsAfterNextCutoff();
     List<SettlementChecker> checkers = createCheckers(merchants.getLastAnswers());
     if (checkers.stream()
         .anyMatch(checker -> checker.hasUnansweredRefund(operator::readOperation))) {
       checkers.forEach(
           checker -> checker.checkOperationsExceptUnansweredRefunds(operator::readOperation));
       world.runFor(MAX_UNANSWERED_REFUND_NANOS - MAX_PENDING_NANOS);
-      checkers = createCheckers(merchants.getLastAnswers());
+      createCheckers(merchants.getLastAnswers()).forEach(SettlementChecker::checkOperations);
+      checkRecordsAfterNextCutoff();
+    } else {
+      checkers.forEach(SettlementChecker::checkOperations);
     }
-    checkers.forEach(SettlementChecker::checkOperations);
+  }
+
+  private void checkRecordsAfterNextCutoff() {
+    long startMs = getNowMs();
+    runCalmDay(/* hasTraffic= */ false);
+    createCheckers(merchants.getAnswersAt(startMs)).forEach(SettlementChecker::checkRecords);
   }
 
   private boolean isSettled() {
@@ -233,6 +246,7 @@ public final class SettlementSchedule {
     // An operation is stamped shortly before it commits.
     history.setGap(source.getOldestSyncMs() - MAX_COMMIT_MS, getNowMs());
     merchants.abandonRequests(history);
+    merchants.retryFollowUps(history);
     cluster.getAcquirerLinks().getAcquirers().forEach(ModelAcquirer::allowReplacedParts);
     runDisruption(() -> {
       source.restoreCluster();

@@ -139,6 +139,11 @@ final class SimulatedOperator {
       if (resolution.getRefusal().isEmpty() && request.getAction() == Action.VOID) {
         history.addVoidByOperator(acquirer.getTransaction(id));
       }
+      if (resolution.getRefusal().isEmpty()
+          && request.getAction() == Action.ADOPT
+          && request.getIdempotencyKey().isEmpty()) {
+        history.addAdoptionWithoutKey(acquirer.getTransaction(id));
+      }
     });
   }
 
@@ -152,6 +157,7 @@ final class SimulatedOperator {
                   request
                       .setAction(Action.ADOPT)
                       .setMerchant(approval.getMerchant())
+                      .setIdempotencyKey(findAdoptableKey(approval))
                       .setPaymentReference(
                           approval.getKind() == OperationKind.REFUND
                               ? approval.getPaymentReference()
@@ -170,6 +176,13 @@ final class SimulatedOperator {
               : Optional.empty();
       default -> Optional.empty();
     };
+  }
+
+  /** A key can be adopted only during the hold, and merchants retry no payment after a restore. */
+  private ByteString findAdoptableKey(Operation approval) {
+    return approval.getKind() == OperationKind.REFUND && cluster.getView().getRecoveryHold()
+        ? approval.getIdempotencyKey()
+        : ByteString.EMPTY;
   }
 
   /** A lost history may have refunded a stray, and voiding either part would then be wrong. */

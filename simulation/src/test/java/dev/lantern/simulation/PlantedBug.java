@@ -96,6 +96,12 @@ enum PlantedBug {
           "this.isListClean = !schedule.hasList();",
           "this.isListClean = true;")),
 
+  ADMIT_THE_RETRY_OF_A_LOST_OPERATION(
+      "restore",
+      "the retry of a lost (refund is not paid|capture is not declined)",
+      new Edit(
+          "payments.shard.IntentService", "settlement.mayRepeatLostOperation(admitted)", "false")),
+
   VOID_THE_GAP_AUTOMATICALLY(
       "restore",
       "no approval is voided",

@@ -1,5 +1,6 @@
 package dev.lantern.simulation.check;
 
+import dev.lantern.payments.proto.Operation;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,6 +17,9 @@ public final class FaultHistory {
   private final Set<String> abandonedKeys = new HashSet<>();
   private final Set<Long> abandonedPayments = new HashSet<>();
   private final Set<ModelTransaction> voidsByOperator = new HashSet<>();
+  private final Set<ModelTransaction> adoptionsWithoutKey = new HashSet<>();
+  private final Set<Long> readmittedReferences = new HashSet<>();
+  private final List<Operation> refundRequests = new ArrayList<>();
   private final List<Long> cutoffTimesMs = new ArrayList<>();
   private Interval gap = new Interval(0, 0);
   private long upgradedAtMs;
@@ -31,18 +35,60 @@ public final class FaultHistory {
     gap = new Interval(startMs, endMs);
   }
 
+  long getRestoreTimeMs() {
+    return gap.endMs();
+  }
+
   /** Records that the cluster had the format of release 0.1.0 until {@code timeMs}. */
   public void setUpgradedAtMs(long timeMs) {
     upgradedAtMs = timeMs;
   }
 
   /**
-   * Records a request that had no answer at a restore and is not retried, so that any outcome is
-   * right for it. {@code paymentReference} is 0 for a new payment.
+   * Records a request that had no answer at a restore, so that any outcome is right for it. {@code
+   * paymentReference} is 0 for a new payment.
    */
   public void abandonRequest(String key, long paymentReference) {
     abandonedKeys.add(key);
     abandonedPayments.add(paymentReference);
+  }
+
+  /** Records that the restored ledger admitted a merchant's retry as a new operation. */
+  public void addReadmission(long reference) {
+    readmittedReferences.add(reference);
+  }
+
+  boolean isReadmission(long reference) {
+    return readmittedReferences.contains(reference);
+  }
+
+  /** Records a merchant's request for a refund from before the restore. */
+  public void addRefundRequest(Operation request) {
+    refundRequests.add(request);
+  }
+
+  /**
+   * Counts the other keys that may have refunded the same amount of the same payment. A request for
+   * the remainder has amount 0, and each other refund changes what its retry asks for.
+   */
+  long countOtherRefundKeys(Operation refund) {
+    List<Operation> requests =
+        refundRequests.stream()
+            .filter(request -> request.getPaymentReference() == refund.getPaymentReference())
+            .toList();
+    boolean hasRemainder = requests.stream().anyMatch(request -> request.getAmount() == 0);
+    return requests.stream()
+        .filter(other -> hasRemainder || other.getAmount() == refund.getAmount())
+        .filter(other -> !other.getIdempotencyKey().equals(refund.getIdempotencyKey()))
+        .count();
+  }
+
+  public void addAdoptionWithoutKey(ModelTransaction transaction) {
+    adoptionsWithoutKey.add(transaction);
+  }
+
+  boolean isAdoptedWithoutKey(ModelTransaction transaction) {
+    return adoptionsWithoutKey.contains(transaction);
   }
 
   public void addVoidByOperator(ModelTransaction transaction) {
@@ -88,7 +134,7 @@ public final class FaultHistory {
     return timeMs <= upgradedAtMs;
   }
 
-  boolean overlapsGap(long startMs, long endMs) {
+  public boolean overlapsGap(long startMs, long endMs) {
     return gap.startMs() <= endMs && startMs <= gap.endMs();
   }
 }

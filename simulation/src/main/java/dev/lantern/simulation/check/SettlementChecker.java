@@ -30,6 +30,7 @@ public final class SettlementChecker {
   private final List<Operation> operations;
   private final List<SettlementException> exceptions;
   private final FaultHistory history;
+  private final GapSearchLimits searchLimits;
   private final Map<Long, Long> settledAmountsById = new HashMap<>();
   private final Set<Long> heldIds = new HashSet<>();
   private final Set<Long> referencesInGap = new HashSet<>();
@@ -51,6 +52,7 @@ public final class SettlementChecker {
     this.exceptions =
         exceptions.stream().filter(e -> acquirer.hasName(e.getKey().getAcquirer())).toList();
     this.history = history;
+    this.searchLimits = new GapSearchLimits(acquirer, exceptions, history);
     Set<Long> releasedIds = new HashSet<>();
     for (Operation operation : this.operations) {
       if (overlapsGap(operation)) {
@@ -95,6 +97,7 @@ public final class SettlementChecker {
 
   /** Every approval settled once, nothing else did, and no stray authorization remains. */
   public void checkRecords() {
+    new RetryChecker(acquirer, operations, history, this::isHiddenFromSearch).checkRetries();
     checkApprovals(/* hasSearchEnded= */ true);
     checkSingleCharges();
     var refundChecker = new RefundChecker(acquirer, operations, history, this::hasOpenException);
@@ -147,7 +150,7 @@ public final class SettlementChecker {
     operations.forEach(this::checkOperation);
   }
 
-  /** Returns whether a refund has no outcome and no exception, and inquiries about it fail. */
+  /** Returns whether a refund has no outcome and no exception, and calls about it always fail. */
   public boolean hasUnansweredRefund(LongFunction<Operation> operationReader) {
     return operations.stream()
         .anyMatch(operation -> isUnansweredRefund(operation, operationReader));
@@ -163,13 +166,13 @@ public final class SettlementChecker {
     return operation.getKind() == OperationKind.REFUND
         && operation.getOutcome() == Outcome.PENDING
         && !hasOpenExceptionAboutPayment(operation)
-        && (acquirer.hasFailedCallAbout(operation.getReference())
+        && (acquirer.hasPermanentFailureAbout(operation.getReference())
             || hasFailedCallAboutAttempt(operation, operationReader));
   }
 
   private boolean hasFailedCallAboutAttempt(
       Operation refund, LongFunction<Operation> operationReader) {
-    return acquirer.findRefundsWithFailedCalls(refund.getOriginalTransactionId()).stream()
+    return acquirer.findRefundsWithPermanentFailures(refund.getOriginalTransactionId()).stream()
         .map(operationReader::apply)
         .anyMatch(attempt -> attempt.getParentReference() == refund.getReference());
   }
@@ -350,7 +353,7 @@ public final class SettlementChecker {
   }
 
   private boolean isHiddenFromSearch(ModelTransaction transaction) {
-    return !hasReport() && new GapSearchLimits(acquirer).isHidden(transaction);
+    return !hasReport() && searchLimits.isHidden(transaction);
   }
 
   /** The refund of a stray follows a close, and settles with the next. */
