@@ -27,6 +27,7 @@ import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.replication.proto.OperatorAction;
+import dev.lantern.simulation.acquirer.CallFault;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import dev.lantern.simulation.check.AdoptedDuplicates;
@@ -34,6 +35,7 @@ import dev.lantern.simulation.check.FaultHistory;
 import dev.lantern.simulation.check.SettlementChecker;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -188,6 +190,30 @@ class LostDecisionTest {
     assertThat(findOpenExceptions(fixture)).isEmpty();
     LostHistoryTest.assertBalanceIsSettled(fixture);
     fixture.checkSettlement();
+  }
+
+  /** The lost history may have told the merchant that the voided attempt succeeded. */
+  @ParameterizedTest
+  @EnumSource(names = {"DECLINE", "REJECTION"})
+  void reportsARefundThatIsVoidedAfterAGapAndThenRefused(CallFault.Effect effect) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    ModelTransaction sale = sendResolvedSale(fixture);
+    rejectInquiries(fixture);
+    sendRefund(fixture, sale);
+    fixture.acquirer.addCallFault(
+        new CallFault(effect, Set.of(AcquirerCall.KindCase.REFUND), 1, /* isPermanent= */ false));
+    LostHistoryTest.setHold(fixture);
+    releaseHold(fixture);
+    fixture.runFor(Duration.ofMinutes(15));
+
+    assertThat(fixture.readOutcomes()).contains(Outcome.DECLINED);
+    assertThat(findOpenExceptions(fixture))
+        .extracting(exception -> exception.getKey().getKind())
+        .containsExactly(ExceptionKind.REFUND_UNRESOLVED);
+    assertThat(
+            resolveException(fixture, findOpenExceptions(fixture).getFirst(), Action.MARK_FAILED))
+        .isEmpty();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
   }
 
   @Test

@@ -192,12 +192,14 @@ public final class OperatorRemedies {
       settlement.getStuckItems().findVoid(key).ifPresent(entry -> endVoid(entry, isApproved));
     } else if (key.getKind() == ExceptionKind.REFUND_UNRESOLVED) {
       Operation refund = shard.getDeferredOperations().findOperation(key.getSubject());
-      if (refund == null
-          || refund.getDeferral().getOpenReference() != 0
-          || settlement.getVoids().hasUnconfirmedVoid(refund)) {
-        return "an attempt may still be paid: repeat when its void is confirmed";
+      // A refund that was declined after a gap has left the queue, and has failed already.
+      if (refund != null) {
+        if (refund.getDeferral().getOpenReference() != 0
+            || settlement.getVoids().hasUnconfirmedVoid(refund)) {
+          return "an attempt may still be paid: repeat when its void is confirmed";
+        }
+        shard.failRefund(refund);
       }
-      shard.failRefund(refund);
     } else if (key.getKind() == ExceptionKind.CAPTURE_UNRESOLVED
         && !shard.decideCapture(key.getSubject(), isApproved)) {
       return "the capture has a result";

@@ -142,7 +142,7 @@ public final class ShardSettlement implements SettlementState {
           operation, precedesGap(Attempts.getAcquirerReference(operation)));
     }
     if (kind == OperationKind.REFUND) {
-      stuckItems.recordRefundDecision(operation);
+      stuckItems.recordRefundDecision(operation, precedesGap(operation.getParentReference()));
     }
     if (kind == OperationKind.CANCEL) {
       voids.addEntry(

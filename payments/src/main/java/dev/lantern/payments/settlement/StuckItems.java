@@ -80,8 +80,12 @@ record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) 
     }
   }
 
-  /** Observes the outcome of a repeated attempt of a refund, before its parent is updated. */
-  void recordRefundDecision(Operation attempt) {
+  /**
+   * Observes the outcome of a repeated attempt of a refund, before its parent is updated.
+   *
+   * @param precedesGap a lost history may have told the merchant that a voided attempt succeeded
+   */
+  void recordRefundDecision(Operation attempt, boolean precedesGap) {
     Operation refund =
         Attempts.hasParent(attempt) ? shard.findOperation(attempt.getParentReference()) : null;
     if (refund == null) {
@@ -90,7 +94,12 @@ record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) 
     ExceptionKey key =
         Transactions.createKey(
             refund.getAcquirer(), ExceptionKind.REFUND_UNRESOLVED, refund.getReference());
-    if (attempt.getOutcome() == Outcome.APPROVED || attempt.getOutcome() == Outcome.DECLINED) {
+    if (precedesGap
+        && attempt.getOutcome() == Outcome.DECLINED
+        && refund.getDeferral().getVoidedCount() > 0) {
+      raiseException(key, attempt.getBatchId(), Transactions.toTransaction(refund));
+    } else if (attempt.getOutcome() == Outcome.APPROVED
+        || attempt.getOutcome() == Outcome.DECLINED) {
       exceptions.closeException(key, Remedy.RESOLVED);
     } else if (attempt.getOutcome() == Outcome.VOIDED
         && refund.getDeferral().getVoidedCount() + 1 >= VOIDED_REFUND_COUNT_TO_REPORT) {
