@@ -86,6 +86,19 @@ class RetryAfterGapTest {
     assertThat(submitRequest(createRefundRequest(sale.build(), 40))).isEqualTo(PAYMENT_BUSY);
   }
 
+  /** The amount 0 asks for the remainder, which the lost refunds have spent. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 59})
+  void sendsNoRefundForWhichLostRefundsMayHaveLeftTooLittle(long amount) {
+    Operation sale = createSale();
+    history.sendRefund(sale, 40);
+    history.sendRefund(sale, sale.getAmount() - 80);
+    recordGap(true);
+
+    assertThat(submitRequest(createRefundRequest(sale, amount))).isEqualTo(PAYMENT_BUSY);
+    assertThat(fixture.getSentCalls(REFUND)).isEmpty();
+  }
+
   @Test
   void sendsTheRetryOfALostRefundThatTheOperatorVoided() {
     Operation sale = createSale();

@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Guards the refunds that were queued before a journal gap. The lost history may have paid one
+ * Guards the refunds that were requested before a journal gap. The lost history may have paid one
  * under a reference of its own, or declined it and spent its amount on other refunds.
  */
 final class PreGapRefunds {
@@ -35,11 +35,21 @@ final class PreGapRefunds {
         || !settlement.precedesGap(request.getParentReference())) {
       return false;
     }
-    String acquirer = request.getAcquirer();
-    Operation payment = Objects.requireNonNull(shard.findOperation(request.getPaymentReference()));
+    return mayConflictWithLostRefund(request);
+  }
+
+  /**
+   * Returns whether {@code refund} may repeat a lost refund, or exceed what the lost refunds have
+   * left of its payment. A queued refund has reserved its amount, and a new request has not.
+   */
+  boolean mayConflictWithLostRefund(Operation refund) {
+    String acquirer = refund.getAcquirer();
+    Operation payment = Objects.requireNonNull(shard.findOperation(refund.getPaymentReference()));
+    long spareAmount =
+        shard.getUnreservedAmount(payment) - (Attempts.hasParent(refund) ? 0 : refund.getAmount());
     return settlement.hasUnsearchedGap(acquirer)
-        || lostRefunds.containsAmount(acquirer, request.getAmount())
-        || lostRefunds.sumAmounts(acquirer) > shard.getUnreservedAmount(payment);
+        || lostRefunds.containsAmount(acquirer, refund.getAmount())
+        || lostRefunds.sumAmounts(acquirer) > spareAmount;
   }
 
   /** Returns whether a pending refund from before a gap may be the lost one of {@code amount}. */

@@ -206,7 +206,6 @@ public final class ShardSettlement implements SettlementState {
         && (!exception.getIsClosed() || getBatches(acquirer).isResubmissionPending(line));
   }
 
-  /** An acquirer's line does not name the payment of a refund, so only the amount can match. */
   boolean mayRepeatLostOperation(Operation request) {
     if (!Attempts.isDeferrable(request.getKind())
         || Attempts.hasParent(request)
@@ -217,9 +216,7 @@ public final class ShardSettlement implements SettlementState {
       Operation payment = shard.findOperation(request.getPaymentReference());
       return payment != null && findLostCapture(payment) != LostCapture.NONE;
     }
-    String acquirer = request.getAcquirer();
-    return (hasUnsearchedGap(acquirer)
-            || exceptions.getLostRefunds().containsAmount(acquirer, request.getAmount()))
+    return preGapRefunds.mayConflictWithLostRefund(request)
         && isKnownToLostHistory(request.getPaymentReference());
   }
 
