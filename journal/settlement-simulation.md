@@ -45,6 +45,10 @@ tried once each, concurrently, on 400 seeds with two threads, the serial collect
 Such short runs mostly compare the compiler's work, so `bin/simulate` keeps its options. Nothing came near
 the factor of three that a million schedules in 35 core-hours would have needed.
 
+On a 32-core AMD EPYC machine a schedule costs 0.24 core-seconds in nine JVMs of four threads, with the serial collector and a young
+generation of 2 GiB. Other options ran concurrently with those defaults, once each on 2,000 or 3,000 seeds. None gained over 2%: less inlining, more
+inlining, forced inlining of maps and iterators, type profiles, uncompressed pointers, compact headers, and the Graal compiler, which was 8% slower.
+
 `chrt --idle` alone did not confine a campaign to idle time. With scheduler autogroups it ranks threads
 only within one terminal session, so the campaign also needs `setsid`, and 19 in its `/proc/PID/autogroup`.
 
@@ -102,6 +106,10 @@ a matter of speed, and no failing seed was traced to a lost `settle` command.
 | Cancellations and queued refunds wait until the next close (050e247) | The search for a gap started only if a poll saw the recovery hold, which could end between two polls |
 | An approved capture never settles, with no exception (506d989) | The search dropped a captured line whose authorization was still in doubt |
 | By reading, not by a schedule: a lost sale raises no exception (d9186d9) | The search waited for the visibility lag only after a change of epoch, and adopting survivors needs none |
+| By review: the retry of a lost refund is paid again, and that of a lost capture is declined (7f0b4c9) | Only queued refunds were guarded. Simulated merchants gave up at a restore, and the checker excused their keys. They now retry (c686584), and 43 of 200 restore schedules fail without the fix |
+| The same for an adopted payment's refund (528e6ba) | The lost history had a hold of its own, so the payment lay beyond the end of the gap |
+| A merchant holds a refund's approval, and nothing is paid or raised (3cc9530) | The refund was open at the gap and was voided, and the acquirer declined its repetition |
+| By reading: the retry of a refund of the remainder is paid again | Two refunds of its payment were lost, so it matched neither amount. New requests now follow the rule of queued refunds. The checker still excuses this case; `RetryAfterGapTest` covers it |
 
 A payment that is open in the archive and gets no answer has three possible ends. Keeping it pending
 would stop its batch, because only captures and refunds can move to the next one. Voiding it can take
@@ -129,13 +137,20 @@ it [now stays pending](refused-batches-and-withheld-payments.md).
 - A refund whose inquiries fail has 41 minutes, not 15, to get an outcome or an exception: the fifth void raises
   it, and each can follow 8 minutes of inquiries (be99b3c). That rule looked only at the refund's first
   reference. In seed 184522 the refund was deferred without a send, and the inquiries about its later attempts
-  failed. The rule now covers any attempt with the same charge and amount. The product raised the exception at the fifth void.
+  failed. The rule now covers each of its own attempts. The product raised the exception at the fifth void.
 - An upgrade ends when every shard leader has reported the view with the new format, not when the witnesses commit it.
   In seed 175351 the witnesses raised the format while they were isolated. A refund that a gateway without a lease could not
   send then failed as not sent, as in 0.1.0, instead of being deferred. The answer was true, and nothing was paid.
 - A large cluster gets 90 s more to regain redundancy whenever a replica has moved. In replication seed 2005713, with
   64 shards, it was fully redundant for one poll between two moves, which ended that allowance while a shard still moved
   every 5 s. The allowance now ends after two consecutive polls. Accepting the first poll also passed, but would check less.
+- Both approvals of a duplicated sale can settle in one host batch before a restore, if the void gets no answer (1130264). The restored
+  ledger kept the other approval and refunded the first, which leaves the customer one charge. The checker now accepts either
+  copy if both settled at the same time.
+
+An [independent check](review-changed-tests.md) then tightened three of these (c686584). The 41 minutes need a permanent fault, and a
+cutoff and every check follow them. A reference counts as skipped only after six unanswered inquiries. An upgrade must end; with the
+format's change disabled, 20 of 20 schedules fail. The first two have no test of their own.
 
 ## Campaigns
 
