@@ -26,7 +26,7 @@ public final class EdgeQueue<T> {
   private final FairQueue<T> requests;
   private final long hashMultiplier;
 
-  /** The caller bounds the size. {@code refuser} receives each request that times out. */
+  /** The caller bounds the size. {@code refuser} receives each request that is shed. */
   public EdgeQueue(Scheduler scheduler, BiConsumer<T, RefusalReason> refuser) {
     this.scheduler = scheduler;
     this.refuser = refuser;
@@ -54,11 +54,21 @@ public final class EdgeQueue<T> {
     return requests.removeLightest().request();
   }
 
+  /** Sheds the heaviest request, or returns false if there is none or its merchant is small. */
+  public boolean tryShedHeavyRequest() {
+    if (getSize() == 0 || requests.getHeaviest().merchantRate() <= ShardQueue.MIN_EXCESS_RATE) {
+      return false;
+    }
+    shedEntry(requests.removeHeaviest());
+    return true;
+  }
+
   private void runTick() {
     rates.startTick();
-    requests.removeExpired(
-        scheduler.getMonotonicNanos(),
-        entry ->
-            refuser.accept(entry.request(), ShardQueue.describeOverload(entry.merchantRate())));
+    requests.removeExpired(scheduler.getMonotonicNanos(), this::shedEntry);
+  }
+
+  private void shedEntry(FairQueue.Entry<T> entry) {
+    refuser.accept(entry.request(), ShardQueue.describeOverload(entry.merchantRate()));
   }
 }

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * serves each merchant at its own rate or at that threshold, whichever is lower, which is max-min
  * fairness without a queue for each merchant.
  *
- * <p>Weights are rounded to 64 logarithmic levels. The methods that remove one entry require a
+ * <p>Weights are rounded to 64 logarithmic levels. The methods that return one entry require a
  * queue that is not empty.
  */
 final class FairQueue<T> {
@@ -65,10 +65,14 @@ final class FairQueue<T> {
     return recordRemoval(entriesByLevel.get(getLightestLevel()).removeFirst());
   }
 
-  /** Removes the newest entry of the highest level. */
-  Entry<T> removeHeaviest() {
+  /** Returns the newest entry of the highest level. */
+  Entry<T> getHeaviest() {
     int level = Long.numberOfTrailingZeros(Long.highestOneBit(occupiedLevels));
-    return recordRemoval(entriesByLevel.get(level).removeLast());
+    return entriesByLevel.get(level).getLast();
+  }
+
+  Entry<T> removeHeaviest() {
+    return recordRemoval(entriesByLevel.get(getHeaviest().level()).removeLast());
   }
 
   void removeExpired(long nowNanos, Consumer<Entry<T>> consumer) {

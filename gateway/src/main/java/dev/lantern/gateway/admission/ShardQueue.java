@@ -24,7 +24,7 @@ final class ShardQueue {
   private static final double BYPASS_WINDOW_FACTOR = 1.5;
 
   /** Below this many requests a second, a refusal no longer singles out a merchant. */
-  private static final double MIN_EXCESS_RATE = 2;
+  static final double MIN_EXCESS_RATE = 2;
 
   private final Scheduler scheduler;
   private final RequestBudget budget;

@@ -69,18 +69,21 @@ final class CallBudget {
         });
   }
 
+  static boolean mayDisplaceCalls(MerchantRequest request) {
+    return getWeight(request) <= MAX_DISPLACING_WEIGHT;
+  }
+
   /**
    * Returns the newest call of the heaviest connection, if that is heavier than the connection of
    * {@code request} would be with it.
    */
   @Nullable MerchantCall findDisplacedCall(MerchantRequest request) {
-    int weight = getWeight(request);
-    if (heavyShares.isEmpty() || weight > MAX_DISPLACING_WEIGHT) {
+    if (heavyShares.isEmpty()) {
       return null;
     }
     Share ownShare = sharesByConnection.get(request.getConnectionKey());
     Share heaviest = heavyShares.getLast();
-    return heaviest.weight > weight + (ownShare == null ? 0 : ownShare.weight)
+    return heaviest.weight > getWeight(request) + (ownShare == null ? 0 : ownShare.weight)
         ? heaviest.calls.getLast()
         : null;
   }

@@ -67,6 +67,12 @@ public final class EdgeDispatcher implements MerchantHandler {
   /** Enough for the witnesses to notice a site that refuses everything, and for no more. */
   private static final long REFUSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  /**
+   * Queued calls are held once no gateway has served for this long. A saturated gateway has shorter
+   * silences, and holding a heavy merchant's backlog in each would put it ahead of the fair queue.
+   */
+  private static final long OUTAGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final long FIRST_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -84,6 +90,8 @@ public final class EdgeDispatcher implements MerchantHandler {
   /** The numbers of new calls. A call that ends meanwhile is not retained (I5). */
   private final EdgeQueue<Long> queuedCalls;
 
+  private long epoch;
+  private long lastServingNanos;
   private long callCount;
   private long replayCount;
   private int waitingCount;
@@ -103,6 +111,7 @@ public final class EdgeDispatcher implements MerchantHandler {
             new SessionListener(),
             this::handleStatus,
             this::sendQueuedCalls);
+    this.lastServingNanos = scheduler.getMonotonicNanos();
     this.queuedCalls = new EdgeQueue<>(scheduler, this::refuseQueuedCall);
     scheduler.schedulePeriodically(SWEEP_PERIOD_NANOS, this::sweepCalls);
   }
@@ -139,21 +148,31 @@ public final class EdgeDispatcher implements MerchantHandler {
     MerchantCall call =
         new MerchantCall(callCount++, id, request, responder, scheduler.getMonotonicNanos());
     while (!budget.tryAddCall(call)) {
-      MerchantCall displacedCall = budget.findDisplacedCall(request);
-      if (displacedCall == null) {
+      if (!CallBudget.mayDisplaceCalls(request) || !tryDisplaceCall(request)) {
         responder.accept(completeResponse(RefusalReason.MEMORY_BUDGET.createResponse(), request));
         return;
       }
-      expireCall(displacedCall, RefusalReason.MEMORY_BUDGET);
     }
     openCalls.add(call.number, call);
     if (gateways.selectSession() instanceof GatewaySession session) {
       session.sendRequest(call);
-    } else if (gateways.hasServingSession()) {
+    } else if (queuedCalls.getSize() > 0 || gateways.hasServingSession()) {
       queuedCalls.addRequest(call.number, request.getHead().authorization());
     } else {
       heldCalls.add(call);
     }
+  }
+
+  /** A heavy merchant's queued calls yield first, because they may be on any connection. */
+  private boolean tryDisplaceCall(MerchantRequest request) {
+    if (queuedCalls.tryShedHeavyRequest()) {
+      return true;
+    }
+    if (budget.findDisplacedCall(request) instanceof MerchantCall call) {
+      expireCall(call, RefusalReason.MEMORY_BUDGET);
+      return true;
+    }
+    return false;
   }
 
   private void sendQueuedCalls(GatewaySession session) {
@@ -180,6 +199,11 @@ public final class EdgeDispatcher implements MerchantHandler {
 
   private void handleStatus(GatewaySession session) {
     headers.updateActiveSite(session.getStatus().getActiveSite(), session.getStatus().getEpoch());
+    if (session.getStatus().getEpoch() > epoch) {
+      epoch = session.getStatus().getEpoch();
+      // The new active site is cold, and must get the backlog at the pace that it grants.
+      holdQueuedCalls();
+    }
     releaseCalls(session);
   }
 
@@ -239,11 +263,13 @@ public final class EdgeDispatcher implements MerchantHandler {
   }
 
   private void sweepCalls() {
-    if (!gateways.hasServingSession()) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (gateways.hasServingSession()) {
+      lastServingNanos = nowNanos;
+    } else if (nowNanos - lastServingNanos >= OUTAGE_NANOS) {
       holdQueuedCalls();
     }
     List<MerchantCall> endedCalls = new ArrayList<>();
-    long nowNanos = scheduler.getMonotonicNanos();
     waitingCount = 0;
     for (MerchantCall call : openCalls.values()) {
       if (call.request.isAbandoned() || isOverdue(call, nowNanos - call.arrivalNanos)) {

@@ -16,10 +16,13 @@ import java.util.ArrayList;
 import java.util.List;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One edge loop before one gateway loop that reads 2,000 requests a second from its socket. */
 final class EdgeOverloadTest implements EdgeDispatcher.Host {
   private static final int CAPACITY = 2_000;
+  private static final int MAX_REQUEST_COUNT = 65_536;
   private static final long READ_NANOS = MICROSECONDS.toNanos(500);
   private static final long DELAY_NANOS = MILLISECONDS.toNanos(15);
   private static final Topology TOPOLOGY =
@@ -32,12 +35,13 @@ final class EdgeOverloadTest implements EdgeDispatcher.Host {
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedProcess edgeProcess = world.startProcess("edge");
   private final EdgeDispatcher edge =
-      new EdgeDispatcher(edgeProcess, edgeProcess.getNetwork(1), TOPOLOGY, 100_000, this);
+      new EdgeDispatcher(edgeProcess, edgeProcess.getNetwork(1), TOPOLOGY, MAX_REQUEST_COUNT, this);
   private final ModelGateway gateway = new ModelGateway(world.startProcess("a1"));
   private final Histogram smallAddedMillis = new Histogram(3);
   private final List<Integer> smallStatuses = new ArrayList<>();
   private final List<Integer> heavyStatuses = new ArrayList<>();
   private long readEndNanos;
+  private int connectionCount = 1;
 
   EdgeOverloadTest() {
     world.setLinkModel((_, _, message) -> {
@@ -64,6 +68,46 @@ final class EdgeOverloadTest implements EdgeDispatcher.Host {
     assertThat(heavyStatuses).containsOnly(200, 429);
     // The session's window alone holds a second of this gateway's work.
     assertThat(smallAddedMillis.getValueAtPercentile(99)).isLessThan(1_200);
+  }
+
+  /** HTTP/1.1 has a connection for each open request. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12, Integer.MAX_VALUE})
+  void shedsOnlyTheHeavyMerchantWhenItsRequestsWouldFillTheMemoryBudget(int connectionCount) {
+    this.connectionCount = connectionCount;
+    offerTraffic(6 * CAPACITY, 20);
+
+    assertThat(smallStatuses).hasSizeGreaterThan(10 * CAPACITY).containsOnly(200);
+    assertThat(heavyStatuses).containsOnly(200, 429);
+  }
+
+  /** The edge avoids a gateway after 250 ms of silence, and restarts the session after 600. */
+  @ParameterizedTest
+  @ValueSource(ints = {550, 800, 1_200})
+  void keepsTheFairOrderThroughAPauseOfTheSaturatedGateway(int pauseMillis) {
+    offerTraffic(3 * CAPACITY, 12);
+    gateway.process.pause();
+    readEndNanos += MILLISECONDS.toNanos(pauseMillis);
+    world.schedule(MILLISECONDS.toNanos(pauseMillis), gateway.process::resume);
+    offerTraffic(3 * CAPACITY, 25);
+
+    assertThat(smallStatuses).hasSizeGreaterThan(10 * CAPACITY).containsOnly(200);
+    // A restarted session repeats its 3,000 attempts in flight ahead of the queue.
+    assertThat(smallAddedMillis.getValueAtPercentile(99)).isLessThan(7_000);
+  }
+
+  @Test
+  void releasesTheQueuedRequestsAtTheGrantedPaceInANewEpoch() {
+    offerTraffic(3 * CAPACITY, 2);
+    gateway.setServing(false);
+    world.runFor(MILLISECONDS.toNanos(2_000));
+    gateway.requests.clear();
+    gateway.adoptView(2, "a", "a1");
+    gateway.setServing(true);
+    world.runFor(MILLISECONDS.toNanos(200));
+
+    // The gateway could have read 340.
+    assertThat(gateway.requests).hasSizeBetween(100, 280);
   }
 
   @Test
@@ -101,7 +145,7 @@ final class EdgeOverloadTest implements EdgeDispatcher.Host {
     // The responses are recorded where the merchant receives them.
   }
 
-  /** One request in ten comes from one of 1,000 small merchants. All share a connection. */
+  /** One request in ten comes from one of 1,000 small merchants. */
   private void offerTraffic(int rate, int seconds) {
     for (int index = 0; index < rate * seconds; index++) {
       boolean isSmall = index % 10 == 0;
@@ -111,7 +155,7 @@ final class EdgeOverloadTest implements EdgeDispatcher.Host {
               "POST", "/v1/refunds", authorization, "key", null, null, null, null);
       long endNanos = world.getNowNanos() + MILLISECONDS.toNanos(ModelGateway.LATENCY_MILLIS);
       edge.handleRequest(
-          new MerchantRequest(head, new byte[0], "connection", () -> false),
+          new MerchantRequest(head, new byte[0], index % connectionCount, () -> false),
           response -> {
             (isSmall ? smallStatuses : heavyStatuses).add(response.getStatus());
             if (isSmall && response.getStatus() == 200) {
