@@ -66,15 +66,15 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
   }
 
   /**
-   * Reads a gateway's connection once in each loop iteration, at most 64 KiB, and not 16 times. An
-   * overload then queues in that socket, and not ahead of replication or of the loop's timers,
-   * whose delay the witnesses would take for a stalled disk.
+   * Reads a gateway's or an edge's connection once in each loop iteration, at most 64 KiB, and not
+   * 16 times. An overload then queues in that socket, and not ahead of replication, responses or
+   * the loop's timers. The witnesses would take their delay for a stalled disk or a lost link.
    */
-  private void limitReadsFromGateway(Channel channel, String peer) {
+  private void limitReadsFromClient(Channel channel, String peer) {
     if (peers
         .getTopology()
         .findNode(peer)
-        .filter(node -> node.role() == Role.GATEWAY)
+        .filter(node -> node.role() == Role.GATEWAY || node.role() == Role.EDGE)
         .isPresent()) {
       channel
           .config()
@@ -182,7 +182,7 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
         unauthenticated.remove(context.channel());
         // Responses take the link in the other direction, so open it before the first request.
         network.getLink(source);
-        limitReadsFromGateway(context.channel(), source.node());
+        limitReadsFromClient(context.channel(), source.node());
       } else if (typeId != Frames.PING_TYPE_ID) {
         relay.receiveFrame(source, loopIndex, typeId, payload);
       } else if (context.channel().isWritable()) {

@@ -37,14 +37,21 @@ public final class RateLimiter implements OverloadControl {
   /** The whole budget for added latency. A loop that keeps up iterates in a few milliseconds. */
   private static final long MAX_LOOP_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
+  /**
+   * Edges queue the excess in fair order, which costs this loop nothing, and refill it as fast as
+   * it refuses. For their traffic the lag must only stay below the 250 ms after which they avoid
+   * it.
+   */
+  private static final long MAX_LOOP_LAG_BEHIND_EDGES_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
   private static final long ENTRY_LOOP_LAG_DURATION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Held requests and retries follow a takeover. They are finite, so they are not refused. */
   private static final long TAKEOVER_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /**
-   * An HTTP/1.1 pool answers backpressure with more connections, and an edge has only a window, so
-   * the limit keeps falling until the lag ends.
+   * An HTTP/1.1 pool answers backpressure with more connections, so the limit keeps falling until
+   * the lag ends.
    */
   private static final double LOOP_LAG_FACTOR = 0.8;
 
@@ -60,6 +67,9 @@ public final class RateLimiter implements OverloadControl {
   private long expectedLagEndNanos;
   private long lagStartNanos;
   private long lagDurationNanos;
+  private long tickStartRequestCount;
+  private int tickEdgeRequestCount;
+  private boolean isBehindEdges;
   private int tickAdmittedCount;
   private int tickFullAcquirersCount;
   private double meanServedCount;
@@ -96,10 +106,16 @@ public final class RateLimiter implements OverloadControl {
     long nowNanos = scheduler.getMonotonicNanos();
     boolean isExpected =
         nowNanos - expectedBacklogEndNanos < 0 || nowNanos - expectedLagEndNanos < 0;
-    if (isExpected || lagNanos < MAX_LOOP_LAG_NANOS) {
+    long maxLagNanos = isBehindEdges ? MAX_LOOP_LAG_BEHIND_EDGES_NANOS : MAX_LOOP_LAG_NANOS;
+    if (isExpected || lagNanos < maxLagNanos) {
       lagStartNanos = nowNanos;
     }
     lagDurationNanos = nowNanos - lagStartNanos;
+  }
+
+  /** Reports that the next request comes from an edge. */
+  public void recordEdgeRequest() {
+    tickEdgeRequestCount++;
   }
 
   /** Reports that the gateway has started to serve. */
@@ -157,6 +173,9 @@ public final class RateLimiter implements OverloadControl {
     }
     rateLimit = ticksUntilExit > 0 ? computeRateLimit() : Double.POSITIVE_INFINITY;
     rates.startTick();
+    isBehindEdges = 2L * tickEdgeRequestCount > requestCount - tickStartRequestCount;
+    tickStartRequestCount = requestCount;
+    tickEdgeRequestCount = 0;
     tickAdmittedCount = 0;
     tickFullAcquirersCount = 0;
   }

@@ -23,6 +23,7 @@ public record GatewayEdgeHost(
 
   @Override
   public void serveRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
+    admission.getRateLimiter().recordEdgeRequest();
     dispatcher.handleEdgeRequest(request, responder);
   }
 

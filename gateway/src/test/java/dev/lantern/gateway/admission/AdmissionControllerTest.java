@@ -325,6 +325,16 @@ final class AdmissionControllerTest {
     assertThat(offerTrafficWithLag(limiter, 1, 5).refusedCount).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"149, false", "150, true"})
+  void toleratesALongerLagBehindEdgesWhichQueueTheExcess(int lagMillis, boolean isLimited) {
+    RateLimiter limiter = traffic.loops.getFirst().getRateLimiter();
+    traffic.isBehindEdges = true;
+    traffic.offerTraffic(0.1, 0.5, 1);
+
+    assertThat(offerTrafficWithLag(limiter, lagMillis, 5).refusedCount > 0).isEqualTo(isLimited);
+  }
+
   /** Returns the figures of the last second. */
   private Figures offerTrafficWithLag(RateLimiter limiter, int lagMillis, int seconds) {
     if (seconds > 1) {

@@ -46,6 +46,7 @@ final class SimulatedTraffic {
   double delayedShare = 1;
   double firstShardQueueingFactor = 1;
   int deadShard = -1;
+  boolean isBehindEdges;
   int acquirerSlotCount = Integer.MAX_VALUE;
 
   private final SimulatedWorld world = new SimulatedWorld(1);
@@ -82,6 +83,9 @@ final class SimulatedTraffic {
           new Request(
               loops.get(isFlashSale ? 0 : world.getRandom().nextInt(loops.size())),
               isFlashSale ? FLASH_SALE_MERCHANT : zipfMerchant);
+      if (isBehindEdges) {
+        request.loop.getRateLimiter().recordEdgeRequest();
+      }
       request.loop.submitRequest(request, request.shard);
     }
     figures.goodput /= seconds;
