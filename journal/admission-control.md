@@ -361,10 +361,85 @@ Five earlier pairs shared their cores with a run of the whole test suite. Goodpu
 | Gateway, 21,000/s | 5,444; 1.7 s | 5,877; 0.8 s |
 | Through an edge, two pairs of two restrictions each | 1,218 to 2,481; 11 to 41 s | 818 to 3,397; 4 to 17 s |
 
+### Over many seeds
+
+One seed had hidden how much these scenarios vary. `9734477` has the scripts. Each cell is the range over seeds 21 to 40, and bold
+type marks a limit that some seed misses. The last two designs were tuned mostly on seeds 1 to 20, and neither ran on real processes.
+
+| Scenario | Limit | Window (kept) | Trend, `0edf3e7` | Drain, `d0d4a4c` |
+| --- | --- | --- | --- | --- |
+| Flash sale, 2 x | 130 | **178-183** | **178-192** | 100-109 |
+| All merchants, 1.2 x | 200 | **234-337** | 181-186 | 160-170 |
+| 2 x | 200 | **216-272** | 179-185 | 135-151 |
+| 2 x, small merchants' share of refusals | 2% | **1.7-4.1** | **1.6-5.1** | **2.3-7.2** |
+| 3 x | 200 | **185-231** | 177-184 | 139-151 |
+| 2 x with a delay of 240 ms | 500 | **567-616** | 459-483 | 400-467 |
+| After that delay | 200 | **231-312** | 178-183 | 118-129 |
+| Flash sale with that delay, small merchants | 510 | **458-540** | **462-538** | 393-480 |
+| Capacity drops to a quarter | 300 | **194-351** | 195-198 | **108-1,286** |
+| Refusals from 2 s after an overload | 0 | **About 23,600** | **About 23,400** | 0 |
+| Goodput of a flash sale, commits every 150 ms | 90% | 100 | 100 | **87-99** |
+| Goodput 30 s after a delay of 30 to 120 ms begins in an overload | 97% | 99-100 | 99-100 | 100 |
+| Refusals at 0.5 x with a delay of 100 to 500 ms | 0 | **Up to 12,205** | **Up to 43,406** | **Up to 83,633** |
+| 2 x on 24 loops | No test | 236-418 | 202-209 | 1,180-3,543 |
+
+The window misses seven of today's own limits on some of these 20 seeds: 3 x on 18, the flash sale with a delay on 14, the later shard on 12,
+small merchants' p99 at 1.2 x on 11, the varying delay on 6, the delay that ends on 5, and the constant 240 ms on 4. Rarer misses are left out.
+Those tests catch a change, but do not show that a limit holds.
+
+**Trend: why the window misses the old latency limits.** A trace showed a plateau of 300 ms for seconds after an overload's start. The
+jitter estimate had counted the queue's own rise and fall, and tripled it into the target. This design skips a change that continues
+a trend, forgets the jitter above 1 s, and lets fast growth aim at three quarters of the target. It restores five limits with 18 more lines.
+It was not kept, because it fails today's test of a flash sale with a delay, at 528 ms. Other constants gave that seed 538 to 2,395 ms,
+so small merchants can wait for seconds. The likely cause, not traced, is that each window has its own jitter and so its own target.
+
+| Other jitter estimates, on 3 to 20 seeds | Result |
+| --- | --- |
+| Only at a reversal, the smaller of the two changes | The old limits of latency but the flash sale's; 27,000 to 73,000 refusals with the varying delay |
+| Today's, forgotten above 1 s | Restores 3 x; up to 2,971 ms on 24 loops |
+| Trend, with a factor of 3.5 | Up to 264 ms in a flash sale of 5 x, and 6.6% of the refusals for small merchants |
+
+**Drain: one limit without its flaw.** All limits shrink together every 10 s. If that lowers the latency by less than 5% during an overload, the
+latency is a fixed delay, and becomes the baseline. The overload then no longer sustains itself. With the trend's jitter estimate, this
+is the first design to meet the flash sale's limit and the other limits of steady overloads together. But with many loops or a low capacity the latency
+reaches seconds. A version that adopted the latency after every drain did so too, so the baseline probably keeps rising where the
+limits are too small for a drain to empty the queue. It is also no simpler than the window.
+
+A queue delay that the leader reports was again not built. A simulation would give it the true delay, whereas a leader does not see the
+wait in its sockets or in the gateway's loop, so only real runs can judge it.
+
+## A saturated gateway behind an edge
+
+The run in which 92% of small merchants' first attempts were not served suggested that the edge's memory budget refused them ahead of its fair queue.
+That was one of four faults. `EdgeOverloadTest` shows the first two, and only real processes showed the others.
+
+| Fault | Evidence | Fix |
+| --- | --- | --- |
+| The budget was shared among connections, and not among merchants | At 6 x, 29 to 38% of small merchants' responses were refusals, with 1, 12 or a connection for each request | The heaviest queued request yields first: none |
+| After 250 ms of silence the edge moved its fair queue to the held requests, which go first and in arrival order | One pause of 550 ms in 37 s at 3 x: 46% refused, p99 11 s | The queue is held only in a new epoch or after 5 s: none, 1.6 s |
+| A gateway read an edge's whole window in one iteration, and sent nothing meanwhile | Iterations above 250 ms. The gateway entered `OUTGOING` again and again, as it does when edges report it unreachable, and refused everything each time | One read of 64 KiB an iteration |
+| The rate limit for a lagging loop fell to its minimum, because the edge replaces each refused request at once | Goodput down to 611/s | Behind edges it starts at a lag of 150 ms |
+
+The real runs used `h/run.sh` of `9734477`: one edge, one gateway loop that shared a core with nine busy loops, and 4,200 new payments/s, five sixths from one merchant on
+connections of its own. **Other work kept the whole machine busy,** so they show collapses, and no capacity. Goodput is the mean of the 26 restricted seconds, and the
+small merchants' figures cover 10 s of them. Each entry is one run's.
+
+| Version | Goodput/s | Small merchants' first attempts not served | Their added p99 | Changes to `OUTGOING` |
+| --- | --- | --- | --- | --- |
+| Before | 2,320; 2,702; a false takeover | 11.5%; 12.0% | 16.4; 15.5 s | 39; 36; 20 |
+| The first two fixes | 1,762 | 46.7% | 17.0 s | 36 |
+| And bounded reads | 1,612 | 0 | 1.0 s | 0 |
+| All four | 1,999; 1,806; 2,195 | 0; 0; 0 | 2.0; 2.0; 1.6 s | 5; 1; 1 |
+
+The first two fixes alone did not help here: the gateway refused between its iterations, and what arrived then was held. Goodput is a fifth lower
+with all four, perhaps because the batches are smaller. The effect of the bounded reads on the highest rate through an edge was not measured.
+
 ## Still open
 
-- A saturated edge does not protect small merchants, and they are refused too when its gateway stays saturated.
-- One limit deserves another attempt, with a window that can reach its minimum. It was not run through a takeover.
+- An edge whose own CPU is saturated does not protect small merchants.
+- A session that restarts after 600 ms of silence repeats its attempts ahead of the fair queue. In simulation, one such pause gives small merchants a p99
+  of 6.6 s, and a pause of 800 ms every 3 s leaves 39% of their requests refused or waiting.
+- The limits of `dd5b35a` are not restored. The trend and the drain each come close, and neither was run through a takeover.
 - A saturated gateway cannot protect merchants that share a connection with a heavy one.
 - With the stores as the bottleneck, unlimited retries eventually saturate the gateway too: at 77,000 refusals a
   second, small merchants on shared connections had a p50 of 1.2 s.
