@@ -8,10 +8,12 @@ import dev.lantern.sandbox.verify.VerificationInputs;
 import dev.lantern.sandbox.verify.VerificationReport;
 import dev.lantern.sandbox.verify.Verifier;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * The steps that all benchmarks share, on a running cluster.
@@ -20,6 +22,15 @@ import java.util.function.Consumer;
  */
 public record BenchmarkRun(
     SandboxCluster cluster, LoadProfile profile, Checks checks, Consumer<String> progress) {
+
+  /**
+   * Once an address has 14,000 connections to one port, Linux scans half of the port range in each
+   * further connect (journal/pooled-load.md).
+   */
+  private static final List<InetAddress> POOL_SOURCE_ADDRESSES =
+      IntStream.rangeClosed(1, 16)
+          .mapToObj(index -> InetAddress.ofLiteral("127.0.1." + index))
+          .toList();
 
   /** How far the records are checked after the run. */
   public enum Checks {
@@ -32,8 +43,9 @@ public record BenchmarkRun(
   }
 
   LoadRun startLoad() throws IOException, InterruptedException {
+    LoadTarget target = LoadTarget.readClusterDirectory(getRoot(), profile);
     return LoadRun.start(
-        LoadTarget.readClusterDirectory(getRoot(), profile),
+        profile.isPooled() ? target.withSourceAddresses(POOL_SOURCE_ADDRESSES) : target,
         profile,
         getHistoryFile(),
         second -> progress.accept(second.format()));
