@@ -11,11 +11,13 @@ final class ArrivalProcess {
   private static final long BURST_DURATION_US = 200_000;
   private static final double INITIAL_RAMP_SHARE = 0.02;
 
+  private final long startUs;
   private final LongToDoubleFunction nextIntervalUs;
   private double nextDueUs;
   private long endUs;
 
   private ArrivalProcess(long startUs, long endUs, LongToDoubleFunction nextIntervalUs) {
+    this.startUs = startUs;
     this.nextIntervalUs = nextIntervalUs;
     this.nextDueUs = startUs + nextIntervalUs.applyAsDouble(startUs);
     this.endUs = endUs;
@@ -64,6 +66,22 @@ final class ArrivalProcess {
               elapsedUs < rampUs ? Math.max(INITIAL_RAMP_SHARE, (double) elapsedUs / rampUs) : 1;
           double rate = baseRate * rampShare * (isBurst ? burstFactor : 1);
           return random.nextExponential() * MICROS_PER_SECOND / rate;
+        });
+  }
+
+  /**
+   * Returns this process from its start, with no arrival from {@code fromUs} to {@code untilUs}.
+   */
+  ArrivalProcess withPause(long fromUs, long untilUs) {
+    return new ArrivalProcess(
+        startUs,
+        endUs,
+        nowUs -> {
+          double intervalUs = nextIntervalUs.applyAsDouble(nowUs);
+          double dueUs = nowUs + intervalUs;
+          return dueUs >= fromUs && dueUs < untilUs
+              ? untilUs - nowUs + nextIntervalUs.applyAsDouble(untilUs)
+              : intervalUs;
         });
   }
 

@@ -79,6 +79,13 @@ public final class LoadProfile {
   long warmUpSeconds = 0;
 
   @Option(
+      names = "--idle-before",
+      paramLabel = "SECONDS",
+      description =
+          "Send no payment in the last seconds of the warm-up, so that the run starts with a step.")
+  long idleBeforeSeconds = 0;
+
+  @Option(
       names = "--drain-timeout",
       paramLabel = "SECONDS",
       description = "How long to follow unresolved payments after the last submission.")
@@ -338,6 +345,7 @@ public final class LoadProfile {
     checkRange("--rate", rate, 1, 2_000_000);
     checkRange("--duration", durationSeconds, 1, 86_400);
     checkRange("--warm-up", warmUpSeconds, 0, 3_600);
+    checkRange("--idle-before", idleBeforeSeconds, 0, warmUpSeconds);
     checkRange("--drain-timeout", drainTimeoutSeconds, 0, 86_400);
     checkRange("--flash-sale-share", flashSaleShare, 0, 1);
     checkRange("--burst-factor", burstFactor, 1, 100);

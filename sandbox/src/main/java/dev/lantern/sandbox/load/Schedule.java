@@ -22,6 +22,7 @@ record Schedule(
       RunContext run, double trafficShare, long startUs, RandomGenerator random) {
     LoadProfile profile = run.profile();
     long warmUpUs = profile.warmUpSeconds * MICROS_PER_SECOND;
+    long idleStartUs = startUs + warmUpUs - profile.idleBeforeSeconds * MICROS_PER_SECOND;
     long endUs = startUs + warmUpUs + profile.durationSeconds * MICROS_PER_SECOND;
     long stormStartUs = startUs + warmUpUs + profile.stormStartSeconds * MICROS_PER_SECOND;
     long stormDurationUs = profile.stormDurationSeconds * MICROS_PER_SECOND;
@@ -36,12 +37,13 @@ record Schedule(
     int stormConnectionRate = profile.getStormConnectionRate();
     return new Schedule(
         ArrivalProcess.createBursty(
-            profile.rate * trafficShare,
-            profile.burstFactor,
-            startUs,
-            warmUpUs * 3 / 4,
-            endUs,
-            random),
+                profile.rate * trafficShare,
+                profile.burstFactor,
+                startUs,
+                (idleStartUs - startUs) * 3 / 4,
+                endUs,
+                random)
+            .withPause(idleStartUs, startUs + warmUpUs),
         ArrivalProcess.createUniform(
             (double) profile.probeRate / run.partition().count(), startUs, endUs),
         storms.apply(profile.stormRate - stormConnectionRate),

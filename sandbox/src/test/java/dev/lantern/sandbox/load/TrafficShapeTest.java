@@ -47,6 +47,21 @@ class TrafficShapeTest {
   }
 
   @Test
+  void resumesAtTheFullRateAfterAPause() {
+    ArrivalProcess arrivals =
+        ArrivalProcess.createBursty(10_000, 1, 0, 0, 4_000_000, random)
+            .withPause(1_000_000, 3_000_000);
+    int[] countsBySecond = new int[4];
+    while (arrivals.isDue(Long.MAX_VALUE)) {
+      countsBySecond[(int) (arrivals.takeDueTimeUs() / 1_000_000)]++;
+    }
+
+    assertThat(countsBySecond[0]).isCloseTo(10_000, withinPercentage(5));
+    assertThat(countsBySecond[1] + countsBySecond[2]).isZero();
+    assertThat(countsBySecond[3]).isCloseTo(10_000, withinPercentage(5));
+  }
+
+  @Test
   void repeatsTheStormInEachPeriod() {
     ArrivalProcess arrivals =
         ArrivalProcess.createIntermittent(700, 1_000_000, 2_000_000, 5_000_000, 12_000_000);
