@@ -76,4 +76,53 @@ needs a total of 145 µs, of which the stand-ins take 43.
 | 150,000/s | Collapsed to 34,000/s. The generator lagged by 21 s, and the wait was 600 s. No response was invalid |
 | 60,000/s through two edges, multiplexed | p50 179 ms and p99 204 ms over a floor of 150; no refusal; edges 55 µs; 1.3% stolen |
 | 12,000/s from pools, on 57,000 connections | p50 173 ms; p99 343 ms with 11% stolen, and 175 to 186 ms in its 18 best seconds; edges 336 µs |
-| 60,000/s from the first second of a new cluster | 110,000 refusals, and p99 back after 19 s; 7dee7a3 had 109,000 and 18 s. Every JVM, the generator's too, is still interpreting. A step on a cluster that has compiled its code was not measured |
+| 60,000/s from the first second of a new cluster | 110,000 refusals, and p99 back after 19 s; 7dee7a3 had 109,000 and 18 s. Every JVM, the generator's too, is still interpreting. |
+
+## Against 0.1.0
+
+At 120,000/s for 30 s, alternated with f9918ce and with equal heaps, release 0.1.0 had a p99 of 275, 674 and 340 ms against 179, 175 and 167.
+It refused 0, 11,198 and 774 requests, and used 73 to 74 µs in the gateways and 74 to 77 in the replicas. Under 0.1% was stolen.
+
+## The remaining targets
+
+Single multiplexed runs, with 60 s of warm-up. None had a refusal or an invalid response.
+
+| Run | Commit | p50, p99, p99.9 ms | Gateways, replicas µs | Stolen |
+| --- | --- | --- | --- | --- |
+| 120,000/s for 300 s, default settings | c686584 | 151, 206, 307 | 67, 75 | 0.05% |
+| 120,000/s for 30 s, `--gateway-heap-mb 2048` | 7605823 | 152, 278, 354 | 70, 68 | 0.02% |
+| 60,000/s for 20 s, `--idle-before 10` | 7605823 with that option | 135, 146, 161 | 98, 107 | 0.03% |
+
+- After the 5-minute run the cluster was restarted. `lantern verify --before-settlement` took 6 minutes, and passed the four checks that it
+  exercised, on 38,488,479 approvals. The run left 27 GB. The replicas cost about a tenth more than in 30 s; the cause was not examined.
+- The four gateways allocated 13.5 KB a payment in the second run, by the threads' counters in `jcmd PID Thread.print -e`. 7dee7a3 had 25 KB.
+  Two samples, each a safepoint, fell into that run. So 2 GiB carry the rate, with a p99 about 100 ms higher.
+- The step's first three seconds had a p99 of 136, 140 and 144 ms. The refusals on a new cluster therefore come from the JIT, and not from the step.
+
+One sandbox at 7605823, with direct links and the acquirers' lags at 10%, took about 2.3 million payments and then 12,000/s throughout these phases.
+The figures are of one-second windows, and at most 0.45% was stolen. No payment was refused.
+
+| Phase | Seconds | Median p99 ms | Worst p99 ms |
+| --- | --- | --- | --- |
+| Nothing else | 20 | 131 | 133 |
+| `ledger export` of 2.7 million payments | 16 | 134 | 143 |
+| `settlement close` | 25 | 136 | 141 |
+| Nothing else | 10 | 132 | 133 |
+| 40,000 merchants register a webhook endpoint, 200 at a time | 50 | 135 | 144 |
+| 12,000 deliveries/s to a local HTTP receiver, twice | 20; 20 | 133; 132 | 134; 134 |
+
+60 of the registrations got 503 and were not repeated. The cause was not examined. An earlier close of 10 million payments, at 0.1.0, had a p99 of up to 180 ms.
+
+## The edge over HTTP/1.1
+
+| Pools, payments/s | Edges µs | Edges' cores |
+| --- | --- | --- |
+| 12,000 | 327 | 3.9 |
+| 18,000 | 274 | 4.9 |
+| 24,000 | 236 | 5.7 |
+| 32,000 | 194 | 6.2 |
+
+[pooled-load.md](pooled-load.md#at-peak-on-one-machine) has the runs. A further payment costs about 115 µs, so most of the 327 µs does not grow with the rate.
+The open-file limit forces six to eight edges of three loops. Each loop is under a quarter busy, and so too idle for pacing to batch its work, and it
+probes 24 gateway loops every 50 ms. A third of the loops' time is in the kernel. Of 236 Java samples, writing the response had 48, flushing the links 21 and
+decoding the request 20. An ECDSA handshake spends half of its time in BoringSSL and a sixth in system calls. Neither profile showed a cheap gain, so nothing was changed.
