@@ -1,6 +1,8 @@
 package dev.lantern.simulation;
 
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE;
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.LIST_SETTLED;
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.LIST_TRANSACTIONS;
 import static dev.lantern.simulation.AcquirerContract.ACQUIRER_NAME;
 import static dev.lantern.simulation.LostHistoryTest.releaseHold;
 import static dev.lantern.simulation.LostHistoryTest.searchGap;
@@ -24,7 +26,7 @@ import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** The search for lost transactions at an acquirer without a list. */
+/** The search for lost transactions. */
 class GapSearchTest {
   /** The other acquirer's list becomes readable only after its visibility lag, or its outage. */
   @Test
@@ -90,6 +92,45 @@ class GapSearchTest {
     assertThat(findOpenExceptions(fixture))
         .extracting(item -> item.getKey().getSubject())
         .containsExactly(saleId);
+  }
+
+  /** The lost transactions have then left the list, and only the final report has them. */
+  @Test
+  void endsNoSearchBeforeTheReportOfABatchThatClosedMeanwhile() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
+    long saleId = sendUnrecordedSale(fixture, References.createReference(1, 7));
+    Runnable acceptLists = LostHistoryTest.rejectCalls(fixture, LIST_TRANSACTIONS);
+    Runnable acceptReports = LostHistoryTest.rejectCalls(fixture, LIST_SETTLED);
+    LostHistoryTest.setHold(fixture);
+    fixture.runFor(Duration.ofMinutes(1));
+    SettlementScenarios.closeUnrecordedBatch(fixture, 1, true);
+    assertThat(fixture.acquirer.getTransaction(saleId).isSettled()).isTrue();
+
+    acceptLists.run();
+    fixture.runFor(Duration.ofMinutes(2));
+    assertThat(fixture.readProgress().hasUnsearchedGap()).isTrue();
+
+    acceptReports.run();
+    fixture.runFor(Duration.ofMinutes(2));
+    assertThat(fixture.readProgress().hasUnsearchedGap()).isFalse();
+    assertThat(findOpenExceptions(fixture))
+        .extracting(item -> item.getKey().getSubject())
+        .contains(saleId);
+  }
+
+  /** The search tells an outage from a refused reference by asking about another reference. */
+  @Test
+  void endsTheSearchAlthoughItsControlReferenceIsRefused() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    // This share refuses the first reference, and in each shard the 16 after these payments.
+    fixture.createAuthorizations(60);
+    fixture.acquirer.addCallFault(
+        new CallFault(CallFault.Effect.REJECTION, Set.of(INQUIRE), 0.99, true));
+
+    LostHistoryTest.setHold(fixture);
+    fixture.runFor(Duration.ofMinutes(5));
+
+    assertThat(fixture.readProgress().hasUnsearchedGap()).isFalse();
   }
 
   @Test

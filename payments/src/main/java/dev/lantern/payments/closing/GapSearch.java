@@ -63,7 +63,10 @@ final class GapSearch {
   private final Set<GapId> knownGaps = new HashSet<>();
   private long visibleNanos;
   private long nextInquiryNanos;
-  private long lastAnsweredReference = References.createReference(1, 1);
+
+  /** An answer about this reference shows that the acquirer has no outage. */
+  private long controlReference = References.createReference(1, 1);
+
   private boolean isRunning;
 
   GapSearch(AcquirerSession session) {
@@ -119,8 +122,7 @@ final class GapSearch {
                       .map(Reconciliation.Difference::transaction)
                       .toList(),
                   onHandled),
-          // A list shows every reference, however far the gap grows.
-          () -> visitGaps(progress, (shard, gap, onEnd) -> onEnd.accept(Long.MAX_VALUE)));
+          () -> finishListSearch(progress));
     } else if (progress.getSum(BatchStatus::getInDoubtCount) > maxInDoubtCount) {
       session.schedule(POLL_PERIOD_NANOS, () -> shards.readStatuses(this::searchGaps));
     } else {
@@ -129,6 +131,31 @@ final class GapSearch {
           (shard, gap, onEnd) ->
               searchRange(shard, gap.getFirstSequence(), gap.getEndSequence(), onEnd));
     }
+  }
+
+  /** A list lacks the lines of a batch that closed before it was read. */
+  private void finishListSearch(BatchProgress progress) {
+    BatchInquiry.inquireBatch(
+        session,
+        progress.getBatchId(),
+        inquiry -> {
+          if (inquiry.isClosed()) {
+            searchAfterMatch(progress.getBatchId());
+          } else {
+            // A list shows every reference, however far the gap grows.
+            visitGaps(progress, (shard, gap, onEnd) -> onEnd.accept(Long.MAX_VALUE));
+          }
+        });
+  }
+
+  private void searchAfterMatch(long batchId) {
+    shards.readStatuses(progress -> {
+      if (progress.getBatchId() > batchId) {
+        searchGaps(progress);
+      } else {
+        session.schedule(POLL_PERIOD_NANOS, () -> searchAfterMatch(batchId));
+      }
+    });
   }
 
   /** Commits the end that {@code search} reports for each unsearched gap, and then starts over. */
@@ -212,7 +239,7 @@ final class GapSearch {
         reference,
         result -> {
           if (isAnswer(result)) {
-            lastAnsweredReference = reference;
+            controlReference = reference;
             onResult.accept(result);
           } else if (failureCount == MAX_FAILURE_COUNT) {
             LOG.error(
@@ -229,10 +256,18 @@ final class GapSearch {
   }
 
   private void repeatInquiry(long reference, int failureCount, Consumer<AcquirerResult> onResult) {
+    long sentReference = controlReference;
     sendInquiry(
-        lastAnsweredReference,
-        control ->
-            inquireReference(reference, failureCount + (isAnswer(control) ? 1 : 0), onResult));
+        sentReference,
+        control -> {
+          if (!isAnswer(control) && sentReference == controlReference) {
+            // The acquirer may have begun to refuse this one too.
+            controlReference =
+                References.createReference(
+                    References.getShard(sentReference), References.getSequence(sentReference) + 1);
+          }
+          inquireReference(reference, failureCount + (isAnswer(control) ? 1 : 0), onResult);
+        });
   }
 
   private static boolean isAnswer(AcquirerResult result) {
