@@ -110,6 +110,11 @@ a matter of speed, and no failing seed was traced to a lost `settle` command.
 | The same for an adopted payment's refund (528e6ba) | The lost history had a hold of its own, so the payment lay beyond the end of the gap |
 | A merchant holds a refund's approval, and nothing is paid or raised (3cc9530) | The refund was open at the gap and was voided, and the acquirer declined its repetition |
 | By reading: the retry of a refund of the remainder is paid again | Two refunds of its payment were lost, so it matched neither amount. New requests now follow the rule of queued refunds. The checker still excuses this case; `RetryAfterGapTest` covers it |
+| A lost refund's retry is paid (1386988, fixed by 0886181) | The search read the list just after a batch had closed, and ended 0.3 s before that batch's report was matched. It now inquires about the batch after the list, and waits for the match |
+| The search never ends, so a lost sale raises no exception (1441717, fixed by 0886181) | It tells a refused reference from an outage by asking about the last answered one, which the acquirer had begun to refuse too. That reference now advances |
+
+A wrong guess followed the first of those two: that a host's own cutoff also takes lines off the list, so that a restore across a cutoff misses them. A second search by
+reference was built and dropped, because the list's contract, and the sandbox, keep a line until Lantern closes its batch. A connector must keep to that.
 
 A payment that is open in the archive and gets no answer has three possible ends. Keeping it pending
 would stop its batch, because only captures and refunds can move to the next one. Voiding it can take
@@ -166,7 +171,11 @@ Each seed picks its own faults, and reproduces only on the same code.
 | 30f5292 | Edge | 2,000,000 to 2,004,999 | None |
 | 382205a | Replication | 2,005,000 to 2,014,999 | None |
 | 382205a | Edge | 2,005,000 to 2,009,999 | None |
+| 7605823 | Settlement | 1,000,000 to 1,089,999 | None |
+| 14b8300 | Settlement | 1,090,000 to 1,179,999 | 1130264 |
+| 472d767 | Settlement | 1,180,000 to 1,269,999 | None |
+| b188a38, where merchants retry after a restore | Settlement | 1,270,000 to 1,539,999 | 1386988 and 1441717 |
 
-The last three changed expectations are those three seeds, which pass with them on the product code of 30f5292.
-The runs that found 938f584, 050e247 and 506d989 were not recorded. No run of a million settlement schedules
-has been made; it needs about 110 core-hours.
+Seeds 175351, 184522, 2005713 and 1130264 pass on the same product code with their changed expectations, and the last two with their fix.
+The runs that found 938f584, 050e247 and 506d989 were not recorded. No commit has run a million settlement schedules; that takes 67 core-hours
+on the AMD machine.
