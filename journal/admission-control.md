@@ -432,7 +432,8 @@ small merchants' figures cover 10 s of them. Each entry is one run's.
 | All four | 1,999; 1,806; 2,195 | 0; 0; 0 | 2.0; 2.0; 1.6 s | 5; 1; 1 |
 
 The first two fixes alone did not help here: the gateway refused between its iterations, and what arrived then was held. Goodput is a fifth lower
-with all four, perhaps because the batches are smaller. The effect of the bounded reads on the highest rate through an edge was not measured.
+with all four, perhaps because the batches are smaller. Below saturation they cost nothing measurable. At 60,000/s through the edges, multiplexed, for 15 s after 40 s of warm-up, 2bb7b6b
+and 0886181 alternated on a quiet 32-core machine. Their p99 was 201, 188 and 190 ms against 193, 190 and 188, and the active gateways used 97 to 101 µs in both. At most 0.7% was stolen.
 
 ## Still open
 
