@@ -84,7 +84,7 @@
 
   <properties>
     <distribution.formats>dir</distribution.formats>
-    <lantern.testsPerCore>0.13</lantern.testsPerCore>
+    <lantern.testsPerCore>0.1</lantern.testsPerCore>
   </properties>
 
   <build>
@@ -146,7 +146,7 @@
           <systemPropertyVariables>
             <lantern.launcher>${project.build.directory}/lantern/lantern-${project.version}/bin/lantern</lantern.launcher>
             <lantern.clusters>${project.build.directory}/clusters</lantern.clusters>
-            <!-- A cluster is 19 JVMs, so one test runs for about each 8 cores. -->
+            <!-- A cluster is 19 JVMs, so one test runs for about each 10 cores. -->
             <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
             <junit.jupiter.execution.parallel.mode.classes.default>concurrent</junit.jupiter.execution.parallel.mode.classes.default>
             <junit.jupiter.execution.parallel.config.executor-service>worker_thread_pool</junit.jupiter.execution.parallel.config.executor-service>

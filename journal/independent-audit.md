@@ -224,6 +224,8 @@ latencies say little. Every run detected all its planted violations, which now n
 
 ### Errors of the audit
 
+- All five scenarios were started at once at 0886181, beside an integration test. `contract.js` timed out while it imported merchants, `cutoffs` reached its first
+  cutoff too late, and the others were stopped. That run shows nothing, so the audit has not been repeated on the final code.
 - The HTTP/1.1 client never recovered from its first storm. A handshake cost Node.js 4.7 ms and a request 0.23 ms, so a process that
   fell behind opened a connection for every overdue request. It sat at 100% of a core with 9,900 sockets, while the cluster was
   idle and had nothing in doubt. Four times the processes and a bound on the storm were not enough. A limit of four concurrent handshakes for each pool was.
