@@ -29,7 +29,7 @@ A cluster has also grown from 17 JVMs to 19, so 32 cores now run four at a time 
 | --- | --- |
 | 21 to 32% when sampled, and 80% in the worst second | 32 minutes. One case each of `MaintenanceIT`, `NodeFailureIT`, `OperatorCommandsIT` and `TakeoverIT` failed |
 | 0.6%, with the same product code | 25 minutes. Passed |
-| Not sampled. A simulation campaign and other builds shared the machine, and a fifth cluster at the end | 30 minutes at 10e2ada. One case of `TakeoverIT` failed: the takeover took 1.5 s, but no later second was timely |
+| Not sampled. A simulation campaign and other builds shared the machine, and a fifth cluster at the end | 30 minutes at 10e2ada. One case of `TakeoverIT` failed: site b took over, but none of the following seconds was timely |
 
 So the tests still need a host that withholds little CPU time. At 17f9bb0, `TakeoverIT` and `BackupIT` passed by themselves, but their four clusters
 kept 32 cores about 70 to 90% busy, and two gaps were 3.1 s. The suite therefore runs three at a time, with no test's limit changed. Its duration with three is not measured.
