@@ -9,7 +9,10 @@ import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.CaptureCall;
 import dev.lantern.payments.acquirer.proto.RefundCall;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.Decision;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.Outcome;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -51,6 +54,21 @@ final class LostHistory {
             .setChargeTransactionId(sale.getDecision().getTransactionId());
     return sendUnrecordedCall(fixture, AcquirerCall.newBuilder().setRefund(refund))
         .getTransactionId();
+  }
+
+  /** As {@link #sendRefund}, but returns the answer that the merchant received. */
+  Operation sendApprovedRefund(Operation sale, long amount) {
+    long id = sendRefund(sale, amount);
+    return Operation.newBuilder()
+        .setKind(OperationKind.REFUND)
+        .setOutcome(Outcome.APPROVED)
+        .setReference(fixture.acquirer.getTransaction(id).getReference())
+        .setAcquirer(sale.getAcquirer())
+        .setAmount(amount)
+        .setPaymentReference(sale.getReference())
+        .setOriginalTransactionId(sale.getDecision().getTransactionId())
+        .setDecision(Decision.newBuilder().setTransactionId(id))
+        .build();
   }
 
   private AcquirerOperation createFollowUp(Operation payment, long amount) {

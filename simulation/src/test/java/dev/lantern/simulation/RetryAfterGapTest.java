@@ -11,6 +11,7 @@ import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
 import static dev.lantern.simulation.SettlementScenarios.resolveException;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
@@ -21,7 +22,10 @@ import dev.lantern.payments.proto.Rejection;
 import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
+import dev.lantern.simulation.check.FaultHistory;
+import dev.lantern.simulation.check.SettlementChecker;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -161,6 +165,36 @@ class RetryAfterGapTest {
     assertThat(fixture.acquirer.getTransactions())
         .filteredOn(transaction -> transaction.getOriginalId() != 0)
         .hasSize(1);
+  }
+
+  /** The lost history paid a refund of 40 and one of the remainder, which has the amount 0. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 40})
+  void checkerFindsAPaidRetryIfThePaymentHasARefundOfTheRemainder(long requestedAmount) {
+    Operation sale = createSale();
+    history.sendRefund(sale, 40);
+    history.sendRefund(sale, sale.getAmount() - 40);
+    FaultHistory faults = new FaultHistory();
+    faults.setGap(0, fixture.getNowMs());
+    faults.addRefundRequest(createKeyedRefund(sale, 40).build());
+    faults.addRefundRequest(createKeyedRefund(sale, 0).build());
+    fixture.runFor(Duration.ofSeconds(1));
+    long paidAmount = requestedAmount == 0 ? sale.getAmount() : requestedAmount;
+    Operation retry =
+        history.sendApprovedRefund(sale, paidAmount).toBuilder()
+            .setIdempotencyKey(createKeyedRefund(sale, requestedAmount).getIdempotencyKey())
+            .build();
+    faults.addReadmission(retry.getReference());
+
+    var checker = new SettlementChecker(fixture.acquirer, List.of(retry), List.of(), faults);
+
+    assertThatThrownBy(checker::checkRecords)
+        .hasMessageContaining("the retry of a lost refund is not paid");
+  }
+
+  private static Operation.Builder createKeyedRefund(Operation sale, long amount) {
+    return createRefundRequest(sale, amount)
+        .setIdempotencyKey(ByteString.copyFromUtf8("refund-" + amount));
   }
 
   private Operation createSale() {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The events of a schedule that limit what the product can promise. Times are Unix milliseconds.
@@ -68,19 +69,34 @@ public final class FaultHistory {
   }
 
   /**
-   * Counts the other keys that may have refunded the same amount of the same payment. A request for
-   * the remainder has amount 0, and each other refund changes what its retry asks for.
+   * Returns whether the first request under the key of {@code retry} may have refunded {@code
+   * amount}. A request for the remainder may have refunded any amount that no other request names.
    */
-  long countOtherRefundKeys(Operation refund) {
-    List<Operation> requests =
-        refundRequests.stream()
-            .filter(request -> request.getPaymentReference() == refund.getPaymentReference())
-            .toList();
-    boolean hasRemainder = requests.stream().anyMatch(request -> request.getAmount() == 0);
-    return requests.stream()
-        .filter(other -> hasRemainder || other.getAmount() == refund.getAmount())
-        .filter(other -> !other.getIdempotencyKey().equals(refund.getIdempotencyKey()))
+  boolean mayHaveRefunded(Operation retry, long amount) {
+    return amount == retry.getAmount()
+        || (isRemainderRequest(retry)
+            && findRefundRequests(retry).noneMatch(request -> request.getAmount() == amount));
+  }
+
+  /** Counts the other keys that ask for the same amount of the same payment as {@code retry}. */
+  long countOtherRefundKeys(Operation retry) {
+    return findRefundRequests(retry)
+        .filter(other -> !other.getIdempotencyKey().equals(retry.getIdempotencyKey()))
+        .filter(other ->
+            other.getAmount() == retry.getAmount()
+                || (other.getAmount() == 0 && isRemainderRequest(retry)))
         .count();
+  }
+
+  private boolean isRemainderRequest(Operation refund) {
+    return findRefundRequests(refund)
+        .filter(request -> request.getIdempotencyKey().equals(refund.getIdempotencyKey()))
+        .anyMatch(request -> request.getAmount() == 0);
+  }
+
+  private Stream<Operation> findRefundRequests(Operation refund) {
+    return refundRequests.stream()
+        .filter(request -> request.getPaymentReference() == refund.getPaymentReference());
   }
 
   public void addAdoptionWithoutKey(ModelTransaction transaction) {

@@ -35,7 +35,8 @@ record RetryChecker(
     ModelTransaction payment = acquirer.getTransaction(retry.getOriginalTransactionId());
     if (retry.getOutcome() == Outcome.DECLINED
         && payment.getCaptureReference() != 0
-        && isRepeatedBy(payment, retry)
+        && payment.getAmount() == retry.getAmount()
+        && isDetectableAtRestore(payment)
         && !history.isVoidedByOperator(payment)) {
       throw createViolation("the retry of a lost capture is not declined", retry, payment);
     }
@@ -45,7 +46,8 @@ record RetryChecker(
     List<ModelTransaction> lostRefunds =
         acquirer.getTransactions().stream()
             .filter(refund -> refund.getOriginalId() == retry.getOriginalTransactionId())
-            .filter(refund -> isRepeatedBy(refund, retry))
+            .filter(refund -> history.mayHaveRefunded(retry, refund.getAmount()))
+            .filter(this::isDetectableAtRestore)
             .filter(refund -> !history.isAdoptedWithoutKey(refund))
             .toList();
     if (lostRefunds.size() > history.countOtherRefundKeys(retry)) {
@@ -53,9 +55,8 @@ record RetryChecker(
     }
   }
 
-  private boolean isRepeatedBy(ModelTransaction transaction, Operation retry) {
+  private boolean isDetectableAtRestore(ModelTransaction transaction) {
     return transaction.isLive()
-        && transaction.getAmount() == retry.getAmount()
         && transaction.getLastCallAtMs() <= history.getRestoreTimeMs()
         && !isHiddenFromSearch.test(transaction);
   }
