@@ -1,10 +1,13 @@
 package dev.lantern.gateway.http;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.unix.UnixChannel;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +28,7 @@ public final class ConnectionGroup {
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionGroup.class);
 
   /** A sweep of all connections at once would stop the loop for milliseconds. */
-  private static final int SWEEP_SLICE_COUNT = 32;
+  static final int SWEEP_SLICE_COUNT = 32;
 
   private static final long CLOSE_GRACE_MILLIS = 1_000;
 
@@ -38,6 +41,9 @@ public final class ConnectionGroup {
   private static final int MAX_READ_BYTES = 16 * 1024;
 
   private static final int MAX_READS_PER_ITERATION = 16;
+
+  /** Covers the largest request with its headers and its TLS framing. */
+  private static final int MAX_PENDING_READ_COUNT = 2 * HttpLimits.MAX_BODY_BYTES / MAX_READ_BYTES;
 
   private final EventLoop loop;
 
@@ -152,6 +158,35 @@ public final class ConnectionGroup {
     context.close();
   }
 
+  /**
+   * Passes what waits in the socket of {@code channel} to its pipeline now. A stalled loop runs its
+   * timers before its next poll, and would take a client whose input it has not read for silent.
+   */
+  static void readPendingInput(Channel channel) {
+    for (int count = 0; count < MAX_PENDING_READ_COUNT; count++) {
+      if (!channel.isActive() || !channel.config().isAutoRead()) {
+        return;
+      }
+      ByteBuf input = channel.alloc().directBuffer(MAX_READ_BYTES);
+      try {
+        int byteCount =
+            ((UnixChannel) channel)
+                .fd()
+                .read(input.nioBuffer(0, MAX_READ_BYTES), 0, MAX_READ_BYTES);
+        if (byteCount <= 0) {
+          return;
+        }
+        input.writerIndex(byteCount);
+        channel.pipeline().fireChannelRead(input.retain()).fireChannelReadComplete();
+      } catch (IOException e) {
+        channel.pipeline().fireExceptionCaught(e);
+        return;
+      } finally {
+        input.release();
+      }
+    }
+  }
+
   void dispatchRequest(
       MerchantRequest request, boolean isConnectionRetired, Consumer<MerchantResponse> responder) {
     if (isConnectionRetired) {
@@ -237,7 +272,7 @@ public final class ConnectionGroup {
     return true;
   }
 
-  private void sweepNextSlice() {
+  void sweepNextSlice() {
     Map<MerchantConnection, ConnectionMeter> slice = slices.get(nextSliceIndex);
     nextSliceIndex = (nextSliceIndex + 1) % SWEEP_SLICE_COUNT;
     long nowNanos = System.nanoTime();

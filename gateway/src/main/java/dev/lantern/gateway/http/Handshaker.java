@@ -30,6 +30,9 @@ final class Handshaker {
   /** An SDK's request waits 80 s on the connection that it opened, and fails if that is closed. */
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(60);
 
+  /** A handshake's timeout is counted in ticks, so that a stall of this loop counts as one. */
+  private static final int TIMEOUT_TICK_COUNT = 10;
+
   private static final AttributeKey<ConnectionGroup> GROUP = AttributeKey.valueOf("group");
 
   private final EventLoop loop;
@@ -73,6 +76,7 @@ final class Handshaker {
     private final List<Object> earlyInput = new ArrayList<>();
     private @Nullable SslHandler sslHandler;
     private @Nullable ScheduledFuture<?> timeout;
+    private int tickCount;
 
     private Handover(ConnectionMeter meter, ConnectionGroup group) {
       this.meter = meter;
@@ -93,11 +97,9 @@ final class Handshaker {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
+      long tickNanos = group.getLimits().getHandshakeTimeout().toNanos() / TIMEOUT_TICK_COUNT;
       timeout =
-          loop.schedule(
-              meter::abortConnection,
-              group.getLimits().receiveTimeout().toNanos(),
-              TimeUnit.NANOSECONDS);
+          loop.scheduleWithFixedDelay(this::runTick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
     }
 
     @Override
@@ -127,6 +129,12 @@ final class Handshaker {
         context.fireChannelReadComplete();
       } else {
         earlyInput.forEach(ReferenceCountUtil::release);
+      }
+    }
+
+    private void runTick() {
+      if (++tickCount == TIMEOUT_TICK_COUNT) {
+        meter.abortConnection();
       }
     }
 

@@ -78,29 +78,18 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void enforceTimeouts(long nowNanos, long idleTimeoutNanos) {
-    HttpLimits limits = group.getLimits();
-    long stateNanos = nowNanos - stateStartNanos;
-    if (exchange != null) {
-      if (exchange.isOverdue(limits, nowNanos)) {
-        if (exchange.getPhase() == Exchange.Phase.RECEIVING) {
-          refuseRequest(HttpRefusal.TIMEOUT);
-        } else {
-          channel.close();
-        }
-      }
-    } else if (isDiscardingInput) {
-      if (stateNanos > ConnectionGroup.SWEEP_PERIOD_NANOS) {
+    if (isOverdue(nowNanos, idleTimeoutNanos)) {
+      ConnectionGroup.readPendingInput(channel);
+    }
+    if (exchange == null && !isDiscardingInput && !isReceivingHead && decoder.hasPartialRequest()) {
+      isReceivingHead = true;
+      stateStartNanos = nowNanos;
+    } else if (isOverdue(nowNanos, idleTimeoutNanos)) {
+      if (exchange == null ? isReceivingHead : exchange.getPhase() == Exchange.Phase.RECEIVING) {
+        refuseRequest(HttpRefusal.TIMEOUT);
+      } else {
         channel.close();
       }
-    } else if (decoder.hasPartialRequest()) {
-      if (!isReceivingHead) {
-        isReceivingHead = true;
-        stateStartNanos = nowNanos;
-      } else if (stateNanos > limits.receiveTimeout().toNanos()) {
-        refuseRequest(HttpRefusal.TIMEOUT);
-      }
-    } else if (stateNanos > idleTimeoutNanos) {
-      channel.close();
     }
   }
 
@@ -121,9 +110,24 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   @Override
   public void closeWhenIdle() {
     isKeepAlive = false;
+    if (exchange == null) {
+      ConnectionGroup.readPendingInput(channel);
+    }
     if (exchange == null && !decoder.hasPartialRequest()) {
       channel.close();
     }
+  }
+
+  private boolean isOverdue(long nowNanos, long idleTimeoutNanos) {
+    HttpLimits limits = group.getLimits();
+    if (exchange != null) {
+      return exchange.isOverdue(limits, nowNanos);
+    }
+    long stateNanos = nowNanos - stateStartNanos;
+    if (isDiscardingInput) {
+      return stateNanos > ConnectionGroup.SWEEP_PERIOD_NANOS;
+    }
+    return stateNanos > (isReceivingHead ? limits.receiveTimeout().toNanos() : idleTimeoutNanos);
   }
 
   private Http1RequestDecoder.InputMode getInputMode() {

@@ -10,8 +10,7 @@ import java.time.Duration;
  * @param maxConnectionCount connections of the process beyond this are closed before the handshake
  * @param maxBufferedBytesPerLoop bounds what one event loop holds of partly received requests,
  *     unread responses and codec state, and again what its handshakes hold
- * @param receiveTimeout bounds the TLS handshake, and the time from a request's first byte to its
- *     last
+ * @param receiveTimeout bounds the time from a request's first byte to its last
  * @param sendTimeout bounds the time that a client may take to read a response
  * @param idleTimeout closes a connection that has no open request
  */
@@ -50,5 +49,13 @@ public record HttpLimits(
         Duration.ofSeconds(10),
         Duration.ofSeconds(30),
         Duration.ofMinutes(5));
+  }
+
+  /**
+   * Returns the bound on a TLS handshake. A busy client is late several times in one: it has to
+   * notice that it is connected, and to send two flights, or three after a HelloRetryRequest.
+   */
+  Duration getHandshakeTimeout() {
+    return receiveTimeout.multipliedBy(3);
   }
 }
