@@ -34,15 +34,17 @@ import java.util.function.Consumer;
  */
 public final class RequestForwarder {
   private static final long PROBE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long PROBE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Covers the longest hold at the other site, and the payment after it. */
   private static final long FORWARD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** After this long without a response to a probe, a gateway's open requests are refused. */
-  private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** After more probe periods than this without a response, a gateway gets no new requests. */
+  private static final int SUSPECT_PERIOD_COUNT = 2;
 
-  private final Scheduler scheduler;
+  /** After more than this, its open requests are refused. A pause of this loop counts as one. */
+  private static final int FAILED_PERIOD_COUNT = 4;
+
   private final Rpc rpc;
   private final Topology topology;
   private final Address localAddress;
@@ -60,7 +62,6 @@ public final class RequestForwarder {
       CardCipher cipher,
       int maxRequestCount) {
     this.budget = new RequestBudget(maxRequestCount);
-    this.scheduler = scheduler;
     this.rpc = rpc;
     this.topology = topology;
     this.localAddress = localAddress;
@@ -142,7 +143,7 @@ public final class RequestForwarder {
     private final Address address;
     private final SequenceMap<Consumer<MerchantResponse>> finishers = new SequenceMap<>();
     private long requestCount;
-    private long lastProbeResponseNanos;
+    private long silentPeriodCount;
 
     private Destination(Address address) {
       this.address = address;
@@ -173,11 +174,11 @@ public final class RequestForwarder {
           ForwardingProbeResponse.getDefaultInstance(),
           PROBE_TIMEOUT_NANOS,
           this::handleProbeResponse,
-          () -> willingDestinations.remove(this));
+          () -> {});
     }
 
     private void handleProbeResponse(ForwardingProbeResponse response) {
-      lastProbeResponseNanos = scheduler.getMonotonicNanos();
+      silentPeriodCount = 0;
       if (response.getIsUnwilling()) {
         willingDestinations.remove(this);
       } else if (!willingDestinations.contains(this)) {
@@ -187,7 +188,11 @@ public final class RequestForwarder {
 
     /** The merchant's retry reaches whichever site serves by then. */
     private void enforceSilenceTimeout() {
-      if (scheduler.getMonotonicNanos() - lastProbeResponseNanos >= SILENCE_TIMEOUT_NANOS) {
+      silentPeriodCount++;
+      if (silentPeriodCount > SUSPECT_PERIOD_COUNT) {
+        willingDestinations.remove(this);
+      }
+      if (silentPeriodCount > FAILED_PERIOD_COUNT) {
         for (Consumer<MerchantResponse> finisher : List.copyOf(finishers.values())) {
           finisher.accept(RefusalReason.GATEWAY_FAILURE.createResponse());
         }

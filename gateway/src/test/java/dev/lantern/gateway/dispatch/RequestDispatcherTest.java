@@ -212,6 +212,33 @@ final class RequestDispatcherTest {
   }
 
   @Test
+  void doesNotTakeItsOwnPauseForTheSilenceOfTheOtherSite() {
+    completeSwitchover();
+    active.isConnectionRetired = true;
+    active.sendPayment();
+    // No probe is in flight then.
+    runFor(250);
+    active.process.pause();
+    runFor(3_000);
+    active.process.resume();
+    runFor(100);
+
+    assertThat(active.getStatuses()).containsExactly(200);
+  }
+
+  @Test
+  void waitsForAGatewayThatAnswersEveryProbeLate() {
+    completeSwitchover();
+    active.isConnectionRetired = true;
+    world.setLinkModel((_, _, _) -> new long[] {TimeUnit.MILLISECONDS.toNanos(600)});
+    runFor(900);
+    active.sendPayment();
+    runFor(5_000);
+
+    assertThat(active.getStatuses()).containsExactly(200);
+  }
+
+  @Test
   void aStoppingGatewayFinishesASlowForwardedRequestAndGetsNoMore() {
     active.dispatcher.updateMode(GatewayMode.DRAINING);
     active.sendPayment();
