@@ -5,6 +5,7 @@ import dev.lantern.gateway.errors.RefusalReason;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,9 +55,17 @@ public final class EdgeQueue<T> {
     return requests.removeLightest().request();
   }
 
-  /** Sheds the heaviest request, or returns false if there is none or its merchant is small. */
-  public boolean tryShedHeavyRequest() {
-    if (getSize() == 0 || requests.getHeaviest().merchantRate() <= ShardQueue.MIN_EXCESS_RATE) {
+  /**
+   * Sheds the heaviest request, or returns false if there is none, its merchant is small or {@code
+   * mayShed} rejects it. That also receives an estimate of the merchant's queued request count.
+   */
+  public boolean tryShedHeavyRequest(BiPredicate<T, Double> mayShed) {
+    if (getSize() == 0) {
+      return false;
+    }
+    FairQueue.Entry<T> heaviest = requests.getHeaviest();
+    if (heaviest.merchantRate() <= ShardQueue.MIN_EXCESS_RATE
+        || !mayShed.test(heaviest.request(), heaviest.merchantRate() * WAIT_TIMEOUT_NANOS / 1e9)) {
       return false;
     }
     shedEntry(requests.removeHeaviest());

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +87,16 @@ final class CallBudget {
     return heaviest.weight > getWeight(request) + (ownShare == null ? 0 : ownShare.weight)
         ? heaviest.calls.getLast()
         : null;
+  }
+
+  /**
+   * Returns whether a connection holds more than {@code callCount}, and over twice as much as the
+   * connection of {@code call}. Connections that carry the same merchants differ by less.
+   */
+  boolean hasHeavierConnection(MerchantCall call, double callCount) {
+    Share share = Objects.requireNonNull(sharesByConnection.get(call.request.getConnectionKey()));
+    return !heavyShares.isEmpty()
+        && heavyShares.getLast().weight > Math.max(callCount, 2.0 * share.weight);
   }
 
   private void addWeight(Share share, int weight) {

@@ -165,7 +165,7 @@ public final class EdgeDispatcher implements MerchantHandler {
 
   /** A heavy merchant's queued calls yield first, because they may be on any connection. */
   private boolean tryDisplaceCall(MerchantRequest request) {
-    if (queuedCalls.tryShedHeavyRequest()) {
+    if (queuedCalls.tryShedHeavyRequest(this::mayShedCall)) {
       return true;
     }
     if (budget.findDisplacedCall(request) instanceof MerchantCall call) {
@@ -173,6 +173,12 @@ public final class EdgeDispatcher implements MerchantHandler {
       return true;
     }
     return false;
+  }
+
+  /** A connection that invents an API key for each request has no heavy merchant. */
+  private boolean mayShedCall(long number, double merchantCallCount) {
+    MerchantCall call = openCalls.get(number);
+    return call == null || !budget.hasHeavierConnection(call, merchantCallCount);
   }
 
   private void sendQueuedCalls(GatewaySession session) {

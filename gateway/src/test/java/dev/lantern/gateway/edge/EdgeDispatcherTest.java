@@ -248,6 +248,29 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
     assertThat(getStatuses()).hasSize(sentCount).containsOnly(200, 503);
   }
 
+  /** Each invented key counts as a small merchant, whose queued calls are shed last. */
+  @Test
+  void oneConnectionWithManyKeysCannotDisplaceAMerchantsQueuedCallsDuringATakeover() {
+    active.process.kill();
+    List<Integer> statuses = new ArrayList<>();
+    for (int index = 0; index < MAX_REQUEST_COUNT + 200; index++) {
+      boolean isMerchant = index >= MAX_REQUEST_COUNT && index % 2 == 0;
+      MerchantRequest.Head head =
+          new MerchantRequest.Head(
+              "POST", "/", "Bearer " + (isMerchant ? "key" : index), "", null, null);
+      edge.handleRequest(
+          new MerchantRequest(head, new byte[500], isMerchant ? index : connectionKey, () -> false),
+          isMerchant ? response -> statuses.add(response.getStatus()) : responses::add);
+    }
+    runFor(1_700);
+    standby.adoptView(2, "b", "b");
+    standby.setServing(true);
+    runFor(5_000);
+
+    assertThat(statuses).hasSize(100).containsOnly(200);
+    assertThat(getStatuses()).hasSize(MAX_REQUEST_COUNT + 100).containsOnly(200, 503);
+  }
+
   @Test
   void waitingCallsOfOneConnectionYieldToAPaymentAndGetTheirPendingResponse() {
     Function<MerchantRequest, MerchantResponse> approve = active.script;
