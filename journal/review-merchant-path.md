@@ -64,3 +64,60 @@ in place of a replay failed 21.
 | `ConsoleIT` | Had lost the absence of errors, the backlog panel, the intent step, the merchant in a search by id, and the next batch's number. Restored. The standby's warning is now the takeover obstacle |
 | `Http2ServerTest` | The buffer case went with its code. The GOAWAY case had lost its second half, no new stream after the last GOAWAY. Restored in `Http2LimitsTest` |
 | `MerchantListenerTest` | Every raw client had begun to offer ALPN, so nothing tested one without it. Restored |
+
+## Second review: connection resets, and five late commits
+
+Also model-run, by a reviewer that wrote none of the code. Each finding has a test that failed before its fix.
+
+### Where resets come from
+
+[Overloaded runs](pooled-load.md#at-peak-on-one-machine) had up to 813 resets. The pooled generator counts one when a connection
+with a request closes, fails or carries a malformed response after the client's side of the handshake. In TLS 1.3 that side ends
+first, so a server's handshake timeout can count as a reset. Its HTTP/2 client also counts a stream that closes without a response.
+
+| An edge closes an HTTP/1.1 connection | Can it hit a well-behaved client? |
+| --- | --- |
+| At the connection or address limit, or after 60 s in the handshake queue | Yes, as a failed connect. Left |
+| At the handshake timeout | Yes. A slow client is late several times in one handshake, and the edge's own stall counted too. It was 10 s, and is now 30 s, counted in ticks |
+| At the idle timeout, at the receive timeout (408), when stopping or when cut off | Yes. A stalled loop ran these before it read input that had arrived in time. It now reads the socket first |
+| At the idle timeout, before the client sends or notices the close | Yes. Near the connection limit that timeout is 10 s. Left: the alternative is to refuse new connections |
+| At the buffer limit, at the send timeout, or after a protocol error or a refusal | Only one that is among the largest holders, or does not read for 30 s |
+| While moving it between loops | No such path was found |
+
+`StalledLoopTest` has the tests. The buffer and connection limits are unchanged, but a silent client now keeps its connection for 30 s.
+
+To reproduce the resets, `ulimit -n 3000` limited two edges to 4,800 connections, on 6 cores of a shared machine. Temporary logging at both ends
+matched each reset to its close by address and port. To make the generator lag, its processes were stopped for 3 s in every 3.4 s, for 24 s. Each row is a single run.
+
+```sh
+lantern bench takeover --fault kill --rate 600 --storm-rate 600 --merchants 4000 --processes 2 --light-jvm true \
+  --stores-per-site 1 --gateways-per-site 1 --log-replicas 1 --shards 4 --gateway-workers 2 --direct-links true \
+  --edges 2 --acquirer-lag-scale 0.05 --warm-up 25 --duration 30 --storm-start 2 --storm-duration 25 \
+  --drain-timeout 8 --check responses
+```
+
+| Code | Generator's lag, p99 | Resets: handshake timeout | Idle timeout, used connection | Idle timeout, new connection | Failed connects |
+| --- | --- | --- | --- | --- | --- |
+| Before | 87 ms | 0 | 1 | 0 | 0 |
+| Before | 3.3 s | 528 | 4 | 0 | 1,199 |
+| After | 3.3 s | 0 | 33 | 15 | 404 |
+
+No reset had another cause. All 48 requests of the last row were sent after the close. The guess from reading, that the idle timeout would dominate, was wrong here.
+It may still hold for the three original runs that had resets and no failed connect. Those were not repeated.
+
+### The commits
+
+| Commit | Finding | Fix |
+| --- | --- | --- |
+| 5ddcaba | It reopened finding 2. One connection that invents a key for each request has no heavy merchant, so a real merchant's queued requests yielded to it, with 429, during a takeover | A connection that holds more than the merchant yields first |
+| b293fbb | A gateway took its own pause, or probe responses that needed over 1 s, for the other site's silence, and answered 503 to payments that were being approved | Silence is counted in probe periods, and a late response counts |
+| 591c3d2, 3bb9b7b, fb64952 | None | |
+
+No path was found to a missing or second response, or to a 429 after an attempt: only calls that were never sent are queued. Two retentions outside the
+budgets are left, since time bounds them: an ended call's queue entry for 10 s, and a refused forwarded request's encrypted copy for 30 s.
+
+### Webhook registrations that got 503
+
+From reading only. `SystemShard` silently drops a command while 64 are uncommitted, and [that run](gateway-cost.md) had 200 registrations open.
+`ShardClient` retransmits after 0.7 and 2.1 s, and the call times out at 4 s, so three drops give a 503. A retry with the key is safe. Not changed.
+A bound in bytes, which would admit many more small commands, is the likely fix.
