@@ -34,6 +34,7 @@ import dev.lantern.simulation.check.AdoptedDuplicates;
 import dev.lantern.simulation.check.FaultHistory;
 import dev.lantern.simulation.check.SettlementChecker;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -297,6 +298,36 @@ class LostDecisionTest {
         .hasMessageContaining("no approval is voided");
     assertThatThrownBy(() -> checkAnswer(fixture, new FaultHistory(), lostAnswer.build(), stored))
         .hasMessageContaining("no approval is voided");
+  }
+
+  /** The merchant's refund went to the approval that the restored ledger did not adopt. */
+  @ParameterizedTest
+  @CsvSource({"false,a key is charged once", "true,the retry of a lost refund is not paid"})
+  void checkerCountsARefundOfASettledDuplicateAsTheMerchants(boolean isRetried, String invariant) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    ModelTransaction duplicate = sendDuplicate(fixture, sendResolvedSale(fixture));
+    fixture.readOutcomes();
+    Operation stored = getFirstAnswer(fixture);
+    Operation.Builder lostAnswer = stored.toBuilder();
+    lostAnswer.getDecisionBuilder().setTransactionId(duplicate.getId());
+    LostHistory lostHistory = new LostHistory(fixture);
+    List<Operation> answers = new ArrayList<>(List.of(lostAnswer.build()));
+    answers.add(lostHistory.sendApprovedRefund(lostAnswer.build(), stored.getAmount()));
+    FaultHistory history = new FaultHistory();
+    history.setGap(0, fixture.getNowMs());
+    fixture.runFor(Duration.ofSeconds(1));
+    if (isRetried) {
+      answers.add(lostHistory.sendApprovedRefund(stored, stored.getAmount()));
+      history.addReadmission(answers.getLast().getReference());
+    }
+    closeUnrecordedBatch(fixture, 1, true);
+
+    var duplicates = new AdoptedDuplicates(fixture.acquirer, history, _ -> stored);
+    var checker =
+        new SettlementChecker(
+            fixture.acquirer, duplicates.replaceTransactionIds(answers), List.of(), history);
+
+    assertThatThrownBy(checker::checkRecords).hasMessageContaining(invariant);
   }
 
   private static void checkAnswer(

@@ -45,7 +45,7 @@ record RetryChecker(
   private void checkRefund(Operation retry) {
     List<ModelTransaction> lostRefunds =
         acquirer.getTransactions().stream()
-            .filter(refund -> refund.getOriginalId() == retry.getOriginalTransactionId())
+            .filter(refund -> isOfSamePayment(refund, retry))
             .filter(refund -> history.mayHaveRefunded(retry, refund.getAmount()))
             .filter(this::isDetectableAtRestore)
             .filter(refund -> !history.isAdoptedWithoutKey(refund))
@@ -53,6 +53,16 @@ record RetryChecker(
     if (lostRefunds.size() > history.countOtherRefundKeys(retry)) {
       throw createViolation("the retry of a lost refund is not paid", retry, lostRefunds.getLast());
     }
+  }
+
+  /** The lost history may have refunded a duplicate of the approval that the ledger now holds. */
+  private boolean isOfSamePayment(ModelTransaction refund, Operation retry) {
+    return refund.getOriginalId() == retry.getOriginalTransactionId()
+        || operations.stream()
+            .anyMatch(answer ->
+                answer.getKind() == OperationKind.REFUND
+                    && answer.getPaymentReference() == retry.getPaymentReference()
+                    && answer.getDecision().getTransactionId() == refund.getId());
   }
 
   private boolean isDetectableAtRestore(ModelTransaction transaction) {

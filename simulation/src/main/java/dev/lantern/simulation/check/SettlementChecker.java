@@ -115,7 +115,7 @@ public final class SettlementChecker {
     for (ModelTransaction charge : acquirer.getTransactions()) {
       if (charge.isSettled()
           && charge.getOriginalId() == 0
-          && sumLiveRefunds(charge) < charge.getAmount()
+          && sumCompensations(charge) < charge.getAmount()
           && !hasOpenException(charge)) {
         requireInvariant(chargedKeys.add(charge.getCardNumber()), "a key is charged once", charge);
       }
@@ -384,6 +384,14 @@ public final class SettlementChecker {
   private long sumLiveRefunds(ModelTransaction charge) {
     return findRefunds(charge)
         .filter(ModelTransaction::isLive)
+        .mapToLong(ModelTransaction::getAmount)
+        .sum();
+  }
+
+  /** A merchant's refund is owed to the customer, so it does not cancel a second charge. */
+  private long sumCompensations(ModelTransaction charge) {
+    return findRefunds(charge)
+        .filter(refund -> refund.isLive() && !settledAmountsById.containsKey(refund.getId()))
         .mapToLong(ModelTransaction::getAmount)
         .sum();
   }
