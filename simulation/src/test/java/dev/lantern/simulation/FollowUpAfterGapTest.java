@@ -1,11 +1,16 @@
 package dev.lantern.simulation;
 
+import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
+import static dev.lantern.simulation.SettlementScenarios.resolveException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.Rejection;
+import dev.lantern.payments.settlement.proto.ResolveException.Action;
+import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -17,7 +22,7 @@ class FollowUpAfterGapTest {
   private static final SubmissionResult PAYMENT_BUSY =
       new SubmissionResult.Unavailable(SubmissionResult.Reason.PAYMENT_BUSY);
 
-  private final SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+  private SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
 
   @ParameterizedTest
   @EnumSource(names = {"CAPTURE", "CANCEL", "REFUND"})
@@ -44,6 +49,32 @@ class FollowUpAfterGapTest {
 
     assertThat(submitFollowUp(OperationKind.REFUND, payment.getReference()))
         .isEqualTo(PAYMENT_BUSY);
+  }
+
+  /** The capture was in flight, or in a paused gateway, until after the adoption (P5). */
+  @ParameterizedTest
+  @EnumSource(names = {"CAPTURE", "CANCEL", "REFUND"})
+  void refusesAFollowUpOfAnAdoptedAuthorizationWhoseCaptureIsFoundLater(OperationKind kind) {
+    fixture = new SettlementFixture(AcquirerContract.B, 1);
+    LostHistory history = new LostHistory(fixture);
+    Operation payment = history.sendAuthorization();
+    SettlementException lostPayment = LostHistoryTest.searchGap(fixture).getFirst();
+    assertThat(resolveException(fixture, lostPayment, Action.ADOPT)).isEmpty();
+    LostHistoryTest.releaseHold(fixture);
+    history.sendCapture(payment);
+    fixture.runFor(Duration.ofSeconds(10));
+    fixture.closeBatch();
+    SettlementException lostCapture = findOpenExceptions(fixture).getFirst();
+
+    assertThat(submitFollowUp(kind, payment.getReference()))
+        .isEqualTo(
+            kind == OperationKind.CANCEL
+                ? new SubmissionResult.Rejected(Rejection.UNEXPECTED_STATE)
+                : PAYMENT_BUSY);
+
+    assertThat(resolveException(fixture, lostCapture, Action.ADOPT)).isEmpty();
+    assertThat(submitFollowUp(OperationKind.REFUND, payment.getReference()))
+        .isInstanceOf(SubmissionResult.Completed.class);
   }
 
   private SubmissionResult submitFollowUp(OperationKind kind, long paymentReference) {

@@ -6,6 +6,8 @@ import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
 
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
+import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.acquirer.proto.CaptureCall;
 import dev.lantern.payments.acquirer.proto.RefundCall;
 import dev.lantern.payments.operation.References;
@@ -32,6 +34,24 @@ final class LostHistory {
 
   long sendSale() {
     return sendUnrecordedSale(fixture, assignReference(1));
+  }
+
+  /** Returns the reference and the transaction id of an approved authorization. */
+  Operation sendAuthorization() {
+    long reference;
+    AcquirerResult result;
+    do {
+      reference = assignReference(1);
+      var authorization =
+          AuthorizeCall.newBuilder()
+              .setOperation(createOperation(fixture, reference, 900))
+              .setAuthorizationOnly(true);
+      result = sendUnrecordedCall(fixture, AcquirerCall.newBuilder().setAuthorize(authorization));
+    } while (result.getStatus() != AcquirerResult.Status.APPROVED);
+    return Operation.newBuilder()
+        .setReference(reference)
+        .setDecision(Decision.newBuilder().setTransactionId(result.getTransactionId()))
+        .build();
   }
 
   long sendCapture(Operation authorization) {

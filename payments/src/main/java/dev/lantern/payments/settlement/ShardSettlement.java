@@ -180,18 +180,20 @@ public final class ShardSettlement implements SettlementState {
 
   @Override
   public LostCapture findLostCapture(Operation payment) {
-    if (!precedesGap(payment.getReference())) {
+    if (gaps.getGaps().isEmpty()) {
       return LostCapture.NONE;
     }
+    boolean precedesGap = precedesGap(payment.getReference());
     if (payment.getOutcome() == Outcome.PENDING) {
-      return LostCapture.POSSIBLE;
+      return precedesGap ? LostCapture.POSSIBLE : LostCapture.NONE;
     }
     String acquirer = payment.getAcquirer();
+    // The capture of an authorization from the gap itself can be found after its adoption (P5).
     SettlementException exception = findUnrecordedException(payment);
     if (exception != null && !exception.getIsClosed()) {
       return LostCapture.FOUND;
     }
-    return hasUnsearchedGap(acquirer) ? LostCapture.POSSIBLE : LostCapture.NONE;
+    return precedesGap && hasUnsearchedGap(acquirer) ? LostCapture.POSSIBLE : LostCapture.NONE;
   }
 
   @Override
