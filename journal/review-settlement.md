@@ -59,3 +59,25 @@ unreachable acquirer stop another's search, and does not help between two acquir
 | P8 | As safe. A refund is sent again only after a proven failure or a confirmed void; findings 4 and 6 were where the code broke this |
 | S4 | As safe. The limit on refunds leaves the rest with open exceptions and a command |
 | `ResolutionTest`, early void | The 1 s wait was wrong, because responses take up to 2 s and an approved sale needs no void. The clock error is set at 1 s again and the total time is the original one. Responses are dropped for 2 s, and the test now also requires that no void leaves in the first ten minutes |
+
+## Retries after a restore
+
+A second model-run review read 7f0b4c9, 528e6ba, 3cc9530, b188a38, 0886181 and 472d767. By reading, their guards act only
+after a gap, which needs the current format, so neither a cluster without one nor a node of 7dee7a3 is affected.
+
+| Subject | Finding | Change |
+| --- | --- | --- |
+| Product | A lost capture that arrived after its authorization was adopted reopened the exception, but only payments from before the gap consulted it. A new capture was declined, a cancellation accepted and a refund rejected | After a gap every payment consults it. Three cases of `FollowUpAfterGapTest` failed before |
+| 472d767 | Either of two approvals that settled together may be adopted. But the checker took a merchant's full refund of the other one for its compensation, and did not match that refund with its retry | Both are violations. Two cases of `LostDecisionTest` failed before |
+| Refunds of the remainder | The checker excused every retry at such a payment, and matched only equal amounts | The excuse is removed, and such a retry matches any amount that no other request names |
+
+With these changes, 3,700 schedules with a restore and 800 settlement schedules passed. Simulated merchants ask for the remainder only
+when a random amount is 0, so these say little about it. With a temporary change that made a third of the refunds do so, 500 restore
+schedules passed, and 44 of them failed without the rule of b188a38.
+
+Found by reading, and not changed:
+
+- The search at an acquirer without a list can end, and resume when another acquirer extends the gap. A retry in between is not
+  refused. Waiting for every acquirer would let one outage stop the others' captures and refunds, so the manual states the limit.
+- After a gap, `refund_unresolved` is raised at the first rejection of a voided refund, which is then still queued. A merchant
+  should refund again only when it has failed.
