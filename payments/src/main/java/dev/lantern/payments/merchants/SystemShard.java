@@ -24,7 +24,10 @@ import java.util.function.Supplier;
 /** The state machine and the leader service of shard 0. */
 public final class SystemShard implements CheckpointedStateMachine.State {
   /** Requests above this are dropped, and their clients retransmit. */
-  private static final int MAX_UNCOMMITTED_COMMAND_COUNT = 64;
+  private static final int MAX_UNCOMMITTED_BYTES = 4 << 20;
+
+  /** A smaller command counts as this size, which bounds the number of commands too. */
+  private static final int MIN_COMMAND_BYTES = 4 << 10;
 
   /** The size of the largest import. */
   private static final int SKIPPED_NUMBER_COUNT = 500_000;
@@ -33,8 +36,12 @@ public final class SystemShard implements CheckpointedStateMachine.State {
   private final MerchantRegistry registry;
   private final WebhookRegistry webhooks;
 
-  /** One for each uncommitted proposal of this term, in proposal order. */
-  private final Queue<Consumer<Message>> responders = new ArrayDeque<>();
+  /** The uncommitted proposals of this term, in order. */
+  private final Queue<Proposal> proposals = new ArrayDeque<>();
+
+  private int uncommittedBytes;
+
+  private record Proposal(Consumer<Message> responder, int byteCount) {}
 
   private SystemShard(Scheduler scheduler, ShardStorage storage, ByteString image) {
     this.scheduler = scheduler;
@@ -60,9 +67,10 @@ public final class SystemShard implements CheckpointedStateMachine.State {
           command.hasWebhooks()
               ? webhooks.replaceWebhooks(command.getWebhooks())
               : registry.applyCommand(command, position.getTerm());
-      Consumer<Message> responder = responders.poll();
-      if (responder != null) {
-        responder.accept(result);
+      Proposal proposal = proposals.poll();
+      if (proposal != null) {
+        uncommittedBytes -= proposal.byteCount();
+        proposal.responder().accept(result);
       }
     }
   }
@@ -94,7 +102,8 @@ public final class SystemShard implements CheckpointedStateMachine.State {
 
   @Override
   public void stopLeading() {
-    responders.clear();
+    proposals.clear();
+    uncommittedBytes = 0;
   }
 
   @Override
@@ -104,8 +113,10 @@ public final class SystemShard implements CheckpointedStateMachine.State {
 
   private void proposeCommand(
       Leadership leadership, MerchantCommand command, Consumer<Message> responder) {
-    if (responders.size() < MAX_UNCOMMITTED_COMMAND_COUNT) {
-      responders.add(responder);
+    if (uncommittedBytes < MAX_UNCOMMITTED_BYTES) {
+      int byteCount = Math.max(MIN_COMMAND_BYTES, command.getSerializedSize());
+      proposals.add(new Proposal(responder, byteCount));
+      uncommittedBytes += byteCount;
       leadership.proposeCommand(
           command.toBuilder().setTimeMs(scheduler.getWallClockMillis()).build().toByteString());
     }

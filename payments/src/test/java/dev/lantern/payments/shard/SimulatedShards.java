@@ -53,7 +53,7 @@ final class SimulatedShards {
   /** One minute into the simulation. */
   static final long SECOND_BATCH_START_MS = 1_800_000_060_000L;
 
-  private static final String GATEWAY = "a-gateway";
+  static final String GATEWAY = "a-gateway";
   private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -69,7 +69,7 @@ final class SimulatedShards {
   boolean isAtCapacity;
   boolean isRecoveryHold;
 
-  private final Topology topology;
+  final Topology topology;
   private final Map<String, Rpc> rpcs = new HashMap<>();
   private final TestShardGroup systemShard;
   private long epoch = 1;
