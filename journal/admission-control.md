@@ -435,6 +435,29 @@ The first two fixes alone did not help here: the gateway refused between its ite
 with all four, perhaps because the batches are smaller. Below saturation they cost nothing measurable. At 60,000/s through the edges, multiplexed, for 15 s after 40 s of warm-up, 2bb7b6b
 and 0886181 alternated on a quiet 32-core machine. Their p99 was 201, 188 and 190 ms against 193, 190 and 188, and the active gateways used 97 to 101 µs in both. At most 0.7% was stolen.
 
+## Against 0.1.0
+
+`3b37ef9` (branch `experiment/overload-disk`) has the scripts, on the product of `5c60b48`. Up to three sandboxes had 10 or 11 cores each of an otherwise idle
+32-core AMD EPYC, with at most 0.3% stolen. 18,000 payments/s were offered, and a refusal was retried twice. The releases alternated three times. The store's worker
+shared its core with nine busy loops, and the gateway's or the edge's with three.
+
+| Bottleneck, connections | Goodput/s: 7dee7a3 | 5c60b48 | Small merchants' added p99 ms: 7dee7a3 | 5c60b48 |
+| --- | --- | --- | --- | --- |
+| Disk, shared | 5,796; 5,826; 5,872 | 5,814; 5,875; 5,989 | 610; 509; 763 | 686; 538; 1,160 |
+| Store, shared | 5,811; 7,570; 7,698 | 5,563; 6,528; 5,727 | 1,052; 1,016; 786 | 1,153; 1,106; 1,024 |
+| Gateway, shared | 5,442; 6,223; 6,629 | 5,817; 6,702; 5,513 | 15,903; 15,743; 15,855 | 16,431; 16,023; 16,311 |
+| Gateway, separate | 4,085; 5,367; 5,716 | 5,246; 5,629; 4,775 | 5,119; 718; 641 | 965; 644; 716 |
+| Disk behind an edge | | 5,336; 5,256; 5,285 | | 616; 1,321; 568 |
+| Gateway behind an edge | | 7,410; 8,564; 8,122 | | 1,277; 1,084; 1,024 |
+| Edge, separate | | 6,642; 6,677; 5,708 | | 5,427; 5,691; 7,891 |
+
+**This release is no better under overload.** With a starved store its goodput was lower in all three pairs; its runs had the third sandbox beside them.
+On the gateway's shared connections, 5 to 39% of small merchants' first attempts were unserved at 7dee7a3, and 20 to 35% now.
+
+Two early runs had capped the active store's whole disk at 3 MB/s. Throughput swung between 900 and 15,000/s as background writes came and went, and one stall
+caused a takeover to the uncapped site. Here a preloaded library delays only the journals' `fdatasync`, at both sites, as 1.1 MB/s would. That is kinder than a real
+disk, which compaction shares. Unthrottled, a payment took 174 bytes, or 181 through an edge, so the capacity was 6,300 or 6,070/s.
+
 ## Still open
 
 - An edge whose own CPU is saturated does not protect small merchants.
@@ -446,9 +469,7 @@ and 0886181 alternated on a quiet 32-core machine. Their p99 was 201, 188 and 19
   second, small merchants on shared connections had a p50 of 1.2 s.
 - Between 80 and 160 ms of varying extra delay, an overload's goodput is 46 to 89% in simulation. A constant 120 ms
   takes 15 s to recognize during an overload, with goodput down to a third.
-- A disk that is the bottleneck has no valid measurement. With the active store's writes capped at 3 MB/s, throughput
-  swung between 900 and 15,000/s as background writes came and went, and in one of two overload runs a stall caused a
-  takeover to the uncapped site. Both runs predate the jitter term.
+- With the disk as the bottleneck behind an edge, 56 to 102 responses in 10 s were pending or failed. The cause is not established.
 - An idempotency key is hashed twice, once to find its queue. That cost was not measured by itself.
 - Rebalancing has a unit test only; no run restarted a gateway beside a saturated one. In a 60 s backlog
   its 30 s grace reset up to 2,200 unread requests a second, and 27 retries met "pending" for a reason

@@ -110,6 +110,23 @@ p50 was back at 100 ms within 7 s. The longest wait is about 2 s times the third
 The last row's errors were all failed connects, at the queue's timeout of 30 s. SDKs wait for 80 s, so it is now 60 s. One run with that had no error, a gap of 34.9 s and a longest wait of 39.0 s.
 The collapse on separate machines was not reproduced, so its cause is not established.
 
+## A quarter of the storm
+
+Each run is the first takeover of a new cluster, on an otherwise idle 32-core AMD EPYC with at most 0.4% stolen. The commits alternated.
+
+```sh
+lantern bench takeover --fault kill --rate 3000 --storm-rate 9000 --merchants 10000 --rsa-key-bits 2048 \
+  --acquirer-lag-scale 0.05 --warm-up 36 --duration 24 --storm-start 6 --storm-duration 15 --drain-timeout 20
+```
+
+| Commit | Errors | Gap, s | Longest wait, s | Connect time p99, s | Generator's lag p99, s | Added p99 in the rest of the storm, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5c60b48 | 0, 0, 0 | 5.6, 5.9, 5.1 | 4.7, 4.7, 4.1 | 4.6, 4.6, 4.0 | 1.1, 1.1, 1.0 | 136, 142, 112 |
+| 0c08434, with the longer handshake timeout | 0, 0, 0 | 5.2, 6.2, 5.2 | 4.2, 5.1, 4.1 | 4.0, 4.8, 3.9 | 0.9, 1.1, 0.9 | 111, 113, 108 |
+
+`lantern verify` passed the 8 checks that it exercised in every run. The connect time accounts for most of the gap, and the machine's busiest second was 7 to 11% idle.
+The commits do not differ here.
+
 ## Restarts, a killed edge and payments in doubt
 
 | Run | Result |

@@ -111,7 +111,7 @@ The figures are of one-second windows, and at most 0.45% was stolen. No payment 
 | 40,000 merchants register a webhook endpoint, 200 at a time | 50 | 135 | 144 |
 | 12,000 deliveries/s to a local HTTP receiver, twice | 20; 20 | 133; 132 | 134; 134 |
 
-60 of the registrations got 503 and were not repeated. The cause was not examined. An earlier close of 10 million payments, at 0.1.0, had a p99 of up to 180 ms.
+60 of the registrations got 503 and were not repeated; [a review](review-merchant-path.md#webhook-registrations-that-got-503) found the likely cause. An earlier close of 10 million payments, at 0.1.0, had a p99 of up to 180 ms.
 
 ## The edge over HTTP/1.1
 

@@ -119,5 +119,5 @@ budgets are left, since time bounds them: an ended call's queue entry for 10 s, 
 ### Webhook registrations that got 503
 
 From reading only. `SystemShard` silently drops a command while 64 are uncommitted, and [that run](gateway-cost.md) had 200 registrations open.
-`ShardClient` retransmits after 0.7 and 2.1 s, and the call times out at 4 s, so three drops give a 503. A retry with the key is safe. Not changed.
-A bound in bytes, which would admit many more small commands, is the likely fix.
+`ShardClient` retransmits after 0.7 and 2.1 s, and the call times out at 4 s, so three drops give a 503. A retry with the key is safe.
+`SystemShardTest` then confirmed that 64 of 1,000 simultaneous commands were committed. The bound is now 4 MiB, or 1,024 small commands. The run was not repeated.
