@@ -222,10 +222,14 @@ latencies say little. Every run detected all its planted violations, which now n
     the gap is in no line of `reconcile`; there were 7, and no money is involved. A list cursor that names a lost object gets
     400, so a merchant must continue from an item older than the gap. The audit now expects both.
 
+All five scenarios were repeated once at `0c08434`, in two groups, while a simulation campaign used the other cores. Every check passed: `faults` on 417,543 payments,
+`cutoffs` on 100,362, `upgrade` on 145,305, `restore` on 57,657, and the 18 tests of `contract.js`. The two storms sent 2,902 and 2,551 retries/s. Up to 40% was
+stolen in the seconds that were examined, and the client's handshake limit delayed requests by up to 23 s, so the latencies again say little.
+
 ### Errors of the audit
 
 - All five scenarios were started at once at 0886181, beside an integration test. `contract.js` timed out while it imported merchants, `cutoffs` reached its first
-  cutoff too late, and the others were stopped. That run shows nothing, so the audit has not been repeated on the final code.
+  cutoff too late, and the others were stopped. That run shows nothing.
 - The HTTP/1.1 client never recovered from its first storm. A handshake cost Node.js 4.7 ms and a request 0.23 ms, so a process that
   fell behind opened a connection for every overdue request. It sat at 100% of a core with 9,900 sockets, while the cluster was
   idle and had nothing in doubt. Four times the processes and a bound on the storm were not enough. A limit of four concurrent handshakes for each pool was.

@@ -175,7 +175,11 @@ Each seed picks its own faults, and reproduces only on the same code.
 | 14b8300 | Settlement | 1,090,000 to 1,179,999 | 1130264 |
 | 472d767 | Settlement | 1,180,000 to 1,269,999 | None |
 | b188a38, where merchants retry after a restore | Settlement | 1,270,000 to 1,539,999 | 1386988 and 1441717 |
+| 5c60b48 | Settlement | 1,540,000 to 1,664,999 | None |
+| 0c08434 | Settlement | 1,665,000 to 1,789,999, and 3,000,000 to 3,059,999 | 1720840 |
 
-Seeds 175351, 184522, 2005713 and 1130264 pass on the same product code with their changed expectations, and the last two with their fix.
+Seeds 175351, 184522, 2005713 and 1130264 pass on the same product code with their changed expectations, and 1386988 and 1441717 with their fix.
+**Seed 1720840 still fails.** A capture whose calls all end without a result is pending at the end, and no exception names it. Its first traced call comes after
+the fourth cutoff. Whether the exception is missing or the schedule ends too early is not established.
 The runs that found 938f584, 050e247 and 506d989 were not recorded. No commit has run a million settlement schedules; that takes 67 core-hours
 on the AMD machine.

@@ -32,7 +32,7 @@ A cluster has also grown from 17 JVMs to 19, so 32 cores now run four at a time 
 | Not sampled. A simulation campaign and other builds shared the machine, and a fifth cluster at the end | 30 minutes at 10e2ada. One case of `TakeoverIT` failed: site b took over, but none of the following seconds was timely |
 
 So the tests still need a host that withholds little CPU time. At 17f9bb0, `TakeoverIT` and `BackupIT` passed by themselves, but their four clusters
-kept 32 cores about 70 to 90% busy, and two gaps were 3.1 s. The suite therefore runs three at a time, with no test's limit changed. Its duration with three is not measured.
+kept 32 cores about 70 to 90% busy, and two gaps were 3.1 s. The suite therefore runs three at a time, with no test's limit changed. With three, `.ci/run` passed in 33 minutes at 5c60b48 and in 34 at 0c08434.
 
 `BackupIT` also failed once, while five more clusters started beside it. Stalled stores lost their shards during the recovery hold, and a refund that the
 operator had ordered was never sent. By reading, each new leader records another gap, which withholds pending refunds. That is safe, and the manual now says so.
