@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lantern.common.Json;
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.sandbox.cluster.ClusterManifest.ProcessEntry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -106,7 +107,9 @@ class RollingUpgradeIT extends FaultTestBase {
     assertThat(getStatus().get("upgrade_waiting_for").toString()).isEqualTo("[\"a-store-3\"]");
     cluster.runCommand("ledger", "check");
     upgradeNodes(List.of("a-store-3"));
-    await().atMost(TIMEOUT).until(() -> getStatus().get("format_version").asInt() == 2);
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> getStatus().get("format_version").asInt() == FormatVersions.CURRENT);
 
     checkOldReleaseIsRefused("a-store-1");
     checkOldReleaseIsRefused("b-gateway-1");

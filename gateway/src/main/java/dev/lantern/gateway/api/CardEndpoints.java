@@ -31,7 +31,7 @@ final class CardEndpoints {
   private final OperationStore store;
   private final CardCipher cipher;
   private final LongSupplier wallClockMillis;
-  private final BooleanSupplier isFormatCurrent;
+  private final BooleanSupplier hasFormat2;
   private final boolean isLiveMode;
   private final PaymentWriter writer;
 
@@ -40,13 +40,13 @@ final class CardEndpoints {
       OperationStore store,
       CardCipher cipher,
       LongSupplier wallClockMillis,
-      BooleanSupplier isFormatCurrent,
+      BooleanSupplier hasFormat2,
       boolean isLiveMode) {
     this.submissions = submissions;
     this.store = store;
     this.cipher = cipher;
     this.wallClockMillis = wallClockMillis;
-    this.isFormatCurrent = isFormatCurrent;
+    this.hasFormat2 = hasFormat2;
     this.isLiveMode = isLiveMode;
     this.writer = new PaymentWriter(isLiveMode);
   }
@@ -69,7 +69,7 @@ final class CardEndpoints {
 
   private void selectCard(OperationRequest submission, Parameters parameters) {
     PaymentParameters payment =
-        PaymentParameters.parsePayment(parameters, isFormatCurrent.getAsBoolean());
+        PaymentParameters.parsePayment(parameters, hasFormat2.getAsBoolean());
     Parameters methodData = parameters.findObject("payment_method_data");
     if (methodData != null) {
       if (parameters.findText(PAYMENT_METHOD) != null) {

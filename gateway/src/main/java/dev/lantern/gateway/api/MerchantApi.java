@@ -29,7 +29,7 @@ public final class MerchantApi {
   private final int paymentShardCount;
   private final KeyHash keyHash = new KeyHash();
   private final Router router = new Router();
-  private boolean isFormatCurrent;
+  private boolean hasFormat2;
 
   public MerchantApi(
       Scheduler scheduler,
@@ -47,12 +47,7 @@ public final class MerchantApi {
             submitter, store, new RequestFingerprinter(settings.fingerprintKey()), admission);
     CardCipher cipher = new CardCipher(settings.cardKeys());
     new CardEndpoints(
-            submissions,
-            store,
-            cipher,
-            scheduler::getWallClockMillis,
-            () -> isFormatCurrent,
-            isLiveMode)
+            submissions, store, cipher, scheduler::getWallClockMillis, () -> hasFormat2, isLiveMode)
         .addRoutes(router);
     new PaymentIntentEndpoints(submissions, store, isLiveMode).addRoutes(router);
     new RefundEndpoints(submissions, store).addRoutes(router);
@@ -61,7 +56,7 @@ public final class MerchantApi {
   }
 
   public void updateView(ClusterView view) {
-    isFormatCurrent = ClusterFormat.isCurrent(view);
+    hasFormat2 = ClusterFormat.hasFormat2(view);
   }
 
   /** Returns the router, to which further endpoints can be added. */

@@ -54,11 +54,10 @@ public record PaymentParameters(
   /**
    * Validates the top-level {@code parameters} of a request.
    *
-   * @param isFormatCurrent false while a gateway of release 0.1.0 may serve the same key. It
-   *     accepts more requests and converts no amount, so a request on which the two could differ
-   *     must wait.
+   * @param hasFormat2 false while a gateway of release 0.1.0 may serve the same key. It accepts
+   *     more requests and converts no amount, so a request on which the two could differ must wait.
    */
-  public static PaymentParameters parsePayment(Parameters parameters, boolean isFormatCurrent) {
+  public static PaymentParameters parsePayment(Parameters parameters, boolean hasFormat2) {
     parameters.requireKnownKeys(KEYS);
     long amount = parameters.requireInteger("amount");
     CurrencyDefinition currency;
@@ -69,9 +68,9 @@ public record PaymentParameters(
       PaymentOptions.refuseNetworkParameters(parameters);
       isManualCardCapture = PaymentOptions.parseManualCardCapture(parameters);
     } catch (ApiException e) {
-      throw isFormatCurrent ? e : new ApiException(ApiError.ofUpgrade(e.getError().message()));
+      throw hasFormat2 ? e : new ApiException(ApiError.ofUpgrade(e.getError().message()));
     }
-    if (currency.isConverted() && !isFormatCurrent) {
+    if (currency.isConverted() && !hasFormat2) {
       throw new ApiException(ApiError.ofUpgrade("The units of " + currency.code() + " change."));
     }
     if (!parameters.getFlag("confirm")) {

@@ -80,7 +80,7 @@ final class BatchCoordinator {
   }
 
   private void runNextStep(BatchProgress progress, BatchInquiry inquiry) {
-    if (progress.isFormatCurrent()) {
+    if (progress.hasFormat2()) {
       refunds.startPolling();
     }
     BatchState state = progress.getState();
@@ -96,8 +96,8 @@ final class BatchCoordinator {
     // A close is sent only after every shard has drained.
     boolean isClosedByLostHistory = isClosed && progress.isAnyShardAt(BatchStage.OPEN);
     if (progress.isHeld()
-        ? !isClosed || !progress.isFormatCurrent()
-        : isClosedByLostHistory && !progress.isFormatCurrent()) {
+        ? !isClosed || !progress.hasFormat2()
+        : isClosedByLostHistory && !progress.hasFormat2()) {
       session.schedule(POLL_PERIOD_NANOS, this::inspectOldestBatch);
       return;
     }

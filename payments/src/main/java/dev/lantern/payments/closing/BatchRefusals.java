@@ -54,7 +54,7 @@ final class BatchRefusals {
     if (isRefused
         || failureCount < MIN_FAILURE_COUNT
         || session.getNowNanos() - firstFailureNanos < MIN_FAILURE_TIME_NANOS
-        || !progress.isFormatCurrent()) {
+        || !progress.hasFormat2()) {
       onRecorded.run();
       return;
     }

@@ -137,7 +137,7 @@ final class BatchSubmission {
 
   private void uploadBatch(BatchProgress progress) {
     // The first failure may be transient, and a batch with differences needs the current format.
-    boolean omitsRejectedLines = refusals.getFailureCount() > 0 && progress.isFormatCurrent();
+    boolean omitsRejectedLines = refusals.getFailureCount() > 0 && progress.hasFormat2();
     PartSender sender = new PartSender(session, state.getBatchId(), omitsRejectedLines);
     BatchUpload.uploadBatch(
         session,
@@ -179,7 +179,7 @@ final class BatchSubmission {
   private void reconcileBatch(BatchProgress progress) {
     boolean isLastResort = isLastResort();
     boolean skipsQueuedReferences =
-        progress.isFormatCurrent()
+        progress.hasFormat2()
             && session.getProfile().recovery().reversalKey() != ReversalKey.TRANSACTION_ID
             && !isLastResort;
     boolean isContentFinal = progress.getBatchSum(BatchStatus::getOpenCount) == 0;
@@ -286,7 +286,7 @@ final class BatchSubmission {
           acquirerTotals,
           closeCall.getTotalsList(),
           isAcceptable -> {
-            if (isAcceptable && progress.isFormatCurrent()) {
+            if (isAcceptable && progress.hasFormat2()) {
               closeCall.clearTotals().addAllTotals(acquirerTotals);
               forceClose.run();
             } else {
@@ -361,7 +361,7 @@ final class BatchSubmission {
       } else if (progress.findSettledShard().isPresent()
           || coversBatch(acquirerTotals, progress.getTotals())) {
         markSubmitted();
-      } else if (progress.isFormatCurrent()) {
+      } else if (progress.hasFormat2()) {
         shards.markRecovered(state.getBatchId(), this::markSubmitted);
       } else {
         repeatCheck.run();

@@ -60,7 +60,7 @@ final class CloseDeadlines {
     idleMs = Math.max(progress.getIdleMs(), drainedMs);
     // In the previous format a capture cannot move, so it counts like any open operation.
     captureCount =
-        progress.isFormatCurrent() ? progress.getBatchSum(BatchStatus::getOpenCaptureCount) : 0;
+        progress.hasFormat2() ? progress.getBatchSum(BatchStatus::getOpenCaptureCount) : 0;
     voidableCount = progress.getBatchSum(BatchStatus::getOpenCount) - captureCount;
     maxVoidableCount = Math.max(maxVoidableCount, voidableCount);
     holdVoidCount = progress.getBatchSum(BatchStatus::getHoldVoidCount);

@@ -111,7 +111,7 @@ final class FinalMatch {
       finishMatch(progress, 0);
       return;
     }
-    if (!progress.isFormatCurrent()) {
+    if (!progress.hasFormat2()) {
       session.schedule(
           UPGRADE_POLL_PERIOD_NANOS,
           () ->

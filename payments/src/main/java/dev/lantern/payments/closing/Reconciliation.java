@@ -153,7 +153,7 @@ public final class Reconciliation {
             strays.add(line);
             boolean isHold = line.getKind() == TransactionKind.TRANSACTION_KIND_AUTHORIZATION;
             strayCount += verdict == Verdict.LATER_STRAY || isHold ? 0 : 1;
-          } else if (VerdictRules.isUnrecorded(verdict) && batch.isFormatCurrent()) {
+          } else if (VerdictRules.isUnrecorded(verdict) && batch.hasFormat2()) {
             unrecordedLines.add(line);
           }
         },

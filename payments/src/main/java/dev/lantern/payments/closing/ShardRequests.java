@@ -178,7 +178,7 @@ final class ShardRequests {
         SettlementException.newBuilder()
             .setKey(Transactions.createKey(acquirer, kind, batchId))
             .setBatchId(batchId)
-            .addAllBatchTotals(progress.isFormatCurrent() ? progress.getTotals() : List.of());
+            .addAllBatchTotals(progress.hasFormat2() ? progress.getTotals() : List.of());
     commitCommand(
         Transactions.HOME_SHARD,
         SettlementCommand.newBuilder().setRecordException(exception),

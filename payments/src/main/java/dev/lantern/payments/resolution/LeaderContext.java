@@ -17,7 +17,11 @@ public record LeaderContext(
     AcquirerProfiles profiles,
     CallDispatcher dispatcher,
     Consumer<ResolutionCommand> proposer) {
-  boolean isFormatCurrent() {
-    return ClusterFormat.isCurrent(leader.getLeadership().getClusterView());
+  boolean hasFormat2() {
+    return ClusterFormat.hasFormat2(leader.getLeadership().getClusterView());
+  }
+
+  boolean hasFormat3() {
+    return ClusterFormat.hasFormat3(leader.getLeadership().getClusterView());
   }
 }

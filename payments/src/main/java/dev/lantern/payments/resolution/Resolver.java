@@ -182,7 +182,7 @@ public final class Resolver {
         proposeVoid();
       } else if (status == Status.APPROVED || status == Status.DECLINED) {
         proposeResult(result);
-      } else if (status == Status.REJECTED && wasResubmitted && context.isFormatCurrent()) {
+      } else if (status == Status.REJECTED && wasResubmitted && context.hasFormat2()) {
         proposeResult(result);
       } else if (status == Status.DUPLICATE && wasResubmitted) {
         proposeResult(
@@ -290,8 +290,7 @@ public final class Resolver {
     }
 
     private void submitCall(long delayNanos) {
-      Limit limit =
-          isResubmitting && context.isFormatCurrent() ? Limit.OPERATIONS : Limit.INQUIRIES;
+      Limit limit = isResubmitting && context.hasFormat2() ? Limit.OPERATIONS : Limit.INQUIRIES;
       context.dispatcher().submitTask(profile.name(), limit, this, delayNanos);
     }
 

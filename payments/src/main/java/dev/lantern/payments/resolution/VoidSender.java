@@ -219,10 +219,7 @@ public final class VoidSender {
           refusalCount >= MAX_REFUSAL_COUNT
               || (failureCount >= MAX_REFUSAL_COUNT
                   && nowNanos - firstFailureNanos >= MAX_FAILURE_TIME_NANOS);
-      if (isRefused
-          && !entry.getIsRefused()
-          && !entry.getIsWatched()
-          && context.isFormatCurrent()) {
+      if (isRefused && !entry.getIsRefused() && !entry.getIsWatched() && context.hasFormat2()) {
         proposeResult(VoidResult.Status.REFUSED);
       } else if (isRefused && nowNanos - startNanos >= FREQUENT_RETRY_TIME_NANOS) {
         submitCall(WATCH_BACKOFF.maxDelay().toNanos());

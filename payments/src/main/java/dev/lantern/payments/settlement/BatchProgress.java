@@ -76,7 +76,7 @@ public record BatchProgress(List<BatchStatus> statuses) {
     return streamUnsettled().allMatch(status -> status.getState().getIsSkipped());
   }
 
-  public boolean isFormatCurrent() {
+  public boolean hasFormat2() {
     return statuses.stream().allMatch(BatchStatus::getIsFormatCurrent);
   }
 

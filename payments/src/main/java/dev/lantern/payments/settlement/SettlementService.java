@@ -176,8 +176,8 @@ final class SettlementService implements SettlementLeader {
     return leader.getLeadership().getClusterView().getRecoveryHold();
   }
 
-  private boolean isFormatCurrent() {
-    return ClusterFormat.isCurrent(leader.getLeadership().getClusterView());
+  private boolean hasFormat2() {
+    return ClusterFormat.hasFormat2(leader.getLeadership().getClusterView());
   }
 
   /** A hold allows the steps that record what an acquirer did, but none that leads to a void. */
@@ -187,7 +187,7 @@ final class SettlementService implements SettlementLeader {
         && (command.hasVoidStrays()
             || step.hasVoidOpenOperations()
             || step.hasRequestClose()
-            || (command.hasBatch() && !isFormatCurrent()));
+            || (command.hasBatch() && !hasFormat2()));
   }
 
   private void handleResolution(ResolveException request, Consumer<Message> responder) {
@@ -199,7 +199,7 @@ final class SettlementService implements SettlementLeader {
               (exception == null ? resolution : resolution.setException(exception)).build());
         };
     Operation unlistedPayment = findUnlistedPayment(request);
-    if (!isFormatCurrent()) {
+    if (!hasFormat2()) {
       respond.accept("the upgrade of the cluster has not finished");
     } else if (!request.getIdempotencyKey().isEmpty() && !isHeld()) {
       // A proposed intent may have chosen the key's index slot.
@@ -305,7 +305,7 @@ final class SettlementService implements SettlementLeader {
     Verdicts.Builder verdicts = Verdicts.newBuilder();
     for (var transaction : request.getTransactionsList()) {
       verdicts.addVerdicts(
-          state.checkTransaction(request.getAcquirer(), transaction, isFormatCurrent()));
+          state.checkTransaction(request.getAcquirer(), transaction, hasFormat2()));
     }
     return verdicts.build();
   }
@@ -362,7 +362,7 @@ final class SettlementService implements SettlementLeader {
         .setOldestDeferredAgeMs(
             Math.max(0, scheduler.getWallClockMillis() - deferredTimesMs.getMin()))
         .setState(batchState)
-        .setIsFormatCurrent(isFormatCurrent())
+        .setIsFormatCurrent(hasFormat2())
         .addAllUnsearchedGaps(state.findUnsearchedGaps(acquirer))
         .addAllTotals(state.getShardState().getLedger().getBatchTotals(acquirer, batchId))
         .setOpenCount(openIntents.size())

@@ -310,7 +310,7 @@ public final class ShardSettlement implements SettlementState {
       return batches;
     }
     // The acquirer's first operation is at the earliest the one that is being applied.
-    long firstSequence = shard.isFormatCurrent() ? shard.getNextSequence() - 1 : 0;
+    long firstSequence = shard.hasFormat2() ? shard.getNextSequence() - 1 : 0;
     BatchState.Builder state =
         BatchState.newBuilder().setAcquirer(acquirer).setBatchId(1).setFirstSequence(firstSequence);
     return new ShardBatches(shard, voids, state.build());
@@ -319,10 +319,9 @@ public final class ShardSettlement implements SettlementState {
   /**
    * Compares a transaction that {@code acquirer} reported with the applied state.
    *
-   * @param isFormatCurrent false to return only the verdicts of the previous cluster format
+   * @param hasFormat2 false to return only the verdicts of the previous cluster format
    */
-  Verdict checkTransaction(
-      String acquirer, AcquirerTransaction transaction, boolean isFormatCurrent) {
+  Verdict checkTransaction(String acquirer, AcquirerTransaction transaction, boolean hasFormat2) {
     long reference = transaction.getReference();
     Operation operation = isOwnReference(reference) ? shard.findOperation(reference) : null;
     if (operation == null
@@ -330,7 +329,7 @@ public final class ShardSettlement implements SettlementState {
         || withheldVoids.isWithheld(operation)) {
       return Verdict.UNKNOWN_REFERENCE;
     }
-    if (isFormatCurrent && !operation.getAcquirer().equals(acquirer)) {
+    if (hasFormat2 && !operation.getAcquirer().equals(acquirer)) {
       return Verdict.OTHER_ACQUIRER;
     }
     // The ledger captures only what it adopted, so a lost history gave any other to a merchant.
@@ -345,7 +344,7 @@ public final class ShardSettlement implements SettlementState {
     if (operation.getOutcome() == Outcome.APPROVED
         && operation.getDecision().getTransactionId() == transaction.getTransactionId()
         && operation.getAcquirer().equals(acquirer)) {
-      return checkApproval(operation, transaction, isFormatCurrent);
+      return checkApproval(operation, transaction, hasFormat2);
     }
     if (mayBeLostCapture) {
       return Verdict.UNKNOWN_REFERENCE;
@@ -368,7 +367,7 @@ public final class ShardSettlement implements SettlementState {
   }
 
   private Verdict checkApproval(
-      Operation approval, AcquirerTransaction transaction, boolean isFormatCurrent) {
+      Operation approval, AcquirerTransaction transaction, boolean hasFormat2) {
     if (!approval.getCurrency().equals(transaction.getCurrency())) {
       return Verdict.WRONG_AMOUNT;
     }
@@ -378,7 +377,7 @@ public final class ShardSettlement implements SettlementState {
           : Verdict.WRONG_AMOUNT;
     }
     long captureReference = shard.getCaptureReference(approval);
-    if (isFormatCurrent && captureReference == 0) {
+    if (hasFormat2 && captureReference == 0) {
       return Verdict.UNRECORDED_CAPTURE;
     }
     // A capture may be partial. The match of the final report compares its amount.
@@ -448,7 +447,7 @@ public final class ShardSettlement implements SettlementState {
 
   void applyVoidResult(VoidResult result) {
     voids.applyResult(result);
-    if (shard.isFormatCurrent()) {
+    if (shard.hasFormat2()) {
       stuckItems.recordVoidResult(result);
     }
     if (result.getEntry().getTransactionId() != 0
@@ -467,11 +466,11 @@ public final class ShardSettlement implements SettlementState {
         command.getSkipsQueuedReferences() ? findQueuedReferences(acquirer) : Set.of();
     for (AcquirerTransaction transaction : command.getTransactionsList()) {
       long reference = transaction.getReference();
-      Verdict verdict = checkTransaction(acquirer, transaction, shard.isFormatCurrent());
+      Verdict verdict = checkTransaction(acquirer, transaction, shard.hasFormat2());
       VoidEntry.Builder entry = createVoidEntry(acquirer, reference);
       boolean isStray = VerdictRules.isStray(verdict);
       // Only a gateway of the previous format proposes this, and its replicas act on it.
-      if (verdict == Verdict.UNKNOWN_REFERENCE && !shard.isFormatCurrent()) {
+      if (verdict == Verdict.UNKNOWN_REFERENCE && !shard.hasFormat2()) {
         reserveReference(acquirer, reference);
         entry.setBatchId(getBatches(acquirer).getOldestBatchId());
         isStray = true;

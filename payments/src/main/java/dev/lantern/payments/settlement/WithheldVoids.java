@@ -24,7 +24,7 @@ record WithheldVoids(ShardSettlement settlement, ExceptionTable exceptions) {
    */
   boolean withholdVoid(Operation intent) {
     ShardState shard = settlement.getShardState();
-    if (!shard.isFormatCurrent()
+    if (!shard.hasFormat2()
         || intent.getOutcome() != Outcome.PENDING
         || intent.hasDeferral()
         || !mayBeHeld(intent)) {

@@ -2,6 +2,7 @@ package dev.lantern.payments.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.account.MerchantAccounts;
 import dev.lantern.payments.account.MerchantListings;
@@ -24,7 +25,6 @@ import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.proto.ShardImage;
 import dev.lantern.payments.shard.PaymentLifecycle.Admission;
 import dev.lantern.payments.webhook.WebhookOutbox;
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -48,7 +48,8 @@ final class AppliedState implements ShardState {
   private final SettlementState settlement;
   private long journalTimeMs;
   private long epoch;
-  private boolean isFormatCurrent;
+  private boolean hasFormat2;
+  private boolean hasFormat3;
   private long adoptionCount;
 
   AppliedState(
@@ -66,7 +67,7 @@ final class AppliedState implements ShardState {
         new PaymentLifecycle(
             storage,
             operations,
-            this::isFormatCurrent,
+            this::hasFormat2,
             payment -> getSettlement().findLostCapture(payment));
     this.accounts = new MerchantAccounts(storage);
     this.listings = new MerchantListings(shard, storage, accounts);
@@ -80,7 +81,8 @@ final class AppliedState implements ShardState {
   /** Applies {@code command}, and returns the operation that it created or concerned, if any. */
   @Nullable Operation applyCommand(long journalIndex, long entryEpoch, ShardCommand command) {
     epoch = entryEpoch;
-    isFormatCurrent = command.getFormatVersion() >= ClusterFormat.CURRENT;
+    hasFormat2 = command.getFormatVersion() >= FormatVersions.FORMAT_2;
+    hasFormat3 = command.getFormatVersion() >= FormatVersions.FORMAT_3;
     journalTimeMs = Math.max(journalTimeMs, command.getTimeMs());
     switch (command.getKindCase()) {
       case INTENT -> {
@@ -91,7 +93,7 @@ final class AppliedState implements ShardState {
       }
       case SETTLEMENT -> settlement.applyCommand(command.getSettlement());
       case SKIPPED_SEQUENCE_COUNT -> {
-        if (isFormatCurrent && command.getSkippedSequenceCount() > 0) {
+        if (hasFormat2 && command.getSkippedSequenceCount() > 0) {
           settlement.recordJournalGap();
         }
         operations.skipSequences(command.getSkippedSequenceCount());
@@ -140,8 +142,13 @@ final class AppliedState implements ShardState {
   }
 
   @Override
-  public boolean isFormatCurrent() {
-    return isFormatCurrent;
+  public boolean hasFormat2() {
+    return hasFormat2;
+  }
+
+  @Override
+  public boolean hasFormat3() {
+    return hasFormat3;
   }
 
   @Override
@@ -172,7 +179,7 @@ final class AppliedState implements ShardState {
   @Override
   public boolean voidOperation(long reference) {
     OpenOperation open = operations.findOpenOperation(reference);
-    if (open == null || (open.getIntent().getKind() == OperationKind.CAPTURE && !isFormatCurrent)) {
+    if (open == null || (open.getIntent().getKind() == OperationKind.CAPTURE && !hasFormat2)) {
       return false;
     }
     Decision decision = Decision.newBuilder().setSource(DecisionSource.RESOLUTION).build();
@@ -398,7 +405,7 @@ final class AppliedState implements ShardState {
   }
 
   private Decision.Builder addPaymentState(Operation intent, Outcome outcome, Decision decision) {
-    if (!isFormatCurrent
+    if (!hasFormat2
         || (intent.getKind() != OperationKind.CAPTURE
             && intent.getKind() != OperationKind.REFUND)) {
       return decision.toBuilder();

@@ -29,7 +29,7 @@ final class AttemptOutcomes {
    */
   Operation applyOutcome(Operation intent, Outcome outcome, Decision decision, boolean isRejected) {
     boolean hasParent = Attempts.hasParent(intent);
-    if (!hasParent && !(Attempts.isDeferrable(intent.getKind()) && state.isFormatCurrent())) {
+    if (!hasParent && !(Attempts.isDeferrable(intent.getKind()) && state.hasFormat2())) {
       return state.decideOperation(intent, outcome, decision);
     }
     boolean isVoidedRefund = outcome == Outcome.VOIDED && intent.getKind() == OperationKind.REFUND;

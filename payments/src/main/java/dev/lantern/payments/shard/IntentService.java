@@ -218,7 +218,7 @@ final class IntentService {
   private boolean isDeferrable(Operation request) {
     return Attempts.isDeferrable(request.getKind())
         && !Attempts.hasParent(request)
-        && ClusterFormat.isCurrent(leadership.getClusterView());
+        && ClusterFormat.hasFormat2(leadership.getClusterView());
   }
 
   /** The gateways' caps count only their own payments, and none inherited in a takeover (P7). */

@@ -160,7 +160,7 @@ final class OutcomeService {
       return true;
     }
     boolean isCapture = intent.getKind() == OperationKind.CAPTURE;
-    if (!ClusterFormat.isCurrent(leadership.getClusterView())) {
+    if (!ClusterFormat.hasFormat2(leadership.getClusterView())) {
       return !isCapture && status == AcquirerResult.Status.NOT_SENT;
     }
     // A gateway cannot know what became of a capture in doubt, because resolution also sends it.

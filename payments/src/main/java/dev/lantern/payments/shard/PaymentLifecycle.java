@@ -44,16 +44,16 @@ final class PaymentLifecycle {
 
   private final ShardStorage storage;
   private final OperationTable operations;
-  private final BooleanSupplier isFormatCurrent;
+  private final BooleanSupplier hasFormat2;
   private final Function<Operation, LostCapture> lostCaptureFinder;
 
   PaymentLifecycle(
       ShardStorage storage,
       OperationTable operations,
-      BooleanSupplier isFormatCurrent,
+      BooleanSupplier hasFormat2,
       Function<Operation, LostCapture> lostCaptureFinder) {
     this.lostCaptureFinder = lostCaptureFinder;
-    this.isFormatCurrent = isFormatCurrent;
+    this.hasFormat2 = hasFormat2;
     this.storage = storage;
     this.operations = operations;
   }
@@ -157,7 +157,7 @@ final class PaymentLifecycle {
     if (requestCount < MAX_REFUND_COUNT) {
       return false;
     }
-    return !isFormatCurrent.getAsBoolean()
+    return !hasFormat2.getAsBoolean()
         || requestCount >= MAX_REFUND_REQUEST_COUNT
         || state.getRefundReferencesList().stream()
                 .map(reference -> operations.getOperation(reference).getOutcome())

@@ -20,10 +20,16 @@ public interface ShardState {
   long getJournalTimeMs();
 
   /**
-   * Returns whether every replica that applies the current command runs this release. Otherwise the
-   * command must change the stored state exactly as it does in the previous release.
+   * Returns whether the current command has format 2 or later. Otherwise the command must change
+   * the stored state exactly as it does in release 0.1.0.
    */
-  boolean isFormatCurrent();
+  boolean hasFormat2();
+
+  /**
+   * Returns whether the current command has format 3 or later. Otherwise the command must change
+   * the stored state exactly as it does in release 0.2.0.
+   */
+  boolean hasFormat3();
 
   /** Returns a sequence number above that of every operation so far, except tombstones. */
   long getNextSequence();

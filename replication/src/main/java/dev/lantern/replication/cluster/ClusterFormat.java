@@ -1,7 +1,7 @@
 package dev.lantern.replication.cluster;
 
 import dev.lantern.common.runtime.FormatVersions;
-import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.ClusterViewOrBuilder;
 
 /**
  * The version of the journal commands and peer messages that a cluster may use. During a rolling
@@ -13,8 +13,13 @@ public final class ClusterFormat {
 
   private ClusterFormat() {}
 
-  /** Returns whether every node understands this release's commands and messages. */
-  public static boolean isCurrent(ClusterView view) {
-    return view.getFormatVersion() >= CURRENT;
+  /** Returns whether every node understands the commands and messages of format 2. */
+  public static boolean hasFormat2(ClusterViewOrBuilder view) {
+    return view.getFormatVersion() >= FormatVersions.FORMAT_2;
+  }
+
+  /** Returns whether every node understands the commands and messages of format 3. */
+  public static boolean hasFormat3(ClusterViewOrBuilder view) {
+    return view.getFormatVersion() >= FormatVersions.FORMAT_3;
   }
 }

@@ -179,8 +179,8 @@ final class FollowerStream {
     }
   }
 
-  /** {@code isFormatCurrent} tells that the follower can copy a snapshot's files by itself. */
-  void handleAppendResult(Member sender, AppendResult result, boolean isFormatCurrent) {
+  /** {@code hasFormat2} tells that the follower can copy a snapshot's files by itself. */
+  void handleAppendResult(Member sender, AppendResult result, boolean hasFormat2) {
     silentTicks = 0;
     rebuildProgressCount = isAwaitingSnapshot ? result.getRebuildProgressCount() : 0;
     isRebuilding = result.getIsRebuilding();
@@ -207,7 +207,7 @@ final class FollowerStream {
       inFlightBytes -= inFlightRanges.removeFirst().byteCount();
     }
     if (result.hasRejection() && result.getStreamId() == streamId && snapshot == null) {
-      handleRejection(result, isFormatCurrent);
+      handleRejection(result, hasFormat2);
     } else if (!result.hasRejection() && durableIndex >= nextIndex - 1) {
       // The snapshot ended where this log does, so the follower accepted a probe.
       isAwaitingSnapshot = false;
@@ -239,7 +239,7 @@ final class FollowerStream {
         && !isAwaitingSnapshot;
   }
 
-  private void handleRejection(AppendResult result, boolean isFormatCurrent) {
+  private void handleRejection(AppendResult result, boolean hasFormat2) {
     long agreedIndex = context.replicatedLog().findAgreedIndex(result.getRejection());
     boolean isLogReplica = context.isLogReplica(node);
     if (isLogReplica) {
@@ -247,7 +247,7 @@ final class FollowerStream {
     }
     if (agreedIndex >= context.log().getStart().getIndex() && !result.getNeedsSnapshot()) {
       restartStream(agreedIndex);
-    } else if (!isLogReplica && isFormatCurrent) {
+    } else if (!isLogReplica && hasFormat2) {
       isAwaitingSnapshot = true;
       SnapshotNeeded.Builder needed =
           SnapshotNeeded.newBuilder()

@@ -139,7 +139,7 @@ final class Leader implements ShardRole, Leadership {
     FollowerStream stream = followers.findStream(sender.getNode());
     if (stream != null) {
       progress.recordResponse(sender.getNode());
-      stream.handleAppendResult(sender, result, ClusterFormat.isCurrent(view));
+      stream.handleAppendResult(sender, result, ClusterFormat.hasFormat2(view));
       handleAcknowledgement();
     }
   }

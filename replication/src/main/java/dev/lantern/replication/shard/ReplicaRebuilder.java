@@ -62,7 +62,7 @@ final class ReplicaRebuilder {
   private final SnapshotSourceSelector sources;
   private final ProgressEstimator estimator = new ProgressEstimator();
   private ShardConfiguration configuration = ShardConfiguration.getDefaultInstance();
-  private boolean isFormatCurrent;
+  private boolean hasFormat2;
   private State state = State.IDLE;
 
   /** Changes with the state. It identifies a manifest request, and cancels older callbacks. */
@@ -100,7 +100,7 @@ final class ReplicaRebuilder {
 
   void updateView(ClusterView view) {
     configuration = view.getShards(context.shard());
-    isFormatCurrent = ClusterFormat.isCurrent(view);
+    hasFormat2 = ClusterFormat.hasFormat2(view);
     if (state == State.CATCHING_UP && isMember()) {
       enterState(State.IDLE);
     }
@@ -198,7 +198,7 @@ final class ReplicaRebuilder {
         estimator.recordRemainingAmount(context.loop().scheduler().getMonotonicNanos(), lag);
       }
     }
-    if (--ticksUntilLease <= 0 && activeTicks > 0 && isFormatCurrent && !isMember()) {
+    if (--ticksUntilLease <= 0 && activeTicks > 0 && hasFormat2 && !isMember()) {
       sendLease();
     }
   }

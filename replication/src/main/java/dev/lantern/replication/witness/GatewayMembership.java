@@ -73,7 +73,7 @@ final class GatewayMembership {
         next.addIsolatedGateways(gateway);
       }
     }
-    if (ClusterFormat.isCurrent(next.build())) {
+    if (ClusterFormat.hasFormat2(next.build())) {
       acquirerExclusions.updateExclusions(next, g -> countUnreachable(g, leaders), nowMillis);
     }
   }

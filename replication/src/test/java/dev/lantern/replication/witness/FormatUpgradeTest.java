@@ -27,7 +27,7 @@ final class FormatUpgradeTest {
 
     cluster.oldReleaseNodes.clear();
     cluster.startNodes(node);
-    cluster.waitUntil(() -> ClusterFormat.isCurrent(cluster.getView()), 3_000);
+    cluster.waitUntil(() -> ClusterFormat.hasFormat2(cluster.getView()), 3_000);
   }
 
   @Test
@@ -38,7 +38,7 @@ final class FormatUpgradeTest {
 
     cluster.executeCommand(OperatorAction.OPERATOR_ACTION_RETIRE_SITE, "b");
 
-    cluster.waitUntil(() -> ClusterFormat.isCurrent(cluster.getView()), 1_000);
+    cluster.waitUntil(() -> ClusterFormat.hasFormat2(cluster.getView()), 1_000);
   }
 
   @Test
@@ -50,7 +50,7 @@ final class FormatUpgradeTest {
     cluster.topology.updateNodes(
         nodes.stream().filter(node -> !node.name().equals("b-gateway-2")).toList());
 
-    cluster.waitUntil(() -> ClusterFormat.isCurrent(cluster.getView()), 2_000);
+    cluster.waitUntil(() -> ClusterFormat.hasFormat2(cluster.getView()), 2_000);
     assertThat(cluster.getStatus().nodes())
         .hasSize(nodes.size() - 1)
         .allMatch(node -> node.fault() == null);
