@@ -54,6 +54,8 @@ public final class InitialState {
         .setRevision(firstNumber)
         .setEpoch(epoch)
         .setActiveSite(rebuild.getCommand().getTarget())
+        // The time distinguishes two restores with the same epoch.
+        .setRecoveryId(firstNumber + rebuild.getTimeMillis())
         .setRecoveryHold(true);
     for (ShardConfiguration.Builder shard : state.getViewBuilder().getShardsBuilderList()) {
       shard

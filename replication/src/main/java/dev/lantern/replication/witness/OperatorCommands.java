@@ -145,8 +145,13 @@ final class OperatorCommands {
           "shards " + unaffectedShards + " have no running store with data, or no second location");
     }
     shards.forEach(shard -> next.getShardsBuilder(shard).setAdoptSurvivors(true));
-    next.setRecoveryHold(true);
+    startRecovery(next);
     return COMMITTED;
+  }
+
+  /** Sets the hold, and obliges every shard to record one more gap. */
+  private static void startRecovery(ClusterView.Builder next) {
+    next.setRecoveryHold(true).setRecoveryId(next.getRecoveryId() + 1);
   }
 
   private boolean hasCandidate(ClusterView view, ShardConfiguration shard) {
@@ -159,7 +164,11 @@ final class OperatorCommands {
     if (!isHeld && !shards.isEmpty()) {
       return refuseCommand("shards " + shards + " have not yet adopted a surviving log");
     }
-    next.getViewBuilder().setRecoveryHold(isHeld);
+    if (!isHeld) {
+      next.getViewBuilder().clearRecoveryHold();
+    } else if (!next.getView().getRecoveryHold()) {
+      startRecovery(next.getViewBuilder());
+    }
     return COMMITTED;
   }
 

@@ -111,6 +111,22 @@ class OperatorCommandsTest {
   }
 
   @Test
+  void changesTheRecoveryIdOnceForEachPossibleLoss() {
+    assertCommitted(OperatorAction.OPERATOR_ACTION_SET_HOLD, "");
+    assertCommitted(OperatorAction.OPERATOR_ACTION_SET_HOLD, "");
+    assertThat(cluster.getView().getRecoveryId()).isEqualTo(1);
+
+    cluster.killNodes("a-");
+    cluster.startNodes("b-");
+    cluster.runFor(10_000);
+    assertCommitted(OPERATOR_ACTION_ADOPT_SURVIVORS, "");
+    cluster.waitUntilServing("b", 3000);
+    assertCommitted(OPERATOR_ACTION_RELEASE_HOLD, "");
+
+    assertThat(cluster.getView().getRecoveryId()).isEqualTo(2);
+  }
+
+  @Test
   void movesReplicasToAnAddedStoreAndOffARetiredOne() {
     assertRefused(OPERATOR_ACTION_ADD_STORE, "a-store-4", "is not a store");
     cluster.topology.addNodes(List.of(new Topology.Node("a-store-4", Role.STORE, Location.A, 1)));
