@@ -110,6 +110,8 @@ final class StoredDataIT {
         // RocksDB's informational files name the directory in which they were written.
         "--exclude=LOG*",
         "--exclude=OPTIONS-*",
+        // Each run of the test has its own certificate authority.
+        "--exclude=cluster-authority-*",
         "data",
         "archive",
         "secrets/hmac.key",

@@ -1,5 +1,9 @@
 package dev.lantern.common.node;
 
+import dev.lantern.common.security.Secrets;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import dev.lantern.common.DurableFiles;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.runtime.FormatVersions;
@@ -10,8 +14,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /**
- * Reserves a directory for one process, for the shard count that it was created with, and for
- * releases that understand its format.
+ * Reserves a directory for one process, for the cluster and the shard count that it was created
+ * with, and for releases that understand its format.
  */
 public final class DataDirectoryLock implements AutoCloseable {
   /** The count is in the name of an empty file, which damaged content cannot change. */
@@ -19,6 +23,9 @@ public final class DataDirectoryLock implements AutoCloseable {
 
   /** Follows the count in a second marker. Release 0.1.0 refuses that marker, and prints it. */
   private static final String FORMAT_INFIX = "-by-a-newer-release-in-format-";
+
+  /** Precedes the id of a certificate authority of the cluster that owns the directory. */
+  private static final String AUTHORITY_PREFIX = "cluster-authority-";
 
   private final Path directory;
   private final int paymentShardCount;
@@ -35,7 +42,7 @@ public final class DataDirectoryLock implements AutoCloseable {
         throw new OperationException("Directory " + directory + " is in use by another process");
       }
       formatVersion = checkMarkers(directory, paymentShardCount);
-      createMarker("");
+      createMarker(MARKER_PREFIX + paymentShardCount);
     } catch (IOException | OperationException e) {
       lockChannel.close();
       throw e;
@@ -49,7 +56,30 @@ public final class DataDirectoryLock implements AutoCloseable {
 
   /** Makes releases that predate {@code version} refuse the directory. Blocks. */
   public void pinFormatVersion(int version) throws IOException {
-    createMarker(FORMAT_INFIX + version);
+    createMarker(MARKER_PREFIX + paymentShardCount + FORMAT_INFIX + version);
+  }
+
+  /**
+   * Records the authorities of {@code secrets}, or throws if the directory records only others.
+   * Every cluster has its own authority. Its journal positions also exist in other clusters, so
+   * replication cannot tell whose entries a directory holds.
+   */
+  public void bindToCluster(Secrets secrets) throws IOException {
+    List<String> expectedNames =
+        secrets.readAuthorityIds().stream().map(id -> AUTHORITY_PREFIX + id).toList();
+    List<String> names = new ArrayList<>();
+    try (var markers = Files.newDirectoryStream(directory, AUTHORITY_PREFIX + "*")) {
+      markers.forEach(marker -> names.add(marker.getFileName().toString()));
+    }
+    if (!names.isEmpty() && Collections.disjoint(names, expectedNames)) {
+      throw new OperationException(
+          ("Directory %s belongs to another cluster: it has the markers %s, but %s matches %s."
+                  + " Check secrets_directory and data_directory, or move the directory aside")
+              .formatted(directory, names, secrets.getCaCertificateFile(), expectedNames));
+    }
+    for (String name : expectedNames) {
+      createMarker(name);
+    }
   }
 
   @Override
@@ -92,8 +122,8 @@ public final class DataDirectoryLock implements AutoCloseable {
     return version;
   }
 
-  private void createMarker(String suffix) throws IOException {
-    Path marker = directory.resolve(MARKER_PREFIX + paymentShardCount + suffix);
+  private void createMarker(String name) throws IOException {
+    Path marker = directory.resolve(name);
     if (!Files.exists(marker)) {
       DurableFiles.syncPath(Files.createFile(marker));
       DurableFiles.syncPath(directory);

@@ -84,6 +84,9 @@ public final class NodeRuntime implements AutoCloseable {
     watcher = new ConfigurationWatcher(configurationFile, configuration, peers);
     adminServer = new AdminServer(secrets.getNodeIdentity(nodeName), secrets.readAdminTokenHash());
     directoryLock = new DataDirectoryLock(node.dataDirectory(), configuration.paymentShardCount());
+    if (node.role() != Role.GATEWAY && node.role() != Role.EDGE) {
+      directoryLock.bindToCluster(secrets);
+    }
 
     List<EventLoop> eventLoops =
         IntStream.rangeClosed(0, node.workerCount()).mapToObj(this::createLoop).toList();

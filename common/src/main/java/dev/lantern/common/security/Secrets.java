@@ -1,5 +1,7 @@
 package dev.lantern.common.security;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lantern.common.OperationException;
@@ -33,6 +35,13 @@ public final class Secrets {
 
   public Path getCaCertificateFile() {
     return getCaIdentity().certificateFile();
+  }
+
+  /** Returns an id of the key of each authority in {@code ca.crt}: two while one is replaced. */
+  public List<String> readAuthorityIds() {
+    return Stream.of(Pem.readCertificates(getCaCertificateFile()))
+        .map(certificate -> Sha256.computeCheckValue(certificate.getPublicKey()))
+        .toList();
   }
 
   /** Returns the authority's files. Its private key belongs on no node. */

@@ -1,5 +1,6 @@
 package dev.lantern.common.security;
 
+import java.security.Key;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -20,7 +21,7 @@ public final class Sha256 {
   }
 
   /** Returns a prefix of the digest of {@code key}, which identifies it without revealing it. */
-  public static String computeCheckValue(SecretKey key) {
+  public static String computeCheckValue(Key key) {
     return HexFormat.of().formatHex(createDigest().digest(key.getEncoded()), 0, CHECK_VALUE_BYTES);
   }
 }
