@@ -48,7 +48,11 @@ public final class ReplicaProcess {
 
   static ReplicaNode startReplicas(NodeRuntime runtime, @Nullable StateMachineFactory stateMachines)
       throws IOException {
-    Journal journal = openJournal(runtime.getNode().dataDirectory());
+    Journal journal =
+        openJournal(
+            runtime.getNode().dataDirectory(),
+            createIoThread("journal-writer"),
+            createIoThread("journal-background"));
     NodeLoop controlLoop = runtime.getControlLoop();
     List<ReplicaNode.Loop> loops =
         Stream.concat(Stream.of(controlLoop), runtime.getWorkerLoops().stream())
@@ -69,13 +73,14 @@ public final class ReplicaProcess {
     return node;
   }
 
-  /** Recovers or creates the journal in {@code dataDirectory}. */
-  public static Journal openJournal(Path dataDirectory) throws IOException {
+  /** Recovers or creates the journal in {@code dataDirectory}; see {@link Journal.Environment}. */
+  public static Journal openJournal(Path dataDirectory, Executor writer, Executor background)
+      throws IOException {
     Journal.Environment environment =
         new Journal.Environment(
             new FileDisk(dataDirectory.resolve(JOURNAL_DIRECTORY)),
-            createIoThread("journal-writer"),
-            createIoThread("journal-background"),
+            writer,
+            background,
             System::nanoTime,
             new SecureRandom(),
             new JournalWritePacer(System::nanoTime, LockSupport::parkNanos)::waitBeforeWrite);

@@ -15,6 +15,7 @@ import dev.lantern.replication.shard.ReplicaNode;
 import dev.lantern.replication.shard.StateMachine;
 import dev.lantern.replication.storage.ShardStorage;
 import dev.lantern.store.backup.BackupRoutes;
+import dev.lantern.store.backup.StoreRestorer;
 import dev.lantern.store.storage.StorageEngine;
 import dev.lantern.store.warmup.LeaderWarmUp;
 import dev.lantern.store.warmup.RoleObserver;
@@ -39,6 +40,7 @@ public final class StoreProcess {
 
   /** Attaches a store to {@code runtime}. */
   public static void start(NodeRuntime runtime) throws IOException {
+    StoreRestorer.requireNoInterruptedRestore(runtime.getNode().dataDirectory());
     StorageEngine storageEngine =
         new StorageEngine(runtime.getNode().dataDirectory().resolve(SHARDS_DIRECTORY));
     ClassPreloader.initializeJars(

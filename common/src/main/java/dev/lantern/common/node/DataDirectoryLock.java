@@ -1,17 +1,17 @@
 package dev.lantern.common.node;
 
-import dev.lantern.common.security.Secrets;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 import dev.lantern.common.DurableFiles;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.runtime.FormatVersions;
+import dev.lantern.common.security.Secrets;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Reserves a directory for one process, for the cluster and the shard count that it was created

@@ -4,7 +4,6 @@ import java.security.Key;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
-import javax.crypto.SecretKey;
 
 /** The JDK's SHA-256, without its checked exception. */
 public final class Sha256 {

@@ -6,6 +6,8 @@ import dev.lantern.common.OperationException;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.node.DataDirectoryLock;
+import dev.lantern.common.runtime.FormatVersions;
+import dev.lantern.common.security.Secrets;
 import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.Entry;
@@ -17,9 +19,9 @@ import dev.lantern.store.ReplicaProcess;
 import dev.lantern.store.StoreProcess;
 import dev.lantern.store.storage.StorageEngine;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -36,11 +38,13 @@ import org.jspecify.annotations.Nullable;
 public final class StoreRestorer {
   private static final long SYNC_INTERVAL_BYTES = 4 << 20;
 
-  /** The journal is moved first: state without it would pass for a complete, older replica. */
+  /** Exists while the directories hold only a part of the archive, and nothing else. */
+  private static final String INCOMPLETE_MARKER = "restore.incomplete";
+
   private static final List<String> DIRECTORY_NAMES =
       List.of(ReplicaProcess.JOURNAL_DIRECTORY, StoreProcess.SHARDS_DIRECTORY);
 
-  /** The calling thread plays the shard's loop. */
+  /** The calling thread runs the shards' and the journal's tasks, so none outlives the restore. */
   private final BlockingQueue<Runnable> loopTasks = new LinkedBlockingQueue<>();
 
   private StoreRestorer() {}
@@ -55,18 +59,27 @@ public final class StoreRestorer {
     Path dataDirectory = store.dataDirectory();
     int shardCount = configuration.paymentShardCount();
     DataDirectoryLock.requireShardCount(archiveDirectory, shardCount);
-    try (DataDirectoryLock _ = new DataDirectoryLock(dataDirectory, shardCount)) {
-      if (DIRECTORY_NAMES.stream().map(dataDirectory::resolve).anyMatch(Files::exists)) {
+    try (DataDirectoryLock lock = new DataDirectoryLock(dataDirectory, shardCount)) {
+      Path marker = dataDirectory.resolve(INCOMPLETE_MARKER);
+      List<Path> directories = DIRECTORY_NAMES.stream().map(dataDirectory::resolve).toList();
+      if (!Files.exists(marker) && directories.stream().anyMatch(Files::exists)) {
         throw new OperationException(
             dataDirectory
                 + " holds data, which may be newer than the archive. Move it aside first");
       }
-      Path partialDirectory = dataDirectory.resolve("restore.partial");
-      DurableFiles.deleteRecursively(partialDirectory);
-      Journal journal = ReplicaProcess.openJournal(partialDirectory);
+      lock.bindToCluster(new Secrets(configuration.secretsDirectory()));
+      // An older release would ignore the marker, and misread the archive's commands.
+      lock.pinFormatVersion(FormatVersions.CURRENT);
+      DurableFiles.replaceFile(marker, new byte[0], "rw-r--r--");
+      for (Path directory : directories) {
+        DurableFiles.deleteRecursively(directory);
+      }
       StoreRestorer restorer = new StoreRestorer();
+      Journal journal =
+          ReplicaProcess.openJournal(
+              dataDirectory, restorer.loopTasks::add, restorer.loopTasks::add);
       try (StorageEngine engine =
-          new StorageEngine(partialDirectory.resolve(StoreProcess.SHARDS_DIRECTORY))) {
+          new StorageEngine(dataDirectory.resolve(StoreProcess.SHARDS_DIRECTORY))) {
         for (int shard :
             InitialState.listHostedShards(
                 configuration.toTopology(), configuration.replicasPerSite(), store.name())) {
@@ -75,14 +88,20 @@ public final class StoreRestorer {
               restorer.restoreShard(new ShardArchive(archiveDirectory, shard), journal, engine));
         }
       }
-      for (String name : DIRECTORY_NAMES) {
-        Files.move(
-            partialDirectory.resolve(name),
-            dataDirectory.resolve(name),
-            StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncPath(dataDirectory);
-      }
-      DurableFiles.deleteRecursively(partialDirectory);
+      DurableFiles.syncPath(dataDirectory);
+      DurableFiles.deleteRecursively(marker);
+    } catch (UncheckedIOException e) {
+      throw new OperationException("Cannot write the journal in " + dataDirectory, e.getCause());
+    }
+  }
+
+  /** Throws if {@code dataDirectory} holds a part of an archive, which would pass for all of it. */
+  public static void requireNoInterruptedRestore(Path dataDirectory) {
+    if (Files.exists(dataDirectory.resolve(INCOMPLETE_MARKER))) {
+      throw new OperationException(
+          ("The restore into %s did not finish. Repeat 'lantern backup restore', or start the store"
+                  + " with an empty data directory")
+              .formatted(dataDirectory));
     }
   }
 
