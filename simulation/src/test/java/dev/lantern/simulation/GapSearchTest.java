@@ -7,6 +7,7 @@ import static dev.lantern.simulation.AcquirerContract.ACQUIRER_NAME;
 import static dev.lantern.simulation.LostHistoryTest.releaseHold;
 import static dev.lantern.simulation.LostHistoryTest.searchGap;
 import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
+import static dev.lantern.simulation.SettlementScenarios.resolveException;
 import static dev.lantern.simulation.SettlementScenarios.restartGateways;
 import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,16 +16,23 @@ import com.google.protobuf.Empty;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.ListEntries;
 import dev.lantern.payments.proto.ListOperations;
+import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.RecordDifferences;
+import dev.lantern.payments.settlement.proto.ResolveException;
+import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.simulation.acquirer.CallFault;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The search for lost transactions. */
 class GapSearchTest {
@@ -38,16 +46,7 @@ class GapSearchTest {
     restartGateways(fixture);
     fixture.runFor(Duration.ofSeconds(20));
 
-    var differences = RecordDifferences.newBuilder();
-    differences
-        .addExceptionsBuilder()
-        .setKey(Transactions.createKey("other", ExceptionKind.UNRECORDED_TRANSACTION, 1))
-        .getTransactionBuilder()
-        .setReference(References.createReference(1, 600));
-    fixture.callShard(
-        1,
-        SettlementCommand.newBuilder().setRecordDifferences(differences).build(),
-        Empty.getDefaultInstance());
+    reportAtOtherAcquirer(fixture, 600);
 
     assertThat(fixture.readProgress().hasUnsearchedGap()).isTrue();
     fixture.runFor(Duration.ofSeconds(20));
@@ -56,6 +55,64 @@ class GapSearchTest {
         .filteredOn(item -> item.getKey().getAcquirer().equals(ACQUIRER_NAME))
         .extracting(item -> item.getKey().getSubject())
         .containsExactly(saleId);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1L << 30, 5L << 32})
+  void searchesAroundAReferenceThatFollowsALostSkip(long shownSequence) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    List<Long> saleIds =
+        LongStream.of(-340, -220, -100, 100, 220)
+            .map(offset -> References.createReference(1, shownSequence + offset))
+            .mapToObj(reference -> sendUnrecordedSale(fixture, reference))
+            .toList();
+    assertThat(searchGap(fixture)).isEmpty();
+
+    reportAtOtherAcquirer(fixture, shownSequence);
+    fixture.runFor(Duration.ofMinutes(2));
+
+    assertThat(fixture.readProgress().hasUnsearchedGap()).isFalse();
+    assertThat(findOpenExceptions(fixture))
+        .filteredOn(item -> item.getKey().getAcquirer().equals(ACQUIRER_NAME))
+        .extracting(item -> item.getKey().getSubject())
+        .containsExactlyInAnyOrderElementsOf(saleIds);
+  }
+
+  @Test
+  void adoptsASaleThatFollowsSeveralLostSkips() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    sendUnrecordedSale(fixture, References.createReference(1, 5L << 32));
+    var adoption = ResolveException.newBuilder().setAction(Action.ADOPT).setMerchant(1);
+
+    assertThat(resolveException(fixture, searchGap(fixture).getFirst(), adoption)).isEmpty();
+  }
+
+  @Test
+  void assignsNoReferenceBelowALostOneThatIsNotAdopted() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    long lostReference = References.createReference(1, 5L << 32);
+    sendUnrecordedSale(fixture, lostReference);
+    searchGap(fixture);
+    releaseHold(fixture);
+
+    assertThat(fixture.createAuthorizations(20))
+        .map(Operation::getReference)
+        .filteredOn(reference -> References.getShard(reference) == 1)
+        .isNotEmpty()
+        .allMatch(reference -> reference > lostReference);
+  }
+
+  private static void reportAtOtherAcquirer(SettlementFixture fixture, long sequence) {
+    var differences = RecordDifferences.newBuilder();
+    differences
+        .addExceptionsBuilder()
+        .setKey(Transactions.createKey("other", ExceptionKind.UNRECORDED_TRANSACTION, 1))
+        .getTransactionBuilder()
+        .setReference(References.createReference(1, sequence));
+    fixture.callShard(
+        1,
+        SettlementCommand.newBuilder().setRecordDifferences(differences).build(),
+        Empty.getDefaultInstance());
   }
 
   /** A gap would delay cancellations and queued refunds, and spend the acquirer's inquiries. */

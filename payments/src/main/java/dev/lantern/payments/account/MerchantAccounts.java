@@ -65,6 +65,27 @@ public final class MerchantAccounts {
         : loadAccount(merchant, new byte[1][], 0);
   }
 
+  /** Returns the lowest number from {@code firstMerchant} with an account, or Integer.MAX_VALUE. */
+  public int findNextMerchant(int firstMerchant) {
+    applyUpdates();
+    int[] nextMerchant = {
+      dirtySlots.stream()
+          .map(slot -> AccountBuffer.readMerchant(slots[slot]))
+          .filter(merchant -> merchant >= firstMerchant)
+          .min()
+          .orElse(Integer.MAX_VALUE)
+    };
+    storage.scanEntries(
+        TableKeys.ACCOUNT.createKey(firstMerchant),
+        TableKeys.ACCOUNT.createKey(nextMerchant[0]),
+        false,
+        (key, _) -> {
+          nextMerchant[0] = (int) TableKeys.getNumber(key);
+          return false;
+        });
+    return nextMerchant[0];
+  }
+
   /**
    * Credits the merchant, or debits it if {@code amount} is negative.
    *

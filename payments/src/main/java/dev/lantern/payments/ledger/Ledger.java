@@ -182,6 +182,10 @@ public final class Ledger implements SettlementPostings {
     return sum.toBalance();
   }
 
+  int findNextMerchant(int firstMerchant) {
+    return accounts.findNextMerchant(firstMerchant);
+  }
+
   public LedgerImage captureImage() {
     LedgerImage.Builder image = LedgerImage.newBuilder().setHighestMerchant(highestMerchant);
     books.forEach((key, book) ->

@@ -90,11 +90,17 @@ public final class LedgerAudit {
   /** Reads up to {@code count} more merchants' balances, and returns whether all are read. */
   public boolean scanMerchants(int count) {
     int lastMerchant = Math.min(image.getHighestMerchant(), nextMerchant + count - 1);
+    boolean hasBalance = false;
     for (; nextMerchant <= lastMerchant; nextMerchant++) {
       for (Balance.Amounts amounts : ledger.getBalance(nextMerchant).getAmountsList()) {
+        hasBalance = true;
         addMerchantDifference(
             nextMerchant, amounts.getCurrency(), -amounts.getPending() - amounts.getAvailable());
       }
+    }
+    if (!hasBalance) {
+      // Each recovery skips millions of merchant numbers.
+      nextMerchant = ledger.findNextMerchant(nextMerchant);
     }
     return nextMerchant > image.getHighestMerchant();
   }

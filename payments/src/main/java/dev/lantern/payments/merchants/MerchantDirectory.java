@@ -6,8 +6,9 @@ import dev.lantern.payments.merchants.proto.MerchantChanges;
 import dev.lantern.payments.merchants.proto.MerchantRecord;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +40,8 @@ public final class MerchantDirectory {
   /** Returns at most {@code limit} merchants with numbers above {@code afterNumber}, in order. */
   public List<Merchant> listMerchants(int afterNumber, int limit) {
     Table currentTable = table;
-    return IntStream.rangeClosed(afterNumber + 1, currentTable.highestNumber)
-        .filter(currentTable.merchantsByNumber::containsKey)
-        .mapToObj(currentTable.merchantsByNumber::get)
+    return currentTable.numbers.tailSet(afterNumber, false).stream()
+        .map(currentTable.merchantsByNumber::get)
         .limit(limit)
         .toList();
   }
@@ -63,7 +63,7 @@ public final class MerchantDirectory {
   private static final class Table {
     private final Map<ByteString, Merchant> merchantsByKeyHash = new ConcurrentHashMap<>();
     private final Map<Integer, Merchant> merchantsByNumber = new ConcurrentHashMap<>();
-    private volatile int highestNumber;
+    private final NavigableSet<Integer> numbers = new ConcurrentSkipListSet<>();
 
     /** Adds before it removes, so that a key in both versions never fails a concurrent lookup. */
     private void putMerchant(MerchantRecord record) {
@@ -79,7 +79,7 @@ public final class MerchantDirectory {
           }
         }
       }
-      highestNumber = Math.max(highestNumber, merchant.number());
+      numbers.add(merchant.number());
     }
   }
 }

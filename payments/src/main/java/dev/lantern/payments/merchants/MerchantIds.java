@@ -4,6 +4,8 @@ import java.util.OptionalInt;
 
 /** Converts between merchant numbers and public ids, so that no reader needs a lookup table. */
 public final class MerchantIds {
+  static final int MAX_NUMBER = 999_999_999;
+
   private static final String PREFIX = "acct_";
   private static final int DIGIT_COUNT = 9;
 

@@ -46,17 +46,20 @@ public final class MerchantRegistry {
   private final MerchantTables tables;
   private int lastNumber;
   private long lastSequence;
+  private long recoveryId;
 
   MerchantRegistry(MerchantTables tables, MerchantCounters counters) {
     this.tables = tables;
     this.lastNumber = counters.getLastNumber();
     this.lastSequence = counters.getLastSequence();
+    this.recoveryId = counters.getRecoveryId();
   }
 
   MerchantCounters getCounters() {
     return MerchantCounters.newBuilder()
         .setLastNumber(lastNumber)
         .setLastSequence(lastSequence)
+        .setRecoveryId(recoveryId)
         .build();
   }
 
@@ -64,6 +67,7 @@ public final class MerchantRegistry {
   ChunkResult applyCommand(MerchantCommand command, long term) {
     if (command.hasSkippedNumberCount()) {
       lastNumber += command.getSkippedNumberCount();
+      recoveryId = command.getRecoveryId();
       return ChunkResult.getDefaultInstance();
     }
     String operationId = command.getOperationId();

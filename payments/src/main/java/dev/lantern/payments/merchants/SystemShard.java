@@ -10,6 +10,8 @@ import dev.lantern.payments.merchants.proto.ReadMerchantChanges;
 import dev.lantern.payments.webhook.WebhookRegistry;
 import dev.lantern.payments.webhook.proto.GetWebhooks;
 import dev.lantern.payments.webhook.proto.ReadWebhookChanges;
+import dev.lantern.replication.cluster.Recoveries;
+import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.shard.Leadership;
 import dev.lantern.replication.shard.StateMachine;
@@ -30,7 +32,10 @@ public final class SystemShard implements CheckpointedStateMachine.State {
   private static final int MIN_COMMAND_BYTES = 4 << 10;
 
   /** The size of the largest import. */
-  private static final int SKIPPED_NUMBER_COUNT = 500_000;
+  private static final int MIN_SKIPPED_NUMBER_COUNT = 500_000;
+
+  /** A skip adds a random count of up to the unused numbers divided by this. */
+  private static final int RANDOM_SKIP_DIVISOR = 16;
 
   private final Scheduler scheduler;
   private final MerchantRegistry registry;
@@ -77,12 +82,16 @@ public final class SystemShard implements CheckpointedStateMachine.State {
 
   @Override
   public void startLeading(Leadership leadership) {
-    if (leadership.getClusterView().getRecoveryHold()) {
+    ClusterView view = leadership.getClusterView();
+    if (Recoveries.hasUnrecordedRecovery(view, registry.getCounters().getRecoveryId())) {
       // Payment shards may hold the payments of merchants whose creation was lost. A new merchant
       // with such a number could read and refund them.
       proposeCommand(
           leadership,
-          MerchantCommand.newBuilder().setSkippedNumberCount(SKIPPED_NUMBER_COUNT).build(),
+          MerchantCommand.newBuilder()
+              .setSkippedNumberCount(drawSkippedNumberCount())
+              .setRecoveryId(view.getRecoveryId())
+              .build(),
           _ -> {});
     }
     leadership.registerHandler(
@@ -109,6 +118,14 @@ public final class SystemShard implements CheckpointedStateMachine.State {
   @Override
   public Supplier<ByteString> captureImage() {
     return registry.getCounters()::toByteString;
+  }
+
+  /** The count is random in case an earlier skip was lost, and leaves most numbers unused. */
+  private int drawSkippedNumberCount() {
+    int unusedCount = Math.max(0, MerchantIds.MAX_NUMBER - registry.getCounters().getLastNumber());
+    int rangeSize = unusedCount / RANDOM_SKIP_DIVISOR;
+    return Math.min(MIN_SKIPPED_NUMBER_COUNT, rangeSize)
+        + scheduler.getRandom().nextInt(rangeSize + 1);
   }
 
   private void proposeCommand(

@@ -3,6 +3,7 @@ package dev.lantern.payments.settlement;
 import dev.lantern.payments.settlement.proto.GapRange;
 import dev.lantern.payments.settlement.proto.SettlementImage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -17,6 +18,12 @@ public final class JournalGaps {
 
   /** A reference that is further ahead belongs to another gap, or was never issued. */
   private static final long MAX_GROWTH = 1 << 20;
+
+  /** Covers 1,024 skips that were themselves lost, of at most 2^32 sequence numbers each. */
+  static final long MAX_SEQUENCE_LEAD = 1L << 42;
+
+  /** Exceeds the number of operations that a lost history can have had after a reported one. */
+  static final long SKIP_AFTER_LOST_SEQUENCE = 1L << 30;
 
   private final List<GapRange> gaps;
 
@@ -45,22 +52,72 @@ public final class JournalGaps {
             : gap);
   }
 
+  /**
+   * Makes the gaps cover the sequence numbers on both sides of the lost {@code sequence}. Unlike
+   * {@link #recordLostSequence}, it also does so if no gap is near.
+   */
+  void coverLostSequence(long sequence) {
+    long firstSequence = Math.max(1, (sequence / MAX_MISS_COUNT - 1) * MAX_MISS_COUNT);
+    long endSequence = sequence + 1 + MAX_MISS_COUNT;
+    List<GapRange> nearGaps =
+        gaps.stream()
+            .filter(gap ->
+                sequence >= gap.getFirstSequence() - (gap.getIsInferred() ? MAX_GROWTH : 0)
+                    && endSequence <= gap.getEndSequence() + MAX_GROWTH)
+            .sorted(Comparator.comparingLong(GapRange::getFirstSequence))
+            .toList();
+    if (nearGaps.isEmpty()) {
+      addInferredGap(firstSequence, endSequence);
+      return;
+    }
+    GapRange highest = nearGaps.getLast();
+    if (endSequence > highest.getEndSequence()) {
+      gaps.set(highest.getGapIndex(), highest.toBuilder().setEndSequence(endSequence).build());
+    }
+    // A search only advances, so the sequence numbers below a gap need another one.
+    GapRange lowest = nearGaps.getFirst();
+    if (lowest.getIsInferred() && firstSequence < lowest.getFirstSequence()) {
+      addInferredGap(firstSequence, lowest.getFirstSequence());
+    }
+  }
+
+  private void addInferredGap(long firstSequence, long endSequence) {
+    gaps.add(
+        GapRange.newBuilder()
+            .setGapIndex(gaps.size())
+            .setFirstSequence(firstSequence)
+            .setEndSequence(endSequence)
+            .setIsInferred(true)
+            .build());
+  }
+
   boolean precedesGap(long sequence) {
-    return !gaps.isEmpty() && sequence < gaps.getLast().getFirstSequence();
+    return sequence < getLastRecordedGap().getFirstSequence();
   }
 
   /** Unlike {@link #precedesGap}, includes the operations that were adopted from the last gap. */
   boolean precedesEndOfGap(long sequence) {
-    return !gaps.isEmpty() && sequence < gaps.getLast().getEndSequence();
+    return sequence < getLastRecordedGap().getEndSequence();
+  }
+
+  /** Returns the gap of the last recovery, or an empty range at 0. */
+  private GapRange getLastRecordedGap() {
+    for (int index = gaps.size() - 1; index >= 0; index--) {
+      if (!gaps.get(index).getIsInferred()) {
+        return gaps.get(index);
+      }
+    }
+    return GapRange.getDefaultInstance();
   }
 
   /** Returns what remains of each gap after an acquirer's {@code searchedEnds}, by gap index. */
   List<GapRange> findUnsearchedRanges(List<Long> searchedEnds) {
     List<GapRange> ranges = new ArrayList<>();
+    // A list shows every reference, and so covers the gaps that are inferred afterwards.
+    boolean isListSearched = getSearchedEnd(getLastRecordedGap(), searchedEnds) == Long.MAX_VALUE;
     for (GapRange gap : gaps) {
-      int index = gap.getGapIndex();
-      long searchedEnd = index < searchedEnds.size() ? searchedEnds.get(index) : 0;
-      if (searchedEnd < gap.getEndSequence()) {
+      long searchedEnd = getSearchedEnd(gap, searchedEnds);
+      if (searchedEnd < gap.getEndSequence() && !(gap.getIsInferred() && isListSearched)) {
         ranges.add(
             gap.toBuilder()
                 .setFirstSequence(Math.max(gap.getFirstSequence(), searchedEnd))
@@ -68,5 +125,9 @@ public final class JournalGaps {
       }
     }
     return ranges;
+  }
+
+  private static long getSearchedEnd(GapRange gap, List<Long> searchedEnds) {
+    return gap.getGapIndex() < searchedEnds.size() ? searchedEnds.get(gap.getGapIndex()) : 0;
   }
 }

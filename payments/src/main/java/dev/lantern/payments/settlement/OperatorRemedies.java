@@ -34,8 +34,8 @@ public final class OperatorRemedies {
   private static final String OTHER_APPROVAL_REFUSAL =
       "the ledger holds another approval under its reference";
 
-  /** The most that one recovery hold skips, and so the farthest that a lost reference can be. */
-  private static final long MAX_SEQUENCE_LEAD = 1L << 32;
+  /** The most that one recovery skips. Format 2 adopts no reference that is further ahead. */
+  private static final long FORMAT_2_MAX_SEQUENCE_LEAD = 1L << 32;
 
   private final ShardSettlement settlement;
   private final ShardState shard;
@@ -334,8 +334,10 @@ public final class OperatorRemedies {
 
     private String adoptOriginal(ResolveException command) {
       long reference = line.getReference();
+      long maxLead =
+          shard.hasFormat3() ? JournalGaps.MAX_SEQUENCE_LEAD : FORMAT_2_MAX_SEQUENCE_LEAD;
       if (!settlement.isOwnReference(reference)
-          || References.getSequence(reference) > shard.getNextSequence() + MAX_SEQUENCE_LEAD) {
+          || References.getSequence(reference) > shard.getNextSequence() + maxLead) {
         return "this cluster cannot have issued its reference";
       }
       Operation existing = shard.findOperation(reference);

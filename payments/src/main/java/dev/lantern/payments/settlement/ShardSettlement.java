@@ -356,7 +356,23 @@ public final class ShardSettlement implements SettlementState {
   void reserveReference(String acquirer, long reference) {
     if (isOwnReference(reference) && shard.findOperation(reference) == null) {
       shard.createTombstone(reference, acquirer);
-      gaps.recordLostSequence(References.getSequence(reference));
+      if (shard.hasFormat3()) {
+        coverLostSequence(References.getSequence(reference));
+      } else {
+        gaps.recordLostSequence(References.getSequence(reference));
+      }
+    }
+  }
+
+  private void coverLostSequence(long sequence) {
+    long lead = sequence - shard.getNextSequence();
+    if (gaps.getGaps().isEmpty() || lead > JournalGaps.MAX_SEQUENCE_LEAD) {
+      return;
+    }
+    gaps.coverLostSequence(sequence);
+    if (lead >= 0) {
+      // The lost history has also used the adjacent references, which no acquirer may report.
+      shard.skipSequences(lead + JournalGaps.SKIP_AFTER_LOST_SEQUENCE);
     }
   }
 

@@ -51,6 +51,7 @@ final class AppliedState implements ShardState {
   private boolean hasFormat2;
   private boolean hasFormat3;
   private long adoptionCount;
+  private long recoveryId;
 
   AppliedState(
       int shard,
@@ -62,6 +63,7 @@ final class AppliedState implements ShardState {
     this.shard = shard;
     this.storage = storage;
     this.journalTimeMs = image.getJournalTimeMs();
+    this.recoveryId = image.getRecoveryId();
     this.operations = new OperationTable(shard, scheduler, storage, image);
     this.lifecycle =
         new PaymentLifecycle(
@@ -93,8 +95,11 @@ final class AppliedState implements ShardState {
       }
       case SETTLEMENT -> settlement.applyCommand(command.getSettlement());
       case SKIPPED_SEQUENCE_COUNT -> {
-        if (hasFormat2 && command.getSkippedSequenceCount() > 0) {
-          settlement.recordJournalGap();
+        if (command.getSkippedSequenceCount() > 0) {
+          recoveryId = command.getRecoveryId();
+          if (hasFormat2) {
+            settlement.recordJournalGap();
+          }
         }
         operations.skipSequences(command.getSkippedSequenceCount());
       }
@@ -112,6 +117,7 @@ final class AppliedState implements ShardState {
     ShardImage.Builder image =
         ShardImage.newBuilder()
             .setJournalTimeMs(journalTimeMs)
+            .setRecoveryId(recoveryId)
             .setLedger(ledger.captureImage())
             .setEventLog(eventLog.captureImage());
     operations.captureCounters(image);
@@ -154,6 +160,11 @@ final class AppliedState implements ShardState {
   @Override
   public long getNextSequence() {
     return operations.getNextSequence();
+  }
+
+  @Override
+  public void skipSequences(long count) {
+    operations.skipSequences(count);
   }
 
   @Override
@@ -270,6 +281,11 @@ final class AppliedState implements ShardState {
   /** Returns how many operations this instance has adopted. It is not replicated state. */
   long getAdoptionCount() {
     return adoptionCount;
+  }
+
+  /** Returns the id of the last recovery whose gap is applied. */
+  long getRecoveryId() {
+    return recoveryId;
   }
 
   OperationTable getOperations() {

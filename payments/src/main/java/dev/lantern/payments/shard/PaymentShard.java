@@ -57,6 +57,10 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
   private final IntentPrefetcher prefetcher;
   private final Cancellable auditHandler;
   private @Nullable PaymentShardLeader leader;
+  private @Nullable PendingTerm pendingTerm;
+
+  /** A term whose only proposal is a gap. Its requests are deferred until that is applied. */
+  private record PendingTerm(GapRecorder gapRecorder, Cancellable requestDeferral) {}
 
   private PaymentShard(int shard, ShardStorage storage, Environment environment, ByteString image) {
     this.environment = environment;
@@ -100,6 +104,10 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
         state.applyCommand(position.getIndex(), epoch, command);
       }
     }
+    if (pendingTerm != null && !commands.isEmpty()) {
+      leader = new PaymentShardLeader(environment, state, pendingTerm.gapRecorder());
+      endPendingTerm();
+    }
   }
 
   private static List<ShardCommand> parseCommands(List<ByteString> commands) {
@@ -112,11 +120,27 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
 
   @Override
   public void startLeading(Leadership leadership) {
-    leader = new PaymentShardLeader(environment, state, leadership);
+    Scheduler scheduler = environment.scheduler();
+    GapRecorder gapRecorder = new GapRecorder(scheduler, state, leadership);
+    // Entries are lost only between terms. No request or timer may act on the state before its gap.
+    if (gapRecorder.proposeGapIfDue(
+        new Proposer(scheduler, leadership, state.getJournalTimeMs()))) {
+      pendingTerm = new PendingTerm(gapRecorder, environment.rpc().deferRequests(state.getShard()));
+    } else {
+      leader = new PaymentShardLeader(environment, state, gapRecorder);
+    }
+  }
+
+  private void endPendingTerm() {
+    if (pendingTerm != null) {
+      pendingTerm.requestDeferral().cancel();
+      pendingTerm = null;
+    }
   }
 
   @Override
   public void stopLeading() {
+    endPendingTerm();
     if (leader != null) {
       leader.stop();
       leader = null;

@@ -45,6 +45,7 @@ final class PaymentShardLeader implements ShardLeader {
   private final AppliedState state;
   private final Leadership leadership;
   private final Proposer proposer;
+  private final GapRecorder gapRecorder;
   private final SettlementLeader settlement;
   private final InDoubtTracker inDoubtTracker;
   private final IntentService intents;
@@ -53,16 +54,16 @@ final class PaymentShardLeader implements ShardLeader {
   private final AuthorizationExpirer expirer;
   private final AcquirerUsageTracker usageTracker;
   private Cancellable sweepTimer;
-  private boolean hasSkippedSequences;
   private boolean isStopped;
 
   PaymentShardLeader(
-      PaymentShard.Environment environment, AppliedState state, Leadership leadership) {
+      PaymentShard.Environment environment, AppliedState state, GapRecorder gapRecorder) {
     this.scheduler = environment.scheduler();
     this.topology = environment.topology();
     this.bulkReads = environment.bulkReads();
     this.state = state;
-    this.leadership = leadership;
+    this.leadership = gapRecorder.getLeadership();
+    this.gapRecorder = gapRecorder;
     this.proposer = new Proposer(scheduler, leadership, state.getJournalTimeMs());
     this.settlement = state.getSettlement().startLeading(this);
     this.inDoubtTracker =
@@ -209,14 +210,7 @@ final class PaymentShardLeader implements ShardLeader {
 
   private void sweepOperations() {
     sweepTimer = scheduler.schedule(SWEEP_PERIOD_NANOS, this::sweepOperations);
-    if (leadership.getClusterView().getRecoveryHold() && !hasSkippedSequences) {
-      // Acquirers may know references from entries that were lost. The count is random in case an
-      // earlier skip was lost with them.
-      hasSkippedSequences = true;
-      long count = scheduler.getRandom().nextLong(1L << 31, 1L << 32);
-      proposer.proposeCommand(
-          ShardCommand.newBuilder().setSkippedSequenceCount(count), unused -> {});
-    }
+    gapRecorder.proposeGapIfDue(proposer);
     inDoubtTracker.sweepOperations(scheduler.getMonotonicNanos());
     watchers.sweepWatchers();
     intents.updateFullCurrencies();

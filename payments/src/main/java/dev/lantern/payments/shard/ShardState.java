@@ -34,6 +34,9 @@ public interface ShardState {
   /** Returns a sequence number above that of every operation so far, except tombstones. */
   long getNextSequence();
 
+  /** Leaves the next {@code count} sequence numbers unassigned. */
+  void skipSequences(long count);
+
   ShardStorage getStorage();
 
   SettlementPostings getLedger();

@@ -68,6 +68,7 @@ final class SimulatedShards {
   final Map<Integer, AcquirerUsage> usageByShard = new HashMap<>();
   boolean isAtCapacity;
   boolean isRecoveryHold;
+  long recoveryId;
 
   final Topology topology;
   private final Map<String, Rpc> rpcs = new HashMap<>();
@@ -292,6 +293,7 @@ final class SimulatedShards {
     ClusterView.Builder view =
         ClusterView.newBuilder()
             .setFormatVersion(ClusterFormat.CURRENT)
+            .setRecoveryId(recoveryId)
             .setRecoveryHold(isRecoveryHold);
     // The system shard's first leader reads the view while its group is being constructed.
     if (systemShard != null) {

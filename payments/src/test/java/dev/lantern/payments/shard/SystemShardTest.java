@@ -22,6 +22,26 @@ final class SystemShardTest {
   }
 
   @Test
+  void assignsNoMerchantNumberAgainAfterLosingASkip() {
+    cluster.loseSystemShard();
+    int lostNumber = createMerchant("lost");
+    cluster.loseSystemShard();
+
+    assertThat(createMerchant("new")).isNotEqualTo(lostNumber);
+  }
+
+  @Test
+  void skipsMerchantNumbersOnceForARecoveryWhoseHoldNoLeaderSaw() {
+    cluster.recoveryId = 1;
+    cluster.changeLeaders("b-store", false);
+    int firstNumber = createMerchant("first");
+    cluster.changeLeaders("a-store", false);
+
+    assertThat(firstNumber).isGreaterThan(500_000);
+    assertThat(createMerchant("second")).isEqualTo(firstNumber + 1);
+  }
+
+  @Test
   void commitsABurstOfSmallCommandsWithoutARetransmission() {
     assertThat(countCommittedCommands(1_000, 0)).isEqualTo(1_000);
   }
