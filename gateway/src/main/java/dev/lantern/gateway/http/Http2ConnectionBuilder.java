@@ -18,6 +18,12 @@ final class Http2ConnectionBuilder
 
   static final int FLOOD_PERIOD_SECONDS = 30;
 
+  /**
+   * Netty ends the whole connection for a header block a quarter above this. {@link
+   * Http2MerchantConnection} enforces the lower limit of the API, which refuses only the request.
+   */
+  static final int MAX_DECODED_HEADER_BYTES = 256 * 1024;
+
   private final ConnectionGroup group;
   private final BufferBudget budget;
   private final BooleanSupplier isThrottled;
@@ -40,7 +46,7 @@ final class Http2ConnectionBuilder
     initialSettings(
         new Http2Settings()
             .maxConcurrentStreams(HttpLimits.MAX_STREAMS_PER_CONNECTION)
-            .maxHeaderListSize(HttpLimits.MAX_HEADER_BYTES)
+            .maxHeaderListSize(MAX_DECODED_HEADER_BYTES)
             .initialWindowSize(4 * HttpLimits.MAX_BODY_BYTES));
     // Netty applies the stream limit only once the client acknowledges it, which it need not do.
     connection.remote().maxActiveStreams(HttpLimits.MAX_STREAMS_PER_CONNECTION);

@@ -21,6 +21,7 @@ import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -47,6 +48,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
    */
   private static final long THROTTLED_FLUSH_DELAY_MILLIS = 50;
 
+  private static final int HEADER_OVERHEAD_BYTES = 32;
   private static final byte[] NO_BODY = {};
 
   private final ConnectionGroup group;
@@ -59,6 +61,10 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
   private boolean isFlushScheduled;
   private int maxStreamCount;
   private int settingsCount;
+  private boolean hasReadRequestFrame;
+
+  /** Read since the last HEADERS or DATA. Netty buffers a header block until it is complete. */
+  private int headerBlockBytes;
 
   /** The streams that are receiving or sending. Only these have a timeout. */
   private int transferringCount;
@@ -109,7 +115,20 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
 
   @Override
   public long getRetainedBytes() {
-    return CODEC_BYTES + internalBuffer().capacity() + (long) maxStreamCount * STREAM_SLOT_BYTES;
+    return CODEC_BYTES
+        + internalBuffer().capacity()
+        + (long) maxStreamCount * STREAM_SLOT_BYTES
+        + 2L * Math.max(0, headerBlockBytes - HttpLimits.MAX_HEADER_BYTES);
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext current, ByteBuf input, List<Object> output)
+      throws Exception {
+    int startBytes = input.readableBytes();
+    hasReadRequestFrame = false;
+    super.decode(current, input, output);
+    int byteCount = hasReadRequestFrame ? 0 : headerBlockBytes + startBytes - input.readableBytes();
+    headerBlockBytes = Math.min(byteCount, Http2ConnectionBuilder.MAX_DECODED_HEADER_BYTES);
   }
 
   @Override
@@ -206,8 +225,10 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
     transferringCount++;
     maxStreamCount = Math.max(maxStreamCount, connection().numActiveStreams());
     HttpRefusal refusal =
-        HttpRefusal.findForHeaders(
-            keys.hasNext(), headers.contains(MerchantRequest.STRIPE_ACCOUNT));
+        countHeaderBytes(headers) > HttpLimits.MAX_HEADER_BYTES
+            ? HttpRefusal.HEADERS_TOO_LARGE
+            : HttpRefusal.findForHeaders(
+                keys.hasNext(), headers.contains(MerchantRequest.STRIPE_ACCOUNT));
     if (budget.isExceeded()) {
       resetStream(stream, Http2Error.REFUSED_STREAM);
     } else if (refusal != null) {
@@ -215,6 +236,15 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
     } else if (isComplete) {
       dispatchRequest(stream, exchange);
     }
+  }
+
+  /** Returns the size of the header list as RFC 9113 section 6.5.2 defines it. */
+  private static int countHeaderBytes(Http2Headers headers) {
+    int byteCount = 0;
+    for (Map.Entry<CharSequence, CharSequence> header : headers) {
+      byteCount += header.getKey().length() + header.getValue().length() + HEADER_OVERHEAD_BYTES;
+    }
+    return byteCount;
   }
 
   private void receiveBody(Http2Stream stream, ByteBuf content, boolean isLast) {
@@ -309,6 +339,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
         boolean isExclusive,
         int padding,
         boolean isEndOfStream) {
+      hasReadRequestFrame = true;
       Http2Stream stream = connection().stream(streamId);
       if (stream.getProperty(exchangeKey) == null) {
         startRequest(stream, headers, isEndOfStream);
@@ -324,6 +355,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
         ByteBuf data,
         int padding,
         boolean isEndOfStream) {
+      hasReadRequestFrame = true;
       int consumedBytes = data.readableBytes() + padding;
       receiveBody(connection().stream(streamId), data, isEndOfStream);
       return consumedBytes;

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends frames that cost a client less than the server, and expects a prompt end to each. */
 @Timeout(60)
@@ -64,6 +65,18 @@ final class Http2LimitsTest {
     client.sendFrames();
 
     assertThat(client.readFrame()).isEqualTo("1 RESET PROTOCOL_ERROR");
+    assertThat(server.deferredResponses).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {17_000, 21_000, 200_000})
+  void refusesOnlyTheRequestWithOversizedHeaders(int valueBytes) throws Exception {
+    client.addHeaders(1, createHeaders("/defer").add("baggage", "~".repeat(valueBytes)), true);
+    client.addHeaders(3, createHeaders("/echo"), true);
+    client.sendFrames();
+
+    assertThat(List.of(client.readFrame(), client.readFrame()))
+        .containsExactly("1 HEADERS", "3 HEADERS");
     assertThat(server.deferredResponses).isEmpty();
   }
 

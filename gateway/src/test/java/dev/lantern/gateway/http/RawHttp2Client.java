@@ -45,11 +45,14 @@ final class RawHttp2Client implements AutoCloseable {
   void addHeaders(int streamId, Http2Headers headers, boolean isLast) throws Http2Exception {
     ByteBuf block = Unpooled.buffer();
     encoder.encodeHeaders(streamId, headers, block);
-    addFrame(
-        Http2FrameTypes.HEADERS,
-        Http2Flags.END_HEADERS | (isLast ? Http2Flags.END_STREAM : 0),
-        streamId,
-        block);
+    int type = Http2FrameTypes.HEADERS;
+    int flags = isLast ? Http2Flags.END_STREAM : 0;
+    while (block.readableBytes() > Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE) {
+      addFrame(type, flags, streamId, block.readSlice(Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE));
+      type = Http2FrameTypes.CONTINUATION;
+      flags = 0;
+    }
+    addFrame(type, flags | Http2Flags.END_HEADERS, streamId, block);
   }
 
   void sendFrames() throws IOException {
