@@ -219,6 +219,11 @@ public final class WebhookClient implements AutoCloseable {
     }
 
     private void handleTimeout() {
+      if (channel != null
+          && channel.pipeline().get(WebhookConnection.class)
+              instanceof WebhookConnection connection) {
+        connection.completeRequest();
+      }
       result.complete(Result.UNREACHABLE);
       if (channel != null) {
         var unused = channel.close();

@@ -14,12 +14,17 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection to a merchant's server. The status decides; the body is discarded. */
 final class WebhookConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final int MAX_RESPONSE_BYTES = 64 * 1024;
+
+  /** The rest of a response is read only to reuse the connection. */
+  private static final long BODY_TIMEOUT_MILLIS = 1_000;
 
   private final Predicate<Channel> offerForReuse;
   private @Nullable CompletableFuture<Result> result;
@@ -41,7 +46,14 @@ final class WebhookConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
     if (message instanceof HttpResponse head) {
-      response = head.status().codeClass() == HttpStatusClass.INFORMATIONAL ? null : head;
+      response = hasFinalStatus(head) ? head : null;
+      if (response != null && result instanceof CompletableFuture<Result> openResult) {
+        Future<?> timer =
+            context
+                .executor()
+                .schedule(() -> context.close(), BODY_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        var unused = openResult.thenRun(() -> timer.cancel(false));
+      }
     }
     if (message instanceof HttpContent content) {
       responseBytes += content.content().readableBytes();
@@ -76,11 +88,19 @@ final class WebhookConnection extends SimpleChannelInboundHandler<HttpObject> {
     var unused = context.close();
   }
 
-  private void completeRequest() {
+  /** The decoder keeps the status of a response with oversized headers, or else invents 999. */
+  private static boolean hasFinalStatus(HttpResponse head) {
+    HttpStatusClass statusClass = head.status().codeClass();
+    return statusClass != HttpStatusClass.INFORMATIONAL
+        && (statusClass != HttpStatusClass.UNKNOWN || head.decoderResult().isSuccess());
+  }
+
+  /** Ends the open request, if there is one, with the status that has arrived. */
+  void completeRequest() {
     if (result == null) {
       return;
     }
-    if (response == null || response.decoderResult().isFailure()) {
+    if (response == null) {
       result.complete(Result.UNREACHABLE);
     } else {
       boolean isSuccess = response.status().codeClass() == HttpStatusClass.SUCCESS;

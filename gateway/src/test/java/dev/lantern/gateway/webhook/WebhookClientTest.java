@@ -23,6 +23,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,6 +64,24 @@ final class WebhookClientTest {
             Result.ACKNOWLEDGED, Result.REJECTED, Result.REJECTED, Result.ACKNOWLEDGED);
     assertThat(clientPorts).hasSize(4);
     assertThat(clientPorts.stream().distinct()).as("connections").hasSizeLessThan(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 0, ACKNOWLEDGED", "200, 100000, ACKNOWLEDGED", "500, 0, REJECTED"})
+  @Timeout(10)
+  void statusDecidesDespiteLargeHeadersOrABodyThatNeverEnds(
+      int status, int headerBytes, Result expectedResult) {
+    server.removeContext("/");
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.getResponseHeaders().set("Set-Cookie", "x".repeat(headerBytes));
+          exchange.sendResponseHeaders(status, 0);
+          exchange.getResponseBody().flush();
+        });
+
+    assertThat(postTo(client, "localhost", server.getAddress().getPort(), status))
+        .isEqualTo(expectedResult);
   }
 
   @Test
