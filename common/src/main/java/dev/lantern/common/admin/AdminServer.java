@@ -48,11 +48,15 @@ public final class AdminServer implements AutoCloseable {
   /** Keeps unauthenticated clients from using up the file descriptors that the journal needs. */
   static final int MAX_CONNECTION_COUNT = 512;
 
+  /** Frees the slot of a client that falls silent. The largest body needs 4 Mbit/s. */
+  private static final int REQUEST_TIMEOUT_SECONDS = 300;
+
   static {
     // The JDK's server has no other way to set this, and reads it once.
     System.setProperty("jdk.httpserver.maxConnections", Integer.toString(MAX_CONNECTION_COUNT));
     // At the default of 380 KiB, that many connections could fill a witness's heap with headers.
     System.setProperty("sun.net.httpserver.maxReqHeaderSize", Integer.toString(32 * 1024));
+    System.setProperty("sun.net.httpserver.maxReqTime", Integer.toString(REQUEST_TIMEOUT_SECONDS));
   }
 
   /** Returns an object that is sent as JSON. */
@@ -158,7 +162,9 @@ public final class AdminServer implements AutoCloseable {
       LOG.error("Admin request failed: path={}", exchange.getRequestURI().getRawPath(), e);
       sendError(exchange, HTTP_INTERNAL_ERROR, e);
     }
-    exchange.close();
+    // HttpExchange.close swallows an IOException and keeps the connection's slot for ever. The
+    // server releases the slot if the exception leaves this handler.
+    exchange.getResponseBody().close();
   }
 
   /** Returns the admin token that the client presented. */

@@ -221,6 +221,27 @@ class AdminServerTest {
   }
 
   @Test
+  void releasesSlotsOfAbandonedRequests() throws Exception {
+    Endpoint address = runtime.getNode().admin().advertised();
+    var tls = TlsContexts.createJdkClientContext(runtime.getSecrets().getCaCertificateFile());
+    byte[] partialRequest = "POST /v1/ping HTTP/1.1\r\nContent-Length: 2\r\n\r\n{".getBytes(UTF_8);
+
+    for (int index = 0; index <= AdminServer.MAX_CONNECTION_COUNT; index++) {
+      try (Socket socket = new Socket(address.host(), address.port())) {
+        socket.setTcpNoDelay(true);
+        tls.getSocketFactory()
+            .createSocket(socket, address.host(), address.port(), false)
+            .getOutputStream()
+            .write(partialRequest);
+        socket.shutdownOutput();
+        socket.getInputStream().readAllBytes();
+      }
+    }
+
+    assertThat(getPingStatus("GET", "Bearer " + token)).isEqualTo(200);
+  }
+
+  @Test
   void servesMetrics() throws IOException {
     try (InputStream body = client.openStream("GET", "/metrics", null)) {
       assertThat(new String(body.readAllBytes(), UTF_8))
