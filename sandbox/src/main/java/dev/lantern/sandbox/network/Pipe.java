@@ -56,6 +56,10 @@ final class Pipe {
     return block != null;
   }
 
+  boolean isFinished() {
+    return isFinished;
+  }
+
   boolean hasQueuedContent() {
     return !segments.isEmpty();
   }

@@ -1,5 +1,6 @@
 package dev.lantern.sandbox.network;
 
+import java.util.concurrent.TimeUnit;
 import dev.lantern.sandbox.network.NetworkConfiguration.Route;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One proxied connection: the client's socket, the server's, and a {@link Pipe} each way. */
 final class Relay {
+  /** How long a server has to read what a client sent before it closed. */
+  private static final long LINGER_MILLIS = 2_000;
+
   private final LinkConditions conditions;
   private final Host clientHost;
   private final Route route;
@@ -118,6 +122,29 @@ final class Relay {
         .setWriteBufferWaterMark(new WriteBufferWaterMark(512 << 10, 1 << 20));
   }
 
+  /**
+   * Closes the relay of a closed client, whose server may be frozen and never close its end. What a
+   * cut or backpressure holds back is delivered first.
+   */
+  private void scheduleRelease() {
+    boolean wasReleasable = isReleasable();
+    loop.schedule(
+        () -> {
+          if (wasReleasable && isReleasable()) {
+            closeSockets();
+          } else if (!closure.isDone()) {
+            scheduleRelease();
+          }
+        },
+        LINGER_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  private boolean isReleasable() {
+    boolean isConnecting = server != null && server.isOpen() && !server.isActive();
+    return requestPipe.isFinished() || (isConnecting && !requestPipe.isBlocked());
+  }
+
   private void countFinishedPipe() {
     if (++finishedPipeCount == 2) {
       closeSockets();
@@ -174,6 +201,8 @@ final class Relay {
       if (server == null && !readPipe.hasQueuedContent()) {
         // The server never saw this connection, and nothing is held for it.
         closeSockets();
+      } else if (context.channel().equals(client) && !closure.isDone()) {
+        scheduleRelease();
       }
     }
 
