@@ -1,5 +1,6 @@
 package dev.lantern.acquirer;
 
+import dev.lantern.acquirer.http.RequestLimit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -40,12 +41,13 @@ final class AcquirerConnection implements AcquirerLink.Listener {
       new WriteBufferWaterMark(16 << 20, 32 << 20);
 
   private record OpenCall(
-      long id, long sentAtNanos, boolean isBatchCall, Consumer<AcquirerResult> onResult) {}
+      long id, long reference, long sentAtNanos, boolean isBatchCall, Consumer<AcquirerResult> onResult) {}
 
   private final AcquirerProfile profile;
   private final ConnectorContext context;
   private final Scheduler scheduler;
   private final LateResultHandler lateResultHandler;
+  private final Runnable onCapacityChange;
   private final Channel channel = new EpollSocketChannel();
   private final AcquirerLink link;
   private final EchoMonitor echoMonitor = new EchoMonitor();
@@ -57,8 +59,10 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   private int silentTickCount;
   private String closeCause = "";
 
+  /** {@code onCapacityChange} runs at the sign-on, at each response and at the close. */
   AcquirerConnection(
-      AcquirerProfile profile, ConnectorContext context, LateResultHandler lateResultHandler) {
+      AcquirerProfile profile, ConnectorContext context, LateResultHandler lateResultHandler, RequestLimit requestLimit, Runnable onCapacityChange) {
+    this.onCapacityChange = onCapacityChange;
     this.profile = profile;
     this.context = context;
     this.scheduler = context.scheduler();
@@ -67,7 +71,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
         switch (profile.connection().protocol()) {
           case ISO_8583 ->
               new IsoLink(channel, this, this::decryptCard, scheduler::getWallClockMillis);
-          case HTTP_JSON -> new HttpLink(profile.connection().serverName(), this);
+          case HTTP_JSON -> new HttpLink(profile.connection().serverName(), this, requestLimit);
         };
   }
 
@@ -116,10 +120,16 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     return link.isExpiring();
   }
 
+  boolean isNearCapacity() {
+    return link.isNearCapacity();
+  }
+
+  boolean hasCapacity() {
+    return isReady() && channel.isWritable() && link.hasCapacity();
+  }
+
   boolean canWrite(AcquirerCall call) {
-    return isReady()
-        && channel.isWritable()
-        && link.hasCapacity()
+    return hasCapacity()
         && !(call.getPaced() && echoMonitor.isOverdue(scheduler.getMonotonicNanos()));
   }
 
@@ -135,7 +145,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   void writeCall(AcquirerCall call, Consumer<AcquirerResult> onResult) {
     long callId = link.writeCall(call);
     openCalls.add(
-        callId, new OpenCall(callId, scheduler.getMonotonicNanos(), isBatchCall(call), onResult));
+        callId, new OpenCall(callId, getReference(call), scheduler.getMonotonicNanos(), isBatchCall(call), onResult));
     if (call.getPaced() && !echoMonitor.isAwaitingResponse()) {
       writeEcho();
     }
@@ -167,6 +177,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   @Override
   public void handleReady() {
     isSignedOn = true;
+    onCapacityChange.run();
   }
 
   @Override
@@ -176,8 +187,10 @@ final class AcquirerConnection implements AcquirerLink.Listener {
 
   @Override
   public void handleResponse(long callId, long reference, AcquirerResult.Builder result) {
-    OpenCall call = openCalls.remove(callId);
-    if (call != null) {
+    onCapacityChange.run();
+    OpenCall call = openCalls.get(callId);
+    if (call != null && !isAboutAnotherOperation(call, reference)) {
+      openCalls.remove(callId);
       long durationNanos = scheduler.getMonotonicNanos() - call.sentAtNanos();
       deliverResponse(
           call, result.setDurationMicros((int) NANOSECONDS.toMicros(durationNanos)).build());
@@ -186,6 +199,21 @@ final class AcquirerConnection implements AcquirerLink.Listener {
       scheduler.execute(
           () -> lateResultHandler.handleLateResult(profile.name(), reference, result.build()));
     }
+  }
+
+  private static boolean isAboutAnotherOperation(OpenCall call, long reference) {
+    return reference != AcquirerLink.NO_REFERENCE
+        && call.reference() != AcquirerLink.NO_REFERENCE
+        && reference != call.reference();
+  }
+
+  private static long getReference(AcquirerCall call) {
+    return switch (call.getKindCase()) {
+      case AUTHORIZE -> call.getAuthorize().getOperation().getReference();
+      case CAPTURE -> call.getCapture().getOperation().getReference();
+      case REFUND -> call.getRefund().getOperation().getReference();
+      default -> AcquirerLink.NO_REFERENCE;
+    };
   }
 
   private void writeEcho() {
@@ -211,6 +239,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
 
   private void failOpenCalls() {
     List.copyOf(openCalls.values()).forEach(this::failCall);
+    onCapacityChange.run();
   }
 
   private void failCall(OpenCall call) {

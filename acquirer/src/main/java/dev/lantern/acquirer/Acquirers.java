@@ -42,7 +42,7 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
       connectors.put(profile.name(), new AcquirerConnector(profile, context, this::deliverLate));
       metrics.put(profile.name(), context.metrics().new Contribution(profile.name()));
     }
-    router = new WeightedRouter(scheduler, profiles, siteLoopCount, this::isReachable);
+    router = new WeightedRouter(scheduler, profiles, siteLoopCount, this::acceptsPayment);
     metricsTimer = scheduler.schedulePeriodically(METRICS_PERIOD_NANOS, this::publishMetrics);
   }
 
@@ -101,6 +101,11 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
   private boolean isReachable(String acquirer) {
     AcquirerConnector connector = connectors.get(acquirer);
     return connector != null && connector.isReachable();
+  }
+
+  private boolean acceptsPayment(String acquirer) {
+    AcquirerConnector connector = connectors.get(acquirer);
+    return connector != null && connector.acceptsPayment();
   }
 
   private void deliverLate(String acquirer, long reference, AcquirerResult result) {

@@ -24,20 +24,35 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
   private final Listener listener;
   private final Map<KindCase, Http2Headers> headersByKind = new EnumMap<>(KindCase.class);
 
-  public HttpLink(String serverName, Listener listener) {
+  private final RequestLimit lifetimeLimit;
+  private int requestCount;
+
+  public HttpLink(String serverName, Listener listener, RequestLimit lifetimeLimit) {
+    this.lifetimeLimit = lifetimeLimit;
     this.authority = AsciiString.cached(serverName);
     this.listener = listener;
   }
 
   @Override
   public boolean hasCapacity() {
-    return canWriteRequest();
+    return canWriteRequest() && !lifetimeLimit.isReached(requestCount);
+  }
+
+  @Override
+  public boolean isNearCapacity() {
+    return 2L * getStreamCount() >= getPeerStreamLimit() || lifetimeLimit.isNear(requestCount);
+  }
+
+  @Override
+  public boolean isExpiring() {
+    return super.isExpiring() || lifetimeLimit.isReached(requestCount);
   }
 
   @Override
   public long writeCall(AcquirerCall call) {
     byte[] body = JsonCodec.encodeCall(call);
     Http2Headers headers = headersByKind.computeIfAbsent(call.getKindCase(), this::createHeaders);
+    requestCount++;
     return writeRequest(headers, body);
   }
 
@@ -54,6 +69,11 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
   @Override
   protected void handleStreamFailure(int streamId) {
     reportStatus(streamId, Status.UNKNOWN);
+  }
+
+  @Override
+  protected void handleGoAway(int processedRequestCount) {
+    lifetimeLimit.recordGoAway(processedRequestCount, requestCount);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.lantern.acquirer.iso;
 
+import java.security.SecureRandom;
 import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.link.AcquirerLink;
 import dev.lantern.payments.acquirer.AcquirerReferences;
@@ -15,14 +16,18 @@ import java.util.function.LongSupplier;
 
 /**
  * ISO 8583 on one connection. Responses are matched by the call id in the echo data, because a STAN
- * is shared by an original and all of its reversals.
+ * is shared by an original and all of its reversals. A host may respond on any connection, so the
+ * ids of each link start at a random number, and name no call of another link or process.
  */
 public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implements AcquirerLink {
+  /** Leaves a tenth of the 18 digits' range for the calls of one link. */
+  private static final long MAX_FIRST_CALL_ID = 900_000_000_000_000_000L;
+
   private final Channel channel;
   private final Listener listener;
   private final Function<ByteString, String> cardDecryptor;
   private final LongSupplier wallClock;
-  private long nextCallId = 1;
+  private long nextCallId = new SecureRandom().nextLong(1, MAX_FIRST_CALL_ID);
 
   /** Creates a link that obtains the card numbers of reversals from {@code cardDecryptor}. */
   public IsoLink(
@@ -44,6 +49,11 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
   @Override
   public boolean hasCapacity() {
     return true;
+  }
+
+  @Override
+  public boolean isNearCapacity() {
+    return false;
   }
 
   @Override

@@ -34,6 +34,9 @@ public interface AcquirerLink {
   /** Returns false while the acquirer permits no further call on this connection. */
   boolean hasCapacity();
 
+  /** Returns true while half of the calls that the acquirer permits on this connection are open. */
+  boolean isNearCapacity();
+
   /**
    * Writes {@code call} and returns an id that is unique on this link.
    *

@@ -33,7 +33,7 @@ final class HttpLinkFuzzTest {
   @FuzzTest(maxDuration = "3m")
   void endsEachCallAtMostOnce(FuzzedDataProvider data) {
     RecordingListener listener = new RecordingListener();
-    HttpLink link = new HttpLink("acquirer", listener);
+    HttpLink link = new HttpLink("acquirer", listener, new RequestLimit());
     EmbeddedChannel channel = new EmbeddedChannel();
     link.installHandlers(channel.pipeline());
     ErrorRecorder errorRecorder = new ErrorRecorder();

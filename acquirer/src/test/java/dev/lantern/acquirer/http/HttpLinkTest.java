@@ -37,7 +37,7 @@ final class HttpLinkTest {
   private final EmbeddedChannel clientChannel = new EmbeddedChannel();
   private final EmbeddedChannel serverChannel = new EmbeddedChannel();
   private final RecordingListener listener = new RecordingListener();
-  private final HttpLink link = new HttpLink("acquirer.test", listener);
+  private final HttpLink link = new HttpLink("acquirer.test", listener, new RequestLimit());
   private final Server server = new Server();
   private int streamId;
 

@@ -47,7 +47,7 @@ public abstract class Http2Client extends Http2Endpoint<Http2Client.ClientStream
   }
 
   /** Returns whether the client must soon replace this connection, or already has to. */
-  public final boolean isExpiring() {
+  public boolean isExpiring() {
     return hasReceivedGoAway || getLastStreamId() > EXPIRING_STREAM_ID;
   }
 
@@ -59,6 +59,13 @@ public abstract class Http2Client extends Http2Endpoint<Http2Client.ClientStream
 
   /** Called when a stream ends without a response. A closed channel reports nothing. */
   protected void handleStreamFailure(int streamId) {}
+
+  /** Called at the first GOAWAY, with the number of requests that the server may have processed. */
+  protected void handleGoAway(int processedRequestCount) {}
+
+  protected final long getPeerStreamLimit() {
+    return peerStreamLimit;
+  }
 
   protected final boolean canWriteRequest() {
     return getStreamCount() < peerStreamLimit
@@ -120,6 +127,9 @@ public abstract class Http2Client extends Http2Endpoint<Http2Client.ClientStream
 
   @Override
   final void receiveGoAway(int lastProcessedId) {
+    if (!hasReceivedGoAway) {
+      handleGoAway(Math.ceilDiv(lastProcessedId, 2));
+    }
     hasReceivedGoAway = true;
     for (ClientStream stream : listStreams()) {
       if (stream.id > lastProcessedId) {
