@@ -9,7 +9,8 @@ import java.util.function.Supplier;
 /** An acquirer's last resolved address, so that no connection attempt waits for DNS. */
 final class AcquirerAddress {
   private static final Executor RESOLVER =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("acquirer-dns").daemon().factory());
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("acquirer-dns").daemon().factory());
 
   private final Supplier<InetSocketAddress> lookup;
   private final AtomicBoolean isResolving = new AtomicBoolean();

@@ -1,12 +1,12 @@
 package dev.lantern.acquirer;
 
-import dev.lantern.acquirer.http.RequestLimit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.http.HttpLink;
+import dev.lantern.acquirer.http.RequestLimit;
 import dev.lantern.acquirer.iso.IsoLink;
 import dev.lantern.acquirer.link.AcquirerLink;
 import dev.lantern.common.FatalErrors;
@@ -41,7 +41,11 @@ final class AcquirerConnection implements AcquirerLink.Listener {
       new WriteBufferWaterMark(16 << 20, 32 << 20);
 
   private record OpenCall(
-      long id, long reference, long sentAtNanos, boolean isBatchCall, Consumer<AcquirerResult> onResult) {}
+      long id,
+      long reference,
+      long sentAtNanos,
+      boolean isBatchCall,
+      Consumer<AcquirerResult> onResult) {}
 
   private final AcquirerProfile profile;
   private final ConnectorContext context;
@@ -61,7 +65,11 @@ final class AcquirerConnection implements AcquirerLink.Listener {
 
   /** {@code onCapacityChange} runs at the sign-on, at each response and at the close. */
   AcquirerConnection(
-      AcquirerProfile profile, ConnectorContext context, LateResultHandler lateResultHandler, RequestLimit requestLimit, Runnable onCapacityChange) {
+      AcquirerProfile profile,
+      ConnectorContext context,
+      LateResultHandler lateResultHandler,
+      RequestLimit requestLimit,
+      Runnable onCapacityChange) {
     this.onCapacityChange = onCapacityChange;
     this.profile = profile;
     this.context = context;
@@ -145,7 +153,13 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   void writeCall(AcquirerCall call, Consumer<AcquirerResult> onResult) {
     long callId = link.writeCall(call);
     openCalls.add(
-        callId, new OpenCall(callId, getReference(call), scheduler.getMonotonicNanos(), isBatchCall(call), onResult));
+        callId,
+        new OpenCall(
+            callId,
+            getReference(call),
+            scheduler.getMonotonicNanos(),
+            isBatchCall(call),
+            onResult));
     if (call.getPaced() && !echoMonitor.isAwaitingResponse()) {
       writeEcho();
     }

@@ -5,19 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
-import dev.lantern.common.security.TlsContexts;
 import dev.lantern.payments.acquirer.AcquirerPort.LateResultHandler;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
-import io.netty.handler.ssl.ApplicationProtocolNames;
-import io.netty.handler.ssl.SslContext;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +28,10 @@ final class AcquirerConnector {
       AcquirerResult.newBuilder().setStatus(Status.NOT_SENT).build();
 
   private record QueuedCall(
-      AcquirerCall call, long queuedAtNanos, BooleanSupplier sendGuard, Consumer<AcquirerResult> onResult) {}
+      AcquirerCall call,
+      long queuedAtNanos,
+      BooleanSupplier sendGuard,
+      Consumer<AcquirerResult> onResult) {}
 
   private final AcquirerProfile profile;
   private final Scheduler scheduler;

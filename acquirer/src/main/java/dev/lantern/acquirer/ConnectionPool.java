@@ -178,7 +178,9 @@ final class ConnectionPool {
         activeConnections.stream().filter(ConnectionPool::needsReplacement).toList();
     activeConnections.removeAll(retiredConnections);
     for (AcquirerConnection connection : retiredConnections) {
-      context.scheduler().schedule(AcquirerConnection.LATE_RESPONSE_WINDOW_NANOS, connection::close);
+      context
+          .scheduler()
+          .schedule(AcquirerConnection.LATE_RESPONSE_WINDOW_NANOS, connection::close);
     }
   }
 

@@ -18,6 +18,7 @@ import dev.lantern.gateway.settlement.SettlementRoutes;
 import dev.lantern.gateway.warmup.WarmUp;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.merchants.MerchantSynchronizer;
+import dev.lantern.payments.resolution.LoopExclusions;
 import dev.lantern.replication.cluster.LocalSettings;
 import dev.lantern.replication.gateway.GatewayHost;
 import dev.lantern.replication.gateway.GatewayMode;
@@ -42,6 +43,7 @@ public final class GatewayProcess {
   private static final int WARM_REQUEST_COUNT = 30_000;
 
   private final List<GatewayWorker> workers = new CopyOnWriteArrayList<>();
+  private final LoopExclusions loopExclusions = new LoopExclusions();
   private final ApiSettings apiSettings;
   private final MerchantPort port;
   private final GatewayMetrics metrics;
@@ -142,12 +144,25 @@ public final class GatewayProcess {
     runtime
         .getAdminServer()
         .addRoute("GET", CardKeyRing.ADMIN_PATH, _ -> apiSettings.cardKeys().get().createSummary());
+    NodeLoop controlLoop = runtime.getControlLoop();
+    controlLoop.runAndWait(() ->
+        controlLoop.schedulePeriodically(LoopExclusions.PERIOD_NANOS, this::updateLoopExclusions));
     port.startListening(this::isReady, () -> workers.stream().allMatch(GatewayProcess::isDrained));
     Path certificateFile = runtime.getSecrets().getMerchantIdentity().certificateFile();
     WarmUpRunner.startThread(
         () -> new WarmUp(port.getTls(), certificateFile),
         this::isStandby,
         () -> getRequestCount() >= WARM_REQUEST_COUNT);
+  }
+
+  private void updateLoopExclusions() {
+    if (loopExclusions.updateExclusions(
+        workers.stream().map(worker -> worker.getAcquirers().getReachableAcquirers()).toList())) {
+      var exclusions = loopExclusions.getExclusions();
+      LOGGER.info("Loops are excluded from acquirers' duties: exclusions={}", exclusions);
+      workers.forEach(
+          worker -> worker.getLoop().execute(() -> worker.updateLoopExclusions(exclusions)));
+    }
   }
 
   private long getRequestCount() {

@@ -30,6 +30,8 @@ import dev.lantern.replication.gateway.GatewayMode;
 import dev.lantern.replication.gateway.Lease;
 import dev.lantern.replication.gateway.ShardClient;
 import dev.lantern.replication.proto.ClusterView;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -147,6 +149,10 @@ public final class GatewayWorker {
   /** Callable from any thread. */
   double getMerchantRateLimit() {
     return admission.getRateLimiter().getRateLimit();
+  }
+
+  void updateLoopExclusions(Map<String, Set<Integer>> excludedLoopsByAcquirer) {
+    settlement.updateLoopExclusions(excludedLoopsByAcquirer);
   }
 
   void updateView(ClusterView view) {

@@ -14,7 +14,9 @@ public final class RequestLimit {
    * ends a connection at any count.
    */
   void recordGoAway(int processedRequestCount, int sentRequestCount) {
-    if (processedRequestCount > 0 && processedRequestCount == previousRequestCount && sentRequestCount > processedRequestCount) {
+    if (processedRequestCount > 0
+        && processedRequestCount == previousRequestCount
+        && sentRequestCount > processedRequestCount) {
       maxRequestCount = processedRequestCount;
     }
     previousRequestCount = processedRequestCount;

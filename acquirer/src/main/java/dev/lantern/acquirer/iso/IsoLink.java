@@ -1,6 +1,5 @@
 package dev.lantern.acquirer.iso;
 
-import java.security.SecureRandom;
 import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.link.AcquirerLink;
 import dev.lantern.payments.acquirer.AcquirerReferences;
@@ -11,6 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.security.SecureRandom;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 

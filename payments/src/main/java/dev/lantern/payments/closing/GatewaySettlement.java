@@ -5,11 +5,13 @@ import dev.lantern.common.runtime.Address;
 import dev.lantern.payments.resolution.AcquirerDuty;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.resolution.GatewayPorts;
+import dev.lantern.payments.resolution.LoopExclusions;
 import dev.lantern.payments.resolution.RateLimitedSender;
 import dev.lantern.replication.proto.ClusterView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -23,7 +25,8 @@ public final class GatewaySettlement {
   private final List<AcquirerProfile> profiles;
   private final Map<String, AcquirerSession> recoverySessions = new HashMap<>();
   private final Map<String, AcquirerSession> settlementSessions = new HashMap<>();
-  private long epoch;
+  private ClusterView view = ClusterView.getDefaultInstance();
+  private Map<String, Set<Integer>> excludedLoopsByAcquirer = Map.of();
 
   public GatewaySettlement(
       Address localAddress, GatewayPorts ports, List<AcquirerProfile> profiles) {
@@ -34,11 +37,27 @@ public final class GatewaySettlement {
 
   /** Starts and stops work as {@code view} requires. */
   public void updateView(ClusterView view) {
-    epoch = view.getEpoch();
+    this.view = view;
+    updateSessions();
+  }
+
+  /** Adopts the {@link LoopExclusions} of this gateway. */
+  public void updateLoopExclusions(Map<String, Set<Integer>> excludedLoopsByAcquirer) {
+    this.excludedLoopsByAcquirer = excludedLoopsByAcquirer;
+    updateSessions();
+  }
+
+  private void updateSessions() {
     for (int index = 0; index < profiles.size(); index++) {
       AcquirerProfile profile = profiles.get(index);
       boolean isDesignated =
-          AcquirerDuty.isAssigned(view, ports.topology(), localAddress, profile.name(), index);
+          AcquirerDuty.isAssigned(
+              view,
+              ports.topology(),
+              localAddress,
+              profile.name(),
+              index,
+              excludedLoopsByAcquirer.getOrDefault(profile.name(), Set.of()));
       updateSession(recoverySessions, profile, isDesignated, RateLimitedSender::startSenders);
       updateSession(
           settlementSessions,
@@ -53,6 +72,7 @@ public final class GatewaySettlement {
       AcquirerProfile profile,
       boolean isRequired,
       Consumer<AcquirerSession> starter) {
+    long epoch = view.getEpoch();
     AcquirerSession session = sessions.get(profile.name());
     if (session != null && (!isRequired || session.getEpoch() != epoch)) {
       session.close();

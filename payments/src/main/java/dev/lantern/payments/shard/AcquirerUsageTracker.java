@@ -4,11 +4,14 @@ import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.TableKeys;
 import dev.lantern.replication.proto.AcquirerUsage;
+import dev.lantern.replication.proto.ClusterAcquirer;
+import dev.lantern.replication.proto.ClusterView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -26,13 +29,19 @@ final class AcquirerUsageTracker {
   }
 
   private final AppliedState state;
+  private final Proposer proposer;
   private final Map<Integer, AcquirerUsage> usageByShard;
   private final Set<String> routedAcquirers;
 
   /** The acquirer has no capturable payment before this sequence number, and will have none. */
   private final Map<String, Long> firstSequencesByAcquirer = new HashMap<>();
 
-  AcquirerUsageTracker(AppliedState state, PaymentShard.Environment environment) {
+  /** By retiring acquirer, the proposal count up to which operations for it were admitted. */
+  private final Map<String, Long> fencesByAcquirer = new TreeMap<>();
+
+  AcquirerUsageTracker(
+      AppliedState state, PaymentShard.Environment environment, Proposer proposer) {
+    this.proposer = proposer;
     this.usageByShard = environment.usageByShard();
     this.state = state;
     this.routedAcquirers =
@@ -47,8 +56,9 @@ final class AcquirerUsageTracker {
   }
 
   /** Does a bounded amount of reading. The usage is withdrawn while more calls are necessary. */
-  void publishUsage() {
-    AcquirerUsage.Builder needed = AcquirerUsage.newBuilder();
+  void publishUsage(ClusterView view) {
+    AcquirerUsage.Builder needed =
+        AcquirerUsage.newBuilder().addAllFencedAcquirers(updateFences(view));
     for (String acquirer : state.getSettlement().getKnownAcquirers()) {
       Usage usage = hasWork(acquirer) ? Usage.NEEDED : findCapturablePayment(acquirer);
       if (usage == Usage.UNKNOWN) {
@@ -60,6 +70,22 @@ final class AcquirerUsageTracker {
       }
     }
     usageByShard.put(state.getShard(), needed.build());
+  }
+
+  /** Returns the retiring acquirers for which no operation can be uncommitted. */
+  private List<String> updateFences(ClusterView view) {
+    List<String> retiringAcquirers =
+        view.getSettings().getAcquirersList().stream()
+            .filter(ClusterAcquirer::getIsRetiring)
+            .map(entry -> entry.getIdentity().getName())
+            .toList();
+    fencesByAcquirer.keySet().retainAll(retiringAcquirers);
+    retiringAcquirers.forEach(
+        name -> fencesByAcquirer.putIfAbsent(name, proposer.getProposedCount()));
+    return fencesByAcquirer.entrySet().stream()
+        .filter(fence -> fence.getValue() <= proposer.getAppliedCount())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private boolean hasWork(String acquirer) {

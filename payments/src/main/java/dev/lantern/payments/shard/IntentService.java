@@ -19,6 +19,7 @@ import dev.lantern.payments.shard.OperationTable.KeySlot;
 import dev.lantern.payments.shard.PaymentLifecycle.Admission;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.cluster.SettingsRules;
+import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
 import java.util.List;
@@ -205,7 +206,7 @@ final class IntentService {
 
   private boolean isAcquirerAvailable(Operation request) {
     String acquirer = request.getAcquirer();
-    if (!settlement.isConfigured(acquirer) || isRetired(request)) {
+    if (!settlement.isConfigured(acquirer) || isRetired(request) || isChanging(request)) {
       return false;
     }
     if (isDeferrable(request)) {
@@ -213,6 +214,13 @@ final class IntentService {
     }
     return settlement.isAccepting(request)
         && !(Operations.isPayment(request.getKind()) && exceedsRecoveryCapacity(acquirer));
+  }
+
+  private boolean isChanging(Operation request) {
+    ClusterView view = leadership.getClusterView();
+    return (!Attempts.hasParent(request) && SettingsRules.isRetiring(view, request.getAcquirer()))
+        || (Operations.isPayment(request.getKind())
+            && SettingsRules.isBeingAdded(view, request.getAcquirer()));
   }
 
   private boolean isDeferrable(Operation request) {

@@ -84,7 +84,7 @@ final class PaymentShardLeader implements ShardLeader {
         new OutcomeService(state.getOperations(), leadership, proposer, inDoubtTracker, intents);
     this.watchers = new DecisionWatchers(state.getOperations());
     this.expirer = new AuthorizationExpirer(scheduler, state, leadership, proposer);
-    this.usageTracker = new AcquirerUsageTracker(state, environment);
+    this.usageTracker = new AcquirerUsageTracker(state, environment, proposer);
     this.sweepTimer = scheduler.schedule(0, this::sweepOperations);
     leadership.registerHandler(BeginIntent.getDefaultInstance(), intents::handleBeginIntent);
     leadership.registerHandler(RecordOutcome.getDefaultInstance(), outcomes::handleRecordOutcome);
@@ -214,6 +214,6 @@ final class PaymentShardLeader implements ShardLeader {
     inDoubtTracker.sweepOperations(scheduler.getMonotonicNanos());
     watchers.sweepWatchers();
     intents.updateFullCurrencies();
-    usageTracker.publishUsage();
+    usageTracker.publishUsage(leadership.getClusterView());
   }
 }

@@ -26,6 +26,7 @@ final class Proposer {
   private final Scheduler scheduler;
   private final Leadership leadership;
   private final Queue<Proposal> proposals = new ArrayDeque<>();
+  private long proposedCount;
   private long baseTimeMs;
   private long baseNanos;
 
@@ -42,8 +43,17 @@ final class Proposer {
             .setTimeMs(readJournalClock())
             .setFormatVersion(leadership.getClusterView().getFormatVersion())
             .build();
+    proposedCount++;
     proposals.add(new Proposal(command, callback));
     leadership.proposeCommand(command.toByteString());
+  }
+
+  long getProposedCount() {
+    return proposedCount;
+  }
+
+  long getAppliedCount() {
+    return proposedCount - proposals.size();
   }
 
   /** Moves the journal clock forward to {@code timeMs}, unless it is already later. */

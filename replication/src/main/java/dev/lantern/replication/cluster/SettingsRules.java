@@ -21,13 +21,36 @@ public final class SettingsRules {
 
   /** Returns whether some node can no longer send or settle an operation of {@code acquirer}. */
   public static boolean isRetired(ClusterView view, String acquirer) {
-    for (ClusterAcquirer entry : view.getSettings().getAcquirersList()) {
-      if (entry.getState() == ClusterAcquirer.State.RETIRED
-          && entry.getIdentity().getName().equals(acquirer)) {
-        return true;
+    int index = findAcquirerIndex(view, acquirer);
+    return index >= 0
+        && view.getSettings().getAcquirers(index).getState() == ClusterAcquirer.State.RETIRED;
+  }
+
+  /**
+   * Returns whether a node has dropped {@code acquirer}, and the witnesses are yet to retire it.
+   */
+  public static boolean isRetiring(ClusterView view, String acquirer) {
+    int index = findAcquirerIndex(view, acquirer);
+    return index >= 0 && view.getSettings().getAcquirers(index).getIsRetiring();
+  }
+
+  /**
+   * Returns whether some nodes have yet to get {@code acquirer}. Nothing stops the others from
+   * dropping it again, so the ledger must not come to depend on it.
+   */
+  public static boolean isBeingAdded(ClusterView view, String acquirer) {
+    return view.getSettings().getAcquirersCount() > 0 && findAcquirerIndex(view, acquirer) < 0;
+  }
+
+  /** Returns the index of {@code acquirer} among the cluster's acquirers, or -1. */
+  public static int findAcquirerIndex(ClusterView view, String acquirer) {
+    ClusterSettings settings = view.getSettings();
+    for (int index = 0; index < settings.getAcquirersCount(); index++) {
+      if (settings.getAcquirers(index).getIdentity().getName().equals(acquirer)) {
+        return index;
       }
     }
-    return false;
+    return -1;
   }
 
   /** Returns the acquirer called {@code name} in {@code settings}. */

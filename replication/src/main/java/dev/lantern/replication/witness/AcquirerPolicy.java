@@ -10,6 +10,7 @@ import dev.lantern.replication.proto.ClusterAcquirer.State;
 import dev.lantern.replication.proto.ClusterSettings;
 import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.ShardConfiguration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,12 +25,18 @@ import java.util.TreeSet;
 final class AcquirerPolicy {
   private final List<NodeSettings> nodes;
   private final Set<String> ledgerAcquirers = new TreeSet<>();
+  private final List<AcquirerUsage> usages = new ArrayList<>();
+  private final boolean hasFormat3;
   private final boolean hasGateway;
   private final boolean isEveryStoreRunning;
   private boolean isEveryShardExamined = true;
 
   AcquirerPolicy(
-      Topology topology, List<ShardConfiguration> shards, List<SettingsPolicy.Voter> voters) {
+      Topology topology,
+      List<ShardConfiguration> shards,
+      List<SettingsPolicy.Voter> voters,
+      boolean hasFormat3) {
+    this.hasFormat3 = hasFormat3;
     this.isEveryStoreRunning =
         voters.stream()
             .map(SettingsPolicy.Voter::node)
@@ -48,6 +55,7 @@ final class AcquirerPolicy {
               .findFirst()
               .map(leader -> leader.settings().getUsageByShardMap().get(shard.getShard()));
       usage.ifPresent(found -> ledgerAcquirers.addAll(found.getAcquirersList()));
+      usage.ifPresent(usages::add);
       isEveryShardExamined &= usage.isPresent();
     }
   }
@@ -95,9 +103,19 @@ final class AcquirerPolicy {
     if (isUsed(identity)) {
       state = State.IN_USE;
     } else if (isEveryShardExamined) {
-      state = isOnEveryNode ? State.IDLE : State.RETIRED;
+      state = isOnEveryNode || !isFenced(identity.getName()) ? State.IDLE : State.RETIRED;
     }
-    return createEntry(isOnEveryNode ? common.orElse(identity) : identity, state);
+    return createEntry(isOnEveryNode ? common.orElse(identity) : identity, state).toBuilder()
+        .setIsRetiring(hasFormat3 && state == State.IDLE && !isOnEveryNode)
+        .build();
+  }
+
+  /**
+   * A leader admits refunds after its usage report, until it sees that the acquirer is retiring.
+   */
+  private boolean isFenced(String name) {
+    return !hasFormat3
+        || usages.stream().allMatch(it -> it.getFencedAcquirersList().contains(name));
   }
 
   private boolean isUnconfigured(String name) {

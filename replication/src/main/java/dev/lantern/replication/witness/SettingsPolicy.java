@@ -2,6 +2,7 @@ package dev.lantern.replication.witness;
 
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterSettings;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeReport;
@@ -37,7 +38,8 @@ final class SettingsPolicy {
       String activeSite,
       List<ShardConfiguration> shards,
       List<Topology.Node> nodes,
-      List<Voter> voters) {}
+      List<Voter> voters,
+      boolean hasFormat3) {}
 
   private record Ballot(long incarnation, NodeSettings settings) {}
 
@@ -88,7 +90,8 @@ final class SettingsPolicy {
               next.getActiveSite(),
               List.copyOf(next.getShardsList()),
               topology.getNodes(),
-              voters);
+              voters,
+              ClusterFormat.hasFormat3(next));
       // The elections take time quadratic in the nodes, and their inputs rarely change.
       if (!inputs.equals(lastInputs)) {
         ClusterSettings elected = electSettings(inputs);
@@ -103,7 +106,8 @@ final class SettingsPolicy {
     ClusterSettings.Builder settings = inputs.settings().toBuilder();
     updateGatewayValues(settings, inputs.voters(), inputs.activeSite());
     updateWorkerCounts(settings, inputs.voters(), inputs.activeSite());
-    new AcquirerPolicy(topology, inputs.shards(), inputs.voters()).updateAcquirers(settings);
+    new AcquirerPolicy(topology, inputs.shards(), inputs.voters(), inputs.hasFormat3())
+        .updateAcquirers(settings);
     return settings.build();
   }
 

@@ -1,6 +1,5 @@
 package dev.lantern.sandbox.network;
 
-import java.util.concurrent.TimeUnit;
 import dev.lantern.sandbox.network.NetworkConfiguration.Route;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -13,6 +12,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One proxied connection: the client's socket, the server's, and a {@link Pipe} each way. */
