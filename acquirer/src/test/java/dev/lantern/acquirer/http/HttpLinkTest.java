@@ -37,7 +37,8 @@ final class HttpLinkTest {
   private final EmbeddedChannel clientChannel = new EmbeddedChannel();
   private final EmbeddedChannel serverChannel = new EmbeddedChannel();
   private final RecordingListener listener = new RecordingListener();
-  private final HttpLink link = new HttpLink("acquirer.test", listener, new RequestLimit());
+  private final RequestLimit requestLimit = new RequestLimit();
+  private final HttpLink link = new HttpLink("acquirer.test", listener, requestLimit);
   private final Server server = new Server();
   private int streamId;
 
@@ -118,6 +119,20 @@ final class HttpLinkTest {
     sendGoAway();
 
     assertThat(listener.getEvents()).containsExactly("ready", laterCallId + ":UNKNOWN");
+  }
+
+  @Test
+  void stopsAtTheRequestCountAtWhichTheServerEndedTwoConnections() {
+    requestLimit.recordGoAway(1, 1);
+    link.writeCall(SALE);
+    sendGoAway();
+    HttpLink nextLink = new HttpLink("acquirer.test", listener, requestLimit);
+    assertThat(nextLink.hasCapacity()).isTrue();
+
+    nextLink.writeCall(SALE);
+
+    assertThat(nextLink.hasCapacity()).isFalse();
+    assertThat(nextLink.isExpiring()).isTrue();
   }
 
   @Test

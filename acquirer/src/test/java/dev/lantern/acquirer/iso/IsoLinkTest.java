@@ -1,5 +1,8 @@
 package dev.lantern.acquirer.iso;
 
+import dev.lantern.payments.acquirer.proto.InquireCall;
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -57,6 +60,18 @@ final class IsoLinkTest {
     IsoMessage response = readMessage();
     assertThat(response.getType()).isEqualTo(810);
     assertThat(response.getField(IsoField.RESPONSE_CODE)).isEqualTo("00");
+  }
+
+  @Test
+  void sharesNoCallIdWithAnotherLink() {
+    AcquirerCall inquiry = AcquirerCall.newBuilder().setInquire(InquireCall.getDefaultInstance()).build();
+
+    Stream<Long> firstCallIds =
+        Stream.generate(() -> new IsoLink(channel, listener, ByteString::toStringUtf8, () -> 0))
+            .limit(100)
+            .map(link -> link.writeCall(inquiry));
+
+    assertThat(firstCallIds).doesNotHaveDuplicates();
   }
 
   private IsoMessage readMessage() {

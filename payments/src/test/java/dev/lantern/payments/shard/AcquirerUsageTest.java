@@ -1,5 +1,9 @@
 package dev.lantern.payments.shard;
 
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.client.SubmissionResult;
+import dev.lantern.replication.proto.AcquirerIdentity;
+import dev.lantern.replication.proto.ClusterAcquirer;
 import static dev.lantern.payments.shard.SimulatedShards.createFollowUp;
 import static dev.lantern.payments.shard.SimulatedShards.createPayment;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,6 +38,36 @@ final class AcquirerUsageTest {
     cluster.completeOperation(createFollowUp(OperationKind.CANCEL, "cancel", payment, 0));
     cluster.runForSeconds(1);
     assertThat(awaitUsage()).containsExactly("a");
+  }
+
+  @Test
+  void fencesARetiringAcquirerOnlyWithTheRefundsThatItAdmitted() {
+    Operation sale = cluster.completeOperation(SimulatedShards.createSale("sale", 100)).getOperation();
+    cluster.acquirers.nextStatus = () -> Status.UNKNOWN;
+    var unused = cluster.startOperation(createFollowUp(OperationKind.REFUND, "first", sale, 10));
+    cluster.runUntilSent(2);
+
+    cluster.settings.addAcquirers(createEntry("a").setIsRetiring(true));
+
+    assertThat(cluster.submitOperation(createFollowUp(OperationKind.REFUND, "second", sale, 10)))
+        .isInstanceOf(SubmissionResult.Unavailable.class);
+    cluster.runForSeconds(1);
+    assertThat(awaitUsage()).contains("a");
+    assertThat(Objects.requireNonNull(cluster.usageByShard.get(1)).getFencedAcquirersList())
+        .containsExactly("a");
+  }
+
+  @Test
+  void routesNoPaymentToAnAcquirerThatSomeNodesLack() {
+    cluster.settings.addAcquirers(createEntry("b"));
+
+    Operation sale = cluster.completeOperation(SimulatedShards.createSale("sale", 100)).getOperation();
+
+    assertThat(sale.getAcquirer()).isEqualTo("b");
+  }
+
+  private static ClusterAcquirer.Builder createEntry(String name) {
+    return ClusterAcquirer.newBuilder().setIdentity(AcquirerIdentity.newBuilder().setName(name));
   }
 
   private List<String> awaitUsage() {

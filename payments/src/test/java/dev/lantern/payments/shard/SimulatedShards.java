@@ -1,5 +1,6 @@
 package dev.lantern.payments.shard;
 
+import dev.lantern.replication.proto.ClusterSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -66,6 +67,7 @@ final class SimulatedShards {
   final List<TestShardGroup> shards = new ArrayList<>();
   final ShardClient shardClient;
   final Map<Integer, AcquirerUsage> usageByShard = new HashMap<>();
+  final ClusterSettings.Builder settings = ClusterSettings.newBuilder();
   boolean isAtCapacity;
   boolean isRecoveryHold;
   long recoveryId;
@@ -291,7 +293,7 @@ final class SimulatedShards {
 
   ClusterView getView() {
     ClusterView.Builder view =
-        ClusterView.newBuilder()
+        ClusterView.newBuilder().setSettings(settings)
             .setFormatVersion(ClusterFormat.CURRENT)
             .setRecoveryId(recoveryId)
             .setRecoveryHold(isRecoveryHold);

@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
@@ -79,9 +80,13 @@ final class ModelStore {
       return NodeSettings.getDefaultInstance();
     }
     NodeSettings.Builder builder = settings.toBuilder();
+    AcquirerUsage.Builder usage = cluster.acquirerUsage.toBuilder();
+    view.getSettings().getAcquirersList().stream()
+        .filter(entry -> entry.getIsRetiring() && !cluster.hasUncommittedRefund)
+        .forEach(entry -> usage.addFencedAcquirers(entry.getIdentity().getName()));
     view.getShardsList().stream()
         .filter(this::isAppointed)
-        .forEach(shard -> builder.putUsageByShard(shard.getShard(), cluster.acquirerUsage));
+        .forEach(shard -> builder.putUsageByShard(shard.getShard(), usage.build()));
     return builder.build();
   }
 

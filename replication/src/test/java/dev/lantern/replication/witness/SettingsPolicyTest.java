@@ -192,6 +192,23 @@ final class SettingsPolicyTest {
   }
 
   @Test
+  void keepsAnAcquirerWhoseRefundCommitsAfterItsRemovalFromANode() {
+    startCluster();
+    restartOneByOne(WEIGHT_ZERO);
+    cluster.hasUncommittedRefund = true;
+
+    restartNodes("b-store-1", REMOVAL);
+    assertThat(SettingsRules.isRetiring(cluster.getView(), "e")).isTrue();
+    cluster.hasUncommittedRefund = false;
+    cluster.acquirerUsage = AcquirerUsage.newBuilder().addAcquirers("e").build();
+    cluster.runFor(1_000);
+
+    assertThat(SettingsRules.isRetired(cluster.getView(), "e")).isFalse();
+    assertThat(SettingsRules.isRetiring(cluster.getView(), "e")).isFalse();
+    assertThat(cluster.findFault("b-store-1")).contains("lacks acquirer e");
+  }
+
+  @Test
   void retiresAnUnneededAcquirerThatEveryNodeDropsAtOnce() {
     startCluster();
 

@@ -49,6 +49,9 @@ final class WitnessCluster {
   /** What every shard leader reports. */
   AcquirerUsage acquirerUsage = AcquirerUsage.getDefaultInstance();
 
+  /** Keeps the leaders from fencing a retiring acquirer. */
+  boolean hasUncommittedRefund;
+
   double lossProbability;
   double delayProbability;
   long sentByteCount;

@@ -1,5 +1,6 @@
 package dev.lantern.sandbox.network;
 
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static dev.lantern.sandbox.network.NetworkFixture.isSilent;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -77,6 +78,24 @@ final class LinkProxyTest {
         });
     assertThat(Arrays.mismatch(server.getInputStream().readAllBytes(), content)).isEqualTo(-1);
     writer.join();
+  }
+
+  @Test
+  void closesTheSocketToAServerThatOutlivesItsClient() throws IOException {
+    Socket client = network.connect(STORE_A, STORE_B);
+    Socket server = network.accept(STORE_B);
+    client.getOutputStream().write(7);
+
+    client.close();
+
+    assertThat(server.getInputStream().readAllBytes()).containsExactly(7);
+    assertThatIOException()
+        .isThrownBy(() -> {
+          for (int elapsedMs = 0; elapsedMs < NetworkFixture.TIMEOUT_MS; elapsedMs += 100) {
+            server.getOutputStream().write(1);
+            Thread.sleep(100);
+          }
+        });
   }
 
   @Test
