@@ -111,6 +111,12 @@
         <version>2.5.0</version>
         <classifier>linux-x86_64</classifier>
       </dependency>
+      <!-- Jackson's own choice, 3.0.1, throws at a surrogate pair that straddles its buffer. -->
+      <dependency>
+        <groupId>org.snakeyaml</groupId>
+        <artifactId>snakeyaml-engine</artifactId>
+        <version>3.2</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

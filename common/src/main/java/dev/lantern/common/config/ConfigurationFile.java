@@ -91,6 +91,11 @@ public final class ConfigurationFile {
       int line = e.getLocation() == null ? 0 : e.getLocation().getLineNr();
       throw new OperationException(
           file + ": " + (line < 1 ? "" : "line " + line + ": ") + e.getOriginalMessage());
+    } catch (OperationException e) {
+      throw e;
+    } catch (RuntimeException | StackOverflowError e) {
+      // Every node rereads the file, so a failure of the parser must not be fatal.
+      throw new OperationException(file + ": the YAML parser failed: " + e);
     }
   }
 

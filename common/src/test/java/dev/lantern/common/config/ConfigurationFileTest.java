@@ -78,6 +78,15 @@ class ConfigurationFileTest {
   }
 
   @Test
+  void readsASurrogatePairAtAnyIndexOfAComment() throws IOException {
+    ClusterConfiguration expected = readText(VALID_TEXT);
+
+    for (int index = 1_000; index < 1_050; index++) {
+      assertThat(readText("#".repeat(index) + "\uD83D\uDE00\n" + VALID_TEXT)).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void readsWhatItWrites() throws IOException {
     Path file = directory.resolve("copy.yaml");
     for (ClusterConfiguration expected :
