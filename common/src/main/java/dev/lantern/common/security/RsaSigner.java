@@ -3,14 +3,11 @@ package dev.lantern.common.security;
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import io.netty.handler.ssl.OpenSslPrivateKeyMethod;
 import java.security.GeneralSecurityException;
-import java.security.InvalidKeyException;
 import java.security.KeyFactory;
 import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.SignatureException;
-import java.security.cert.X509Certificate;
-import java.security.interfaces.RSAKey;
 import java.security.spec.MGF1ParameterSpec;
 import java.security.spec.PSSParameterSpec;
 import java.util.Map;
@@ -41,14 +38,9 @@ final class RsaSigner implements OpenSslPrivateKeyMethod {
   /** In the provider's own form, which a signature would otherwise have to parse. */
   private final PrivateKey key;
 
-  RsaSigner(PrivateKey rsaKey, X509Certificate certificate) throws GeneralSecurityException {
+  RsaSigner(PrivateKey rsaKey) throws GeneralSecurityException {
     if (PROVIDER.getLoadingError() instanceof Throwable error) {
       throw new NoSuchAlgorithmException("Cannot load the native library of AWS-LC", error);
-    }
-    if (!((RSAKey) rsaKey)
-        .getModulus()
-        .equals(((RSAKey) certificate.getPublicKey()).getModulus())) {
-      throw new InvalidKeyException("The private key is not that of the certificate");
     }
     key = (PrivateKey) KeyFactory.getInstance("RSA", PROVIDER).translateKey(rsaKey);
   }

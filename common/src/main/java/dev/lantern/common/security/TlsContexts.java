@@ -139,7 +139,7 @@ public final class TlsContexts {
     try {
       return key.getAlgorithm().equals("RSA")
           ? SslContextBuilder.forServer(OpenSslX509KeyManagerFactory.newKeyless(chain))
-              .option(OpenSslContextOption.PRIVATE_KEY_METHOD, new RsaSigner(key, chain[0]))
+              .option(OpenSslContextOption.PRIVATE_KEY_METHOD, new RsaSigner(key))
           : SslContextBuilder.forServer(key, chain);
     } catch (GeneralSecurityException | IOException e) {
       throw new OperationException("Cannot use " + identity.privateKeyFile(), e);

@@ -55,6 +55,28 @@ class SecretsTest {
   }
 
   @Test
+  void refusesAnEcdsaKeyOfAnotherCertificate() {
+    TlsIdentity identity =
+        new TlsIdentity(
+            secrets.getMerchantIdentity().certificateFile(),
+            secrets.getNodeIdentity("a-store").privateKeyFile());
+
+    assertThatThrownBy(() -> TlsContexts.createServerContext(identity))
+        .hasRootCauseMessage("The private key is not that of the certificate");
+  }
+
+  @Test
+  void readsAKeyBelowTheAttributesThatOpensslPrints() throws IOException {
+    TlsIdentity identity = secrets.getMerchantIdentity();
+    var expected = Pem.readPrivateKey(identity);
+    Path file = identity.privateKeyFile();
+
+    Files.writeString(file, "Bag Attributes\n    localKeyID: 01 02\n" + Files.readString(file));
+
+    assertThat(Pem.readPrivateKey(identity)).isEqualTo(expected);
+  }
+
+  @Test
   void neverReplacesLostKeyOfExistingCluster() throws IOException {
     Files.delete(secrets.getHmacKeyFile());
 
