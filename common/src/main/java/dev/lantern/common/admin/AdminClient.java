@@ -1,6 +1,7 @@
 package dev.lantern.common.admin;
 
 import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -33,7 +34,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the admin API on the first of several nodes that can serve the request. The next node is
- * tried after a connection failure, a timeout or status 503, so routes must be safe to repeat.
+ * tried after a connection failure, a timeout or status 401 or 503, so routes must be safe to
+ * repeat.
  */
 public final class AdminClient implements AutoCloseable {
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
@@ -137,6 +139,7 @@ public final class AdminClient implements AutoCloseable {
       String method, String path, @Nullable Object body, BodyReader<T> reader) {
     BlockingQueue<Ping> pings = pingNodes();
     List<String> failures = new ArrayList<>();
+    int unauthorizedCount = 0;
     try {
       while (failures.size() < nodes.size()) {
         Ping ping = pings.take();
@@ -146,6 +149,12 @@ public final class AdminClient implements AutoCloseable {
             return reader.readBody(sendRequest(ping.node(), method, path, body));
           } catch (IOException e) {
             failure = e;
+          } catch (AdminException e) {
+            // While the token is rotated, another node may have the hash of this one.
+            if (e.getStatus() != HTTP_UNAUTHORIZED || ++unauthorizedCount == nodes.size()) {
+              throw e;
+            }
+            failure = new IOException(e.getMessage());
           }
         }
         failures.add(ping.node().name() + ": " + describeFailure(failure));

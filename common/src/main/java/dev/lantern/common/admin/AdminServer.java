@@ -95,7 +95,7 @@ public final class AdminServer implements AutoCloseable {
 
   private final List<Route> routes = new CopyOnWriteArrayList<>();
   private final HttpsServer server;
-  private final byte[] tokenHash;
+  private volatile byte[] tokenHash;
   private volatile BooleanSupplier isPreferred = () -> true;
 
   public AdminServer(TlsIdentity identity, byte[] tokenHash) throws IOException {
@@ -106,6 +106,11 @@ public final class AdminServer implements AutoCloseable {
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/", this::handleExchange);
     addRoute("GET", PING_PATH, _ -> answerPing());
+  }
+
+  /** Accepts only the token with {@code tokenHash} from now on. */
+  public void setTokenHash(byte[] tokenHash) {
+    this.tokenHash = tokenHash.clone();
   }
 
   /** Makes clients try other nodes first while the thread-safe {@code condition} is false. */

@@ -74,6 +74,8 @@ public final class NodeRuntime implements AutoCloseable {
   private final ScheduledExecutorService refreshThread =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("configuration", true));
 
+  private boolean isTokenErrorLogged;
+
   /** Prepares the node called {@code nodeName}, and locks its data directory. */
   public NodeRuntime(Path configurationFile, String nodeName) throws IOException {
     ClusterConfiguration configuration = ConfigurationFile.read(configurationFile);
@@ -160,7 +162,7 @@ public final class NodeRuntime implements AutoCloseable {
     transport.start();
     adminServer.start(node.admin().listen());
     refreshThread.scheduleWithFixedDelay(
-        () -> FatalErrors.runOrHalt(watcher::refreshPeers),
+        () -> FatalErrors.runOrHalt(this::rereadFiles),
         REFRESH_PERIOD_MILLIS,
         REFRESH_PERIOD_MILLIS,
         TimeUnit.MILLISECONDS);
@@ -186,6 +188,19 @@ public final class NodeRuntime implements AutoCloseable {
         .forEach(shutdown -> shutdown.awaitUninterruptibly(LOOP_SHUTDOWN_TIMEOUT_MILLIS));
     directoryLock.close();
     LOG.info("Stopped");
+  }
+
+  private void rereadFiles() {
+    watcher.refreshPeers();
+    try {
+      adminServer.setTokenHash(secrets.readAdminTokenHash());
+      isTokenErrorLogged = false;
+    } catch (RuntimeException e) {
+      if (!isTokenErrorLogged) {
+        LOG.error("Keeping the previous admin token: {}", e.getMessage());
+      }
+      isTokenErrorLogged = true;
+    }
   }
 
   /** A failure leaves the transport's check, and the next start tries again. */

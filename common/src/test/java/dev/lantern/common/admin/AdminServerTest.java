@@ -3,6 +3,7 @@ package dev.lantern.common.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.lantern.common.TestConfigurations;
 import dev.lantern.common.config.ClusterConfiguration;
@@ -239,6 +240,16 @@ class AdminServerTest {
     }
 
     assertThat(getPingStatus("GET", "Bearer " + token)).isEqualTo(200);
+  }
+
+  @Test
+  void adoptsARotatedTokenWithoutARestart() throws Exception {
+    String newToken = "n".repeat(32);
+
+    Files.writeString(configuration.secretsDirectory().resolve("admin.token"), newToken);
+
+    await().until(() -> getPingStatus("GET", "Bearer " + newToken) == 200);
+    assertThat(getPingStatus("GET", "Bearer " + token)).isEqualTo(401);
   }
 
   @Test
