@@ -30,7 +30,10 @@ final class MerchantCsvReader {
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final Pattern NON_LETTERS = Pattern.compile("[^a-z]");
   private static final Pattern WHITESPACE = Pattern.compile("[\\h\\v]+");
-  private static final Pattern EXPONENT_NOTATION = Pattern.compile("\\d[.,]\\d+E\\+\\d+");
+  private static final Pattern EXPONENT_NOTATION = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
+
+  /** The mark keeps the parser from removing the quotation marks of the cell that it precedes. */
+  private static final Pattern BYTE_ORDER_MARK = Pattern.compile("^\\uFEFF(\"?)(.*)\\1$");
 
   /** One merchant. {@code rowNumber} counts from 1, as a spreadsheet does. */
   record Row(@JsonIgnore long rowNumber, String reference, String name, String email) {}
@@ -55,10 +58,17 @@ final class MerchantCsvReader {
 
   private final CSVRecord header;
   private final char separator;
+  private final boolean hasSpacedSeparators;
   private final Map<Column, Integer> indexesByColumn = new EnumMap<>(Column.class);
   private final Map<String, Long> rowNumbersByReference = new HashMap<>();
 
-  private MerchantCsvReader(CSVRecord header, char separator) {
+  private MerchantCsvReader(CSVRecord header, char separator, String text) {
+    this.hasSpacedSeparators =
+        text.substring((int) header.getCharacterPosition())
+            .lines()
+            .findFirst()
+            .orElse("")
+            .contains(separator + " ");
     this.header = header;
     this.separator = separator;
     for (int index = 0; index < header.size(); index++) {
@@ -85,7 +95,7 @@ final class MerchantCsvReader {
       try (CSVParser parser = format.parse(new StringReader(text))) {
         Optional<CSVRecord> header = findHeader(parser);
         if (header.isPresent()) {
-          return new MerchantCsvReader(header.get(), separator).parseRows(parser);
+          return new MerchantCsvReader(header.get(), separator, text).parseRows(parser);
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -115,7 +125,7 @@ final class MerchantCsvReader {
     try {
       for (CSVRecord record : parser) {
         try {
-          if (!isEmptyFrom(record, 0) && !record.toList().equals(header.toList())) {
+          if (!isEmptyFrom(record, 0) && !repeatsHeader(record)) {
             rows.add(parseRow(record));
           }
         } catch (IllegalArgumentException e) {
@@ -139,6 +149,16 @@ final class MerchantCsvReader {
               .formatted(MerchantAdminApi.MAX_IMPORT_SIZE, rows.size()));
     }
     return rows;
+  }
+
+  /** A concatenated export may differ in letter case, and start with a byte order mark. */
+  private boolean repeatsHeader(CSVRecord record) {
+    return indexesByColumn.keySet().stream()
+        .allMatch(column ->
+            BYTE_ORDER_MARK
+                .matcher(getCell(record, column))
+                .replaceFirst("$2")
+                .equalsIgnoreCase(getCell(header, column)));
   }
 
   private Row parseRow(CSVRecord record) {
@@ -168,11 +188,19 @@ final class MerchantCsvReader {
   /**
    * A quotation mark that is not closed in its own row ends at the next one in the file, and the
    * rows between become one cell. Its later lines then have as many cells as precede it, or the
-   * second mark of a pair.
+   * second mark of a pair. In an ignored column, a separator before a space is punctuation, as in
+   * an address, unless the file's own separators have spaces or the row has an unpaired mark.
    */
   private void rejectUnclosedQuote(CSVRecord record) {
+    boolean permitsPunctuation =
+        !hasSpacedSeparators
+            && record.stream().allMatch(text -> countCharacter(text, '"') % 2 == 0);
     for (int index = 0; index < record.size(); index++) {
-      List<String> lines = record.get(index).lines().toList();
+      String cell = record.get(index);
+      if (permitsPunctuation && !indexesByColumn.containsValue(index)) {
+        cell = cell.replace(separator + " ", " ");
+      }
+      List<String> lines = cell.lines().toList();
       for (String line : lines.subList(Math.min(1, lines.size()), lines.size())) {
         if (countCharacter(line, separator) >= Math.max(1, index)
             || countCharacter(line, '"') % 2 == 1) {

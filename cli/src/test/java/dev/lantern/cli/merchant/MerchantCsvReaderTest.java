@@ -87,4 +87,26 @@ final class MerchantCsvReaderTest {
     assertThatThrownBy(() -> MerchantCsvReader.parseMerchants("reference,name\n"))
         .hasMessageContaining("found 0");
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"12 Main St\nSpringfield, IL, 62701\"\n",
+        "\n\uFEFFreference,name,address\n",
+        "\n\uFEFF\"reference\",\"name\",\"address\"\n",
+        "\nReference,Name,Address\n"
+      })
+  void ignoresAnAddressWithLineBreaksAndARepeatedHeader(String insertion) {
+    String text = "reference,name,address\nm1,Acme," + insertion + "id2,Name,\n";
+
+    assertThat(MerchantCsvReader.parseMerchants(text))
+        .extracting(MerchantCsvReader.Row::reference)
+        .containsExactly("m1", "id2");
+  }
+
+  @Test
+  void refusesAReferenceThatWasRoundedToOneDigit() {
+    assertThatThrownBy(() -> MerchantCsvReader.parseMerchants("reference,name\n1E+11,Acme\n"))
+        .hasMessageContaining("was rounded");
+  }
 }
