@@ -9,6 +9,7 @@ import dev.lantern.common.security.Secrets;
 import dev.lantern.common.security.SecretsInitializer;
 import dev.lantern.replication.witness.InitialState;
 import dev.lantern.witness.WitnessStateFile;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
@@ -41,6 +42,13 @@ final class InitCommand implements Callable<Integer> {
       createFirstEpoch(configuration, getWitness(configuration, witnessName));
       return 0;
     }
+    try (Closeable _ = SecretsInitializer.lockDirectory(configuration.secretsDirectory())) {
+      initializeCluster(configuration);
+    }
+    return 0;
+  }
+
+  private static void initializeCluster(ClusterConfiguration configuration) throws IOException {
     boolean isNewCluster =
         !Files.exists(new Secrets(configuration.secretsDirectory()).getCaCertificateFile());
     for (Path certificate : SecretsInitializer.createMissingSecrets(configuration)) {
@@ -50,7 +58,6 @@ final class InitCommand implements Callable<Integer> {
     if (isNewCluster) {
       initializeLocalWitness(configuration);
     }
-    return 0;
   }
 
   static NodeConfiguration getWitness(ClusterConfiguration configuration, String name) {

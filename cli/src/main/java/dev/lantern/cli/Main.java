@@ -20,6 +20,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -69,6 +70,8 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    // File names, headers and messages are formatted with the default locale's digits.
+    Locale.setDefault(Locale.ROOT);
     Logging.configureForCommand();
     System.exit(executeCommand(createCommandLine(arguments), System.out, arguments));
   }

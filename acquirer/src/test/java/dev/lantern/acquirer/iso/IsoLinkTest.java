@@ -1,16 +1,16 @@
 package dev.lantern.acquirer.iso;
 
-import dev.lantern.payments.acquirer.proto.InquireCall;
-import dev.lantern.payments.acquirer.proto.AcquirerCall;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.link.RecordingListener;
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.acquirer.proto.InquireCall;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -64,7 +64,8 @@ final class IsoLinkTest {
 
   @Test
   void sharesNoCallIdWithAnotherLink() {
-    AcquirerCall inquiry = AcquirerCall.newBuilder().setInquire(InquireCall.getDefaultInstance()).build();
+    AcquirerCall inquiry =
+        AcquirerCall.newBuilder().setInquire(InquireCall.getDefaultInstance()).build();
 
     Stream<Long> firstCallIds =
         Stream.generate(() -> new IsoLink(channel, listener, ByteString::toStringUtf8, () -> 0))

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -75,15 +76,13 @@ final class MerchantImportCommand implements Callable<Integer> {
   }
 
   private void importRows(List<Row> rows, Path outputFile) throws IOException {
-    if (Files.exists(outputFile)) {
-      throw new OperationException(outputFile + " exists and may hold API keys; name a new file");
-    }
     try (MerchantClient client = new MerchantClient(cluster)) {
       List<IssuedKey> keys =
           rows.stream()
               .map(row -> new IssuedKey("", row.reference(), row.name(), client.generateKey()))
               .toList();
       // Saved first: if this process dies after the commit, the keys must not be lost.
+      reserveFile(outputFile);
       writeKeys(outputFile, keys);
       System.err.println("Importing " + rows.size() + " merchants");
       List<MerchantView> merchants = createMerchants(client, rows, keys, outputFile);
@@ -95,6 +94,16 @@ final class MerchantImportCommand implements Callable<Integer> {
               .toList());
     }
     System.err.println("Imported " + rows.size() + " merchants; their keys are in " + outputFile);
+  }
+
+  /** Creation is atomic, so only one of two simultaneous imports may write or delete the file. */
+  private static void reserveFile(Path outputFile) throws IOException {
+    Files.createDirectories(outputFile.toAbsolutePath().resolveSibling(""));
+    try {
+      Files.createFile(outputFile);
+    } catch (FileAlreadyExistsException e) {
+      throw new OperationException(outputFile + " exists and may hold API keys; name a new file");
+    }
   }
 
   private List<MerchantView> createMerchants(

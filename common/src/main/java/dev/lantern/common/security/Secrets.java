@@ -111,6 +111,10 @@ public final class Secrets {
     }
   }
 
+  Path getDirectory() {
+    return directory;
+  }
+
   public Path getAdminTokenFile() {
     return directory.resolve("admin.token");
   }

@@ -7,9 +7,12 @@ import dev.lantern.common.OperationException;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.config.ServiceAddress;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -61,6 +64,23 @@ public final class SecretsInitializer {
     return issuedFiles;
   }
 
+  /**
+   * Waits until no other process is changing the secrets in {@code directory}. Closing the result
+   * releases the lock.
+   */
+  public static Closeable lockDirectory(Path directory) throws IOException {
+    Path lockFile = Files.createDirectories(directory).resolve(".lock");
+    FileChannel channel =
+        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      channel.lock();
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+    return channel;
+  }
+
   /** Replaces the merchant certificate with one whose key is RSA, as many public ones are. */
   public static void issueRsaMerchantCertificate(ClusterConfiguration configuration, int keyBits)
       throws IOException {
@@ -75,9 +95,13 @@ public final class SecretsInitializer {
 
   /** Adds a card key that decrypts but does not yet encrypt, and returns its id. */
   public static int addCardKey(Secrets secrets) throws IOException {
-    int keyId = Collections.max(secrets.readCardKeys().keysById().keySet()) + 1;
-    createRandomSecret(secrets.getCardKeyFile(keyId));
-    return keyId;
+    // Reading first names a directory that is not a cluster's, before the lock creates it.
+    secrets.readCardKeys();
+    try (Closeable _ = lockDirectory(secrets.getDirectory())) {
+      int keyId = Collections.max(secrets.readCardKeys().keysById().keySet()) + 1;
+      createRandomSecret(secrets.getCardKeyFile(keyId));
+      return keyId;
+    }
   }
 
   /** Makes {@code keyId} the key that encrypts. */

@@ -23,9 +23,14 @@ final class AcquirerDutyTest {
 
   private final Topology topology =
       new Topology(
-          GATEWAYS.stream().map(name -> new Topology.Node(name, Role.GATEWAY, Location.A, 2)).toList(), 1);
+          GATEWAYS.stream()
+              .map(name -> new Topology.Node(name, Role.GATEWAY, Location.A, 2))
+              .toList(),
+          1);
   private final ClusterView.Builder view =
-      ClusterView.newBuilder().setFormatVersion(FormatVersions.FORMAT_3).addAllLiveGateways(GATEWAYS);
+      ClusterView.newBuilder()
+          .setFormatVersion(FormatVersions.FORMAT_3)
+          .addAllLiveGateways(GATEWAYS);
   private final LoopExclusions exclusions = new LoopExclusions();
 
   AcquirerDutyTest() {
@@ -37,7 +42,8 @@ final class AcquirerDutyTest {
   void assignsOneLoopWhateverTheOrderOfEachFile(String acquirer) {
     for (int firstIndex = 0; firstIndex < 4; firstIndex++) {
       for (int secondIndex = 0; secondIndex < 4; secondIndex++) {
-        assertThat(findAssignedLoops(acquirer, Map.of("g1", firstIndex, "g2", secondIndex))).hasSize(1);
+        assertThat(findAssignedLoops(acquirer, Map.of("g1", firstIndex, "g2", secondIndex)))
+            .hasSize(1);
       }
     }
   }
@@ -46,7 +52,8 @@ final class AcquirerDutyTest {
   void followsTheFileWhileAGatewayOfFormat2MayRun() {
     view.setFormatVersion(FormatVersions.FORMAT_2);
 
-    assertThat(findAssignedLoops("x", Map.of("g1", 3, "g2", 3))).containsExactly(new Address("g2", 2));
+    assertThat(findAssignedLoops("x", Map.of("g1", 3, "g2", 3)))
+        .containsExactly(new Address("g2", 2));
   }
 
   @Test
@@ -74,7 +81,12 @@ final class AcquirerDutyTest {
         .flatMap(gateway -> IntStream.of(1, 2).mapToObj(index -> new Address(gateway, index)))
         .filter(address ->
             AcquirerDuty.isAssigned(
-                view.build(), topology, address, acquirer, indexesByGateway.get(address.node()), excludedLoops))
+                view.build(),
+                topology,
+                address,
+                acquirer,
+                indexesByGateway.get(address.node()),
+                excludedLoops))
         .toList();
   }
 }

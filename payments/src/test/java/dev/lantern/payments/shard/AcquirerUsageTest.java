@@ -1,15 +1,15 @@
 package dev.lantern.payments.shard;
 
-import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
-import dev.lantern.payments.client.SubmissionResult;
-import dev.lantern.replication.proto.AcquirerIdentity;
-import dev.lantern.replication.proto.ClusterAcquirer;
 import static dev.lantern.payments.shard.SimulatedShards.createFollowUp;
 import static dev.lantern.payments.shard.SimulatedShards.createPayment;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.replication.proto.AcquirerIdentity;
+import dev.lantern.replication.proto.ClusterAcquirer;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +42,8 @@ final class AcquirerUsageTest {
 
   @Test
   void fencesARetiringAcquirerOnlyWithTheRefundsThatItAdmitted() {
-    Operation sale = cluster.completeOperation(SimulatedShards.createSale("sale", 100)).getOperation();
+    Operation sale =
+        cluster.completeOperation(SimulatedShards.createSale("sale", 100)).getOperation();
     cluster.acquirers.nextStatus = () -> Status.UNKNOWN;
     var unused = cluster.startOperation(createFollowUp(OperationKind.REFUND, "first", sale, 10));
     cluster.runUntilSent(2);
@@ -61,7 +62,8 @@ final class AcquirerUsageTest {
   void routesNoPaymentToAnAcquirerThatSomeNodesLack() {
     cluster.settings.addAcquirers(createEntry("b"));
 
-    Operation sale = cluster.completeOperation(SimulatedShards.createSale("sale", 100)).getOperation();
+    Operation sale =
+        cluster.completeOperation(SimulatedShards.createSale("sale", 100)).getOperation();
 
     assertThat(sale.getAcquirer()).isEqualTo("b");
   }

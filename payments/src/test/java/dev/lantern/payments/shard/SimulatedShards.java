@@ -1,6 +1,5 @@
 package dev.lantern.payments.shard;
 
-import dev.lantern.replication.proto.ClusterSettings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -34,6 +33,7 @@ import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.gateway.Lease;
 import dev.lantern.replication.gateway.ShardClient;
 import dev.lantern.replication.proto.AcquirerUsage;
+import dev.lantern.replication.proto.ClusterSettings;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;
@@ -293,7 +293,8 @@ final class SimulatedShards {
 
   ClusterView getView() {
     ClusterView.Builder view =
-        ClusterView.newBuilder().setSettings(settings)
+        ClusterView.newBuilder()
+            .setSettings(settings)
             .setFormatVersion(ClusterFormat.CURRENT)
             .setRecoveryId(recoveryId)
             .setRecoveryHold(isRecoveryHold);

@@ -1,10 +1,10 @@
 package dev.lantern.replication.witness;
 
-import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.cluster.StoreWitnessClient;
+import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.Member;

@@ -64,7 +64,8 @@ final class HttpConnectorTest {
   private static final int MAX_STREAM_COUNT = 10;
   private static final String HOST = "127.0.0.1";
 
-  private final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
   private final EventLoop loop = loops.next();
   private final AtomicInteger requestCount = new AtomicInteger();
   private final List<Long> lateReferences = new CopyOnWriteArrayList<>();
@@ -83,17 +84,24 @@ final class HttpConnectorTest {
     List<AcquirerProfile> profiles =
         SimulatedAcquirers.createProfiles(
                 new SimulatorOptions(1, 0, true, null),
-                SimulatedAcquirers.NAMES.stream().collect(Collectors.toMap(name -> name, _ -> endpoint)),
+                SimulatedAcquirers.NAMES.stream()
+                    .collect(Collectors.toMap(name -> name, _ -> endpoint)),
                 secrets.getCaCertificateFile())
             .stream()
             .filter(profile -> profile.name().equals("b"))
             .toList();
     ConnectorContext context =
         new ConnectorContext(
-            new EventLoopScheduler(loop), loop, Location.A, HOST, ByteString::toStringUtf8,
+            new EventLoopScheduler(loop),
+            loop,
+            Location.A,
+            HOST,
+            ByteString::toStringUtf8,
             new AcquirerMetrics(new PrometheusRegistry()));
-    acquirers = loop.submit(() -> new Acquirers(profiles, context, 1)).syncUninterruptibly().getNow();
-    loop.execute(() -> acquirers.setLateResultHandler((_, reference, _) -> lateReferences.add(reference)));
+    acquirers =
+        loop.submit(() -> new Acquirers(profiles, context, 1)).syncUninterruptibly().getNow();
+    loop.execute(
+        () -> acquirers.setLateResultHandler((_, reference, _) -> lateReferences.add(reference)));
     waitUntil("the link is up", () -> !acquirers.getReachableAcquirers().isEmpty());
   }
 
@@ -136,7 +144,8 @@ final class HttpConnectorTest {
   private CompletableFuture<Status> startSale() {
     AcquirerCall call = createSale(createOperation()).setAcquirer("b").build();
     CompletableFuture<Status> status = new CompletableFuture<>();
-    loop.execute(() -> acquirers.send(call, () -> true, result -> status.complete(result.getStatus())));
+    loop.execute(
+        () -> acquirers.send(call, () -> true, result -> status.complete(result.getStatus())));
     return status.orTimeout(30, SECONDS);
   }
 
@@ -154,7 +163,8 @@ final class HttpConnectorTest {
                         .addLast(
                             tlsContext.newHandler(channel.alloc()),
                             Http2FrameCodecBuilder.forServer()
-                                .initialSettings(new Http2Settings().maxConcurrentStreams(MAX_STREAM_COUNT))
+                                .initialSettings(
+                                    new Http2Settings().maxConcurrentStreams(MAX_STREAM_COUNT))
                                 .build(),
                             new RequestHandler());
                   }
@@ -175,9 +185,12 @@ final class HttpConnectorTest {
       Http2FrameStream stream = frame.stream();
       loop.schedule(
           () -> {
-            context.write(new DefaultHttp2HeadersFrame(new DefaultHttp2Headers().status("200")).stream(stream));
+            context.write(
+                new DefaultHttp2HeadersFrame(new DefaultHttp2Headers().status("200"))
+                    .stream(stream));
             context.writeAndFlush(
-                new DefaultHttp2DataFrame(Unpooled.copiedBuffer(responseBody, UTF_8), true).stream(stream));
+                new DefaultHttp2DataFrame(Unpooled.copiedBuffer(responseBody, UTF_8), true)
+                    .stream(stream));
           },
           100,
           MILLISECONDS);

@@ -1,8 +1,8 @@
 package dev.lantern.sandbox.network;
 
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static dev.lantern.sandbox.network.NetworkFixture.isSilent;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.lantern.common.runtime.Location;
 import dev.lantern.sandbox.network.Cut.Direction;
