@@ -2,6 +2,7 @@ package dev.lantern.simulation;
 
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CAPTURE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CLOSE_BATCH;
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REFUND;
 import static dev.lantern.simulation.AcquirerContract.DRAIN_MARGIN_MS;
 import static dev.lantern.simulation.RecoveryScenarios.findApprovals;
@@ -17,11 +18,13 @@ import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.simulation.acquirer.CallFault;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import dev.lantern.simulation.machine.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -232,6 +235,28 @@ class DeferredOperationTest {
         .hasSameSizeAs(authorizations)
         .allMatch(capture -> capture.getDecision().getAttemptReference() != 0);
     assertThat(fixture.readExceptions()).isEmpty();
+  }
+
+  @Test
+  void approvesACaptureInDoubtAlthoughItsRepetitionsAreDeclined() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1);
+    List<Operation> authorizations = fixture.createAuthorizations(10);
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    submitFollowUps(fixture, OperationKind.CAPTURE, authorizations);
+    fixture.runFor(Duration.ofSeconds(3));
+    Runnable removeFault =
+        fixture.acquirer.addCallFault(
+            new CallFault(CallFault.Effect.DECLINE, Set.of(CAPTURE, INQUIRE), 1, false));
+    fixture.acquirer.setMode(Mode.NORMAL);
+    fixture.runFor(Duration.ofMinutes(2));
+    assertThat(fixture.readExceptions()).hasSameSizeAs(authorizations);
+    removeFault.run();
+    fixture.runFor(Duration.ofMinutes(1));
+
+    fixture.closeBatch();
+
+    fixture.checkSettlement();
+    assertThat(findApprovals(fixture, OperationKind.CAPTURE)).hasSameSizeAs(authorizations);
   }
 
   private static List<Operation> createSales(SettlementFixture fixture) {

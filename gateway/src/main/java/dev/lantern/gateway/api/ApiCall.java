@@ -31,6 +31,7 @@ public final class ApiCall {
   private final Merchant merchant;
   private final String pathId;
   private final int callTag;
+  private final long earliestArrivalNanos;
   private final Permit permit;
   private final Consumer<MerchantResponse> responder;
   private MerchantRequest.@Nullable Head head;
@@ -40,11 +41,13 @@ public final class ApiCall {
   ApiCall(
       Merchant merchant,
       MerchantRequest.Head head,
+      long earliestArrivalNanos,
       String pathId,
       Permit permit,
       Consumer<MerchantResponse> responder) {
     this.merchant = merchant;
     this.head = head;
+    this.earliestArrivalNanos = earliestArrivalNanos;
     this.pathId = pathId;
     this.callTag =
         head.callId() instanceof UUID callId ? (int) callId.getLeastSignificantBits() | 1 : 0;
@@ -114,6 +117,10 @@ public final class ApiCall {
         respondWithFailure(e);
       }
     };
+  }
+
+  long getEarliestArrivalNanos() {
+    return earliestArrivalNanos;
   }
 
   int getCallTag() {

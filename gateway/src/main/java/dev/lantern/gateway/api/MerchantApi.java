@@ -44,7 +44,11 @@ public final class MerchantApi {
     OperationStore store = new OperationStore(queries, paymentShardCount);
     SubmissionService submissions =
         new SubmissionService(
-            submitter, store, new RequestFingerprinter(settings.fingerprintKey()), admission);
+            scheduler,
+            submitter,
+            store,
+            new RequestFingerprinter(settings.fingerprintKey()),
+            admission);
     CardCipher cipher = new CardCipher(settings.cardKeys());
     new CardEndpoints(
             submissions, store, cipher, scheduler::getWallClockMillis, () -> hasFormat2, isLiveMode)
@@ -118,7 +122,14 @@ public final class MerchantApi {
 
     @Override
     public void start(Permit permit) {
-      ApiCall call = new ApiCall(merchant, request.getHead(), route.pathId(), permit, responder);
+      ApiCall call =
+          new ApiCall(
+              merchant,
+              request.getHead(),
+              request.getEarliestArrivalNanos(),
+              route.pathId(),
+              permit,
+              responder);
       try {
         call.setParameterTree(RequestDecoder.decodeParameters(request));
         route.endpoint().accept(call);

@@ -124,6 +124,7 @@ record OperationRequest(
       case NO_ACQUIRER -> RefusalReason.NO_ACQUIRER;
       case AT_CAPACITY -> RefusalReason.JOURNAL_QUOTA;
       case PAYMENT_BUSY -> RefusalReason.PAYMENT_BUSY;
+      case PRECEDES_REJECTION -> RefusalReason.PRECEDES_REJECTION;
       case SHARD_TIMEOUT -> RefusalReason.SHARD_TIMEOUT;
       case RECOVERY_HOLD -> RefusalReason.RECOVERY_HOLD;
     };

@@ -1,6 +1,7 @@
 package dev.lantern.gateway.api;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
@@ -25,16 +26,19 @@ import java.util.function.Consumer;
 final class SubmissionService {
   private static final int MAX_UNCOUNTED_DETAIL_BYTES = 4 * 1024;
 
+  private final Scheduler scheduler;
   private final OperationSubmitter submitter;
   private final OperationStore store;
   private final RequestFingerprinter fingerprinter;
   private final AdmissionController admission;
 
   SubmissionService(
+      Scheduler scheduler,
       OperationSubmitter submitter,
       OperationStore store,
       RequestFingerprinter fingerprinter,
       AdmissionController admission) {
+    this.scheduler = scheduler;
     this.submitter = submitter;
     this.store = store;
     this.fingerprinter = fingerprinter;
@@ -65,6 +69,7 @@ final class SubmissionService {
     submitter.submitOperation(
         operation.build(),
         card,
+        scheduler.getMonotonicNanos() - call.getEarliestArrivalNanos(),
         call.getPermit()::recordIntent,
         new ResultHandler(submission, operation.getKind(), hasLargeDetails ? detailBytes : 0));
   }

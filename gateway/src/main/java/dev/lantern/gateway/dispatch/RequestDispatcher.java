@@ -73,6 +73,7 @@ public final class RequestDispatcher implements MerchantHandler {
   private final Host host;
   private final HeldRequests heldRequests;
   private final ResponseHeaders headers;
+  private final ArrivalClock arrivalClock;
   private final SequenceMap<ServedRequest> servedRequests = new SequenceMap<>();
   private GatewayMode mode = GatewayMode.STANDBY;
   private long forwardingEndNanos;
@@ -97,6 +98,7 @@ public final class RequestDispatcher implements MerchantHandler {
     this.host = host;
     this.heldRequests = new HeldRequests(scheduler, maxHeldCount, this::dispatchRequest);
     this.headers = new ResponseHeaders(site, scheduler.getRandom());
+    this.arrivalClock = new ArrivalClock(scheduler);
     this.forwardingEndNanos = scheduler.getMonotonicNanos();
     this.nextConnectionCloseNanos = forwardingEndNanos;
     forwarder.receiveRequests(
@@ -220,6 +222,10 @@ public final class RequestDispatcher implements MerchantHandler {
       boolean isForwarded,
       GatewayMode arrivalMode) {
     Consumer<MerchantResponse> finisher = trackRequest(request, responder);
+    request.setEarliestArrivalNanos(
+        isForwarded
+            ? ArrivalClock.getUnknownArrivalNanos(scheduler)
+            : arrivalClock.getEarliestArrivalNanos());
     long timeoutNanos = isForwarded ? FORWARDED_HOLD_TIMEOUT_NANOS : HOLD_TIMEOUT_NANOS;
     HeldRequests.Entry entry =
         new HeldRequests.Entry(

@@ -6,6 +6,7 @@ import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.gateway.admission.EdgeQueue;
+import dev.lantern.gateway.dispatch.ArrivalClock;
 import dev.lantern.gateway.dispatch.ForwardingCodec;
 import dev.lantern.gateway.dispatch.Readiness;
 import dev.lantern.gateway.dispatch.ResponseHeaders;
@@ -82,6 +83,7 @@ public final class EdgeDispatcher implements MerchantHandler {
   private final GatewayPool gateways;
   private final CallBudget budget;
   private final ResponseHeaders headers;
+  private final ArrivalClock arrivalClock;
   private final long instanceId;
   private final SequenceMap<MerchantCall> openCalls = new SequenceMap<>();
   private final Queue<MerchantCall> heldCalls =
@@ -102,6 +104,7 @@ public final class EdgeDispatcher implements MerchantHandler {
     this.host = host;
     this.budget = new CallBudget(maxRequestCount);
     this.headers = new ResponseHeaders(Location.A, scheduler.getRandom());
+    this.arrivalClock = new ArrivalClock(scheduler);
     this.instanceId = scheduler.getRandom().nextLong();
     this.gateways =
         new GatewayPool(
@@ -144,6 +147,7 @@ public final class EdgeDispatcher implements MerchantHandler {
   }
 
   private void startCall(MerchantRequest request, Consumer<MerchantResponse> responder) {
+    request.setEarliestArrivalNanos(arrivalClock.getEarliestArrivalNanos());
     UUID id = new UUID(instanceId, scheduler.getRandom().nextLong());
     MerchantCall call =
         new MerchantCall(callCount++, id, request, responder, scheduler.getMonotonicNanos());

@@ -3,6 +3,7 @@ package dev.lantern.gateway.edge;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.gateway.dispatch.ArrivalClock;
 import dev.lantern.gateway.dispatch.ForwardingCodec;
 import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.http.MerchantRequest;
@@ -99,6 +100,15 @@ public final class EdgeService {
     session.handleMessage(message);
   }
 
+  private MerchantRequest decodeRequest(EdgeMessage message) {
+    MerchantRequest request = ForwardingCodec.decodeRequest(message.getRequest());
+    request.setEarliestArrivalNanos(
+        message.hasArrivalNanos()
+            ? message.getArrivalNanos()
+            : ArrivalClock.getUnknownArrivalNanos(scheduler));
+    return request;
+  }
+
   private void watchOperation(long reference, Runnable onOver) {
     if (watchCount == MAX_WATCH_COUNT) {
       scheduler.schedule(POLL_PERIOD_NANOS, onOver);
@@ -148,8 +158,7 @@ public final class EdgeService {
       switch (message.getKindCase()) {
         case REQUEST ->
             host.serveRequest(
-                ForwardingCodec.decodeRequest(message.getRequest()),
-                response -> sendResponse(attemptNumber, response));
+                decodeRequest(message), response -> sendResponse(attemptNumber, response));
         case WATCHED_REFERENCE ->
             watchOperation(
                 message.getWatchedReference(),
@@ -188,6 +197,7 @@ public final class EdgeService {
               .setStatus(
                   GatewayStatus.newBuilder()
                       .setIsServing(isServing)
+                      .setMonotonicNanos(scheduler.getMonotonicNanos())
                       .setReleaseCount(grantReleases())
                       .setViewRevision(view.getRevision())
                       .setEpoch(view.getEpoch())

@@ -49,7 +49,7 @@ final class GatewayPool {
         GatewayMessage.getDefaultInstance(),
         (source, message) -> {
           if (sessionsByGateway.get(source) instanceof GatewaySession session) {
-            session.handleMessage(message);
+            session.handleMessage(message, scheduler.getMonotonicNanos());
             if (message.hasStatus()) {
               onStatus.accept(session);
             }

@@ -48,6 +48,10 @@ final class GatewaySession {
   private final Listener listener;
   private final SequenceMap<MerchantCall> callsByAttempt = new SequenceMap<>();
   private GatewayStatus status = GatewayStatus.getDefaultInstance();
+
+  /** A lower bound of the gateway's monotonic clock minus this edge's, from the latest status. */
+  private long clockOffsetNanos;
+
   private long sessionId;
   private long attemptCount;
   private long sentPosition;
@@ -113,7 +117,10 @@ final class GatewaySession {
 
   void sendRequest(MerchantCall call) {
     call.isWatching = false;
-    sendMessage(startAttempt(call).setRequest(call.content));
+    sendMessage(
+        startAttempt(call)
+            .setRequest(call.content)
+            .setArrivalNanos(call.request.getEarliestArrivalNanos() + clockOffsetNanos));
   }
 
   void sendWatch(MerchantCall call, long reference) {
@@ -139,7 +146,7 @@ final class GatewaySession {
     sendMessage(EdgeMessage.newBuilder());
   }
 
-  void handleMessage(GatewayMessage message) {
+  void handleMessage(GatewayMessage message, long nowNanos) {
     if (message.getSessionId() != sessionId) {
       return;
     }
@@ -153,6 +160,7 @@ final class GatewaySession {
     readBodyBytes += message.getResponse().getBody().size();
     if (message.hasStatus()) {
       status = message.getStatus();
+      clockOffsetNanos = status.getMonotonicNanos() - nowNanos;
       releaseCount = status.getReleaseCount();
     } else if (removeAttempt(message.getAttemptNumber()) instanceof MerchantCall call) {
       if (message.hasResponse()) {

@@ -25,6 +25,8 @@ public enum RefusalReason {
   SHARD_TIMEOUT(ApiError.UNAVAILABLE),
   RECOVERY_HOLD(ApiError.UNAVAILABLE),
   PAYMENT_BUSY(ApiError.PAYMENT_BUSY),
+  /** The request may have arrived before another with its key was rejected. */
+  PRECEDES_REJECTION(ApiError.UNAVAILABLE),
   /** The gateway has no lease, or the edge reaches no gateway that has one. */
   NOT_ACTIVE(ApiError.NOT_ACTIVE),
   /** A gateway to which the request was passed gave no usable response. */

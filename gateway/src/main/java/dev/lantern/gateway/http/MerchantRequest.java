@@ -19,6 +19,7 @@ public final class MerchantRequest {
   private final BooleanSupplier isAbandoned;
   private final Object connectionKey;
   private final byte[] body;
+  private long earliestArrivalNanos;
 
   /**
    * The request line and the headers that the API reads, decoded as ISO 8859-1.
@@ -116,6 +117,15 @@ public final class MerchantRequest {
   /** Returns a key that is equal for all requests of one merchant connection. */
   public Object getConnectionKey() {
     return connectionKey;
+  }
+
+  /** Returns a lower bound of when the request reached Lantern, on this node's monotonic clock. */
+  public long getEarliestArrivalNanos() {
+    return earliestArrivalNanos;
+  }
+
+  public void setEarliestArrivalNanos(long earliestArrivalNanos) {
+    this.earliestArrivalNanos = earliestArrivalNanos;
   }
 
   public Head getHead() {

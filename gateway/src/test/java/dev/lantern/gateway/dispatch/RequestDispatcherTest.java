@@ -54,6 +54,20 @@ final class RequestDispatcherTest {
   }
 
   @Test
+  void countsAPauseTowardsTheAgeOfTheRequestsThatFollowIt() {
+    active.process.pause();
+    runFor(900);
+    active.process.resume();
+
+    active.sendPayment();
+    assertThat(active.submittedAgeNanos).isGreaterThanOrEqualTo(900_000_000);
+
+    runFor(2_000);
+    active.sendPayment();
+    assertThat(active.submittedAgeNanos).isZero();
+  }
+
+  @Test
   void refusesAtOnceUntilTheMerchantsAreLoaded() {
     SimulatedGateway starting =
         new SimulatedGateway(world.startProcess("a"), TOPOLOGY, false, new MerchantDirectory());

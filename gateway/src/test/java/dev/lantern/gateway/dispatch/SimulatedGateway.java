@@ -60,6 +60,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   final List<MerchantResponse> responses = new ArrayList<>();
   FindOperationResponse findResponse = FindOperationResponse.getDefaultInstance();
   int submissionCount;
+  long submittedAgeNanos;
   int connectionCloseCount;
   boolean isConnectionRetired;
   boolean isStopping;
@@ -156,9 +157,11 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   public void submitOperation(
       Operation request,
       AuthorizeCall card,
+      long ageNanos,
       Runnable onIntent,
       Consumer<SubmissionResult> onAnswer) {
     submissionCount++;
+    submittedAgeNanos = ageNanos;
     submissions.add(request);
     if (request.getKind() == OperationKind.REFUND) {
       onAnswer.accept(new SubmissionResult.Unavailable(SubmissionResult.Reason.NO_ACQUIRER));

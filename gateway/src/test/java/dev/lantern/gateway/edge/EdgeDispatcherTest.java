@@ -89,6 +89,19 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
   }
 
   @Test
+  void tellsAPausedGatewayWhenTheRequestArrivedAtTheEdge() {
+    long arrivalNanos = active.process.getMonotonicNanos();
+    active.process.pause();
+    sendRequests(1);
+    runFor(900);
+
+    active.process.resume();
+
+    assertThat(active.requests.getFirst().getEarliestArrivalNanos())
+        .isEqualTo(arrivalNanos - DELAY_NANOS);
+  }
+
+  @Test
   void releasesABacklogGraduallyOldestFirstAndLetsNewRequestsPass() {
     active.setServing(false);
     runFor(20);

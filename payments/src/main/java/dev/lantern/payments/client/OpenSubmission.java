@@ -17,6 +17,7 @@ import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.OutcomeResponse;
 import dev.lantern.payments.proto.RecordOutcome;
 import dev.lantern.payments.proto.Rejection;
+import dev.lantern.payments.proto.RejectionFence;
 import dev.lantern.replication.gateway.Lease;
 import dev.lantern.replication.gateway.ShardClient;
 import java.util.concurrent.TimeUnit;
@@ -64,6 +65,7 @@ final class OpenSubmission
   private final long keyHash;
   private final int shard;
   private final long submittedNanos;
+  private final long arrivalNanos;
 
   /** The request's fields, then also those of the attempt, the intent and the decision. */
   private final Operation.Builder operation;
@@ -76,6 +78,7 @@ final class OpenSubmission
   private boolean hasReplacedAttempt;
   private @Nullable String reservedAcquirer;
   private boolean isKeyClaimed;
+  private @Nullable RejectionFence passedFence;
 
   /** The payment that a capture or refund applies to. */
   private @Nullable Operation payment;
@@ -86,6 +89,7 @@ final class OpenSubmission
       PaymentClient client,
       Operation request,
       AuthorizeCall card,
+      long ageNanos,
       Runnable onIntent,
       Consumer<SubmissionResult> onResult) {
     this.client = client;
@@ -94,6 +98,7 @@ final class OpenSubmission
     this.onIntent = onIntent;
     this.onResult = onResult;
     this.submittedNanos = client.scheduler.getMonotonicNanos();
+    this.arrivalNanos = submittedNanos - ageNanos;
     this.keyHash = client.keyHash.hashKey(request.getMerchant(), request.getIdempotencyKey());
     this.shard =
         Operations.isFollowUp(request.getKind())
@@ -178,14 +183,18 @@ final class OpenSubmission
 
   private void requestIntent(long attemptId, long startNanos) {
     attemptStartNanos = startNanos;
-    client.shardClient.call(
-        shard,
+    BeginIntent.Builder begin =
         BeginIntent.newBuilder()
             .setOperation(operation.setAttemptId(attemptId))
             .setKeyHash(keyHash)
             .setEpoch(attemptEpoch)
-            .setIsKeyClaimed(isKeyClaimed)
-            .build(),
+            .setIsKeyClaimed(isKeyClaimed);
+    if (passedFence != null) {
+      begin.setPassedFence(passedFence);
+    }
+    client.shardClient.call(
+        shard,
+        begin.build(),
         BeginIntentResponse.getDefaultInstance(),
         Operations.SEND_DEADLINE_NANOS - getAttemptNanos(),
         this);
@@ -204,6 +213,7 @@ final class OpenSubmission
       case EXISTING -> handleExistingOperation(response.getView());
       case REJECTED -> deliverResult(new SubmissionResult.Rejected(response.getRejection()));
       case CLAIM_KEY_FIRST -> claimKey();
+      case CHECK_ARRIVAL -> checkArrival(response);
       case ACQUIRER_DRAINING -> reroutePayment();
       case PAYMENT_BUSY -> waitForCapture();
       case AT_CAPACITY -> refuseSubmission(Reason.AT_CAPACITY);
@@ -299,6 +309,17 @@ final class OpenSubmission
             deliverResult(claimResult);
           }
         });
+  }
+
+  /** The response's time in transit counts against the request, so a delay is safe (P9). */
+  private void checkArrival(BeginIntentResponse response) {
+    if (client.scheduler.getMonotonicNanos() - arrivalNanos > response.getFenceAgeNanos()) {
+      refuseSubmission(Reason.PRECEDES_REJECTION);
+      return;
+    }
+    passedFence = response.getFence();
+    endAttempt();
+    beginAttempt();
   }
 
   private void reroutePayment() {

@@ -11,6 +11,7 @@ public interface OperationSubmitter {
    *
    * @param request the fields of {@link Operation} that are set by the gateway
    * @param card the card fields for a SALE or AUTHORIZATION; the default instance otherwise
+   * @param ageNanos an upper bound of the time since the merchant's request reached Lantern (P9)
    * @param onIntent called when the intent has committed; never for a replay or a refusal
    * @param onResult called exactly once, possibly from within this method. Any result other than
    *     {@link SubmissionResult.Unavailable} follows a lease check in the same task.
@@ -18,13 +19,23 @@ public interface OperationSubmitter {
   void submitOperation(
       Operation request,
       AuthorizeCall card,
+      long ageNanos,
       Runnable onIntent,
       Consumer<SubmissionResult> onResult);
 
-  /** The same, for a caller that needs only the result. */
+  /** The same, for a request that is new. */
+  default void submitOperation(
+      Operation request,
+      AuthorizeCall card,
+      Runnable onIntent,
+      Consumer<SubmissionResult> onResult) {
+    submitOperation(request, card, /* ageNanos= */ 0, onIntent, onResult);
+  }
+
+  /** The same, for a caller whose request is new, and that needs only the result. */
   default void submitOperation(
       Operation request, AuthorizeCall card, Consumer<SubmissionResult> onResult) {
-    submitOperation(request, card, () -> {}, onResult);
+    submitOperation(request, card, /* ageNanos= */ 0, () -> {}, onResult);
   }
 
   /**

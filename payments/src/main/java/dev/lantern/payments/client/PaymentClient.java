@@ -62,13 +62,14 @@ public final class PaymentClient implements OperationSubmitter {
   public void submitOperation(
       Operation request,
       AuthorizeCall card,
+      long ageNanos,
       Runnable onIntent,
       Consumer<SubmissionResult> onResult) {
     if (request.getIdempotencyKey().isEmpty()) {
       throw new IllegalArgumentException("kind=" + request.getKind() + " has no idempotency_key");
     }
     openSubmissionCount++;
-    new OpenSubmission(this, request, card, onIntent, onResult).beginAttempt();
+    new OpenSubmission(this, request, card, ageNanos, onIntent, onResult).beginAttempt();
   }
 
   @Override

@@ -29,6 +29,8 @@ public sealed interface SubmissionResult {
     NO_ACQUIRER,
     AT_CAPACITY,
     RECOVERY_HOLD,
-    PAYMENT_BUSY
+    PAYMENT_BUSY,
+    /** The request may have arrived before another with its key was rejected (P9). */
+    PRECEDES_REJECTION
   }
 }

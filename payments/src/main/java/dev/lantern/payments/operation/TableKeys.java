@@ -24,7 +24,9 @@ public enum TableKeys {
   /** In the system shard, by merchant number. */
   WEBHOOKS(9),
   /** In the system shard: a merchant number, by change number. */
-  WEBHOOK_CHANGE(10);
+  WEBHOOK_CHANGE(10),
+  /** Empty, by the hash of an idempotency key whose request was rejected. */
+  REJECTED_KEY(20);
 
   private final byte prefix;
 

@@ -170,8 +170,12 @@ public final class Resolver {
 
     @Override
     public void handleResult(AcquirerResult response) {
-      AcquirerResult result = selectApproval(response);
       boolean wasResubmitted = isResubmitting;
+      // The decline of a repeated capture says as little about earlier sends as a rejection does.
+      AcquirerResult result =
+          wasResubmitted && response.getStatus() == Status.DECLINED
+              ? response.toBuilder().setStatus(Status.REJECTED).build()
+              : selectApproval(response);
       isResubmitting = false;
       Status status = result.getStatus();
       if (!CallResults.isPostponed(status)) {

@@ -5,6 +5,8 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.DeclineReason;
 import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.AbandonAttempt;
 import dev.lantern.payments.proto.Decision;
 import dev.lantern.payments.proto.DecisionSource;
@@ -18,6 +20,7 @@ import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.shard.OperationTable.KeySlot;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,7 @@ final class OutcomeService {
   private final Proposer proposer;
   private final InDoubtTracker inDoubtTracker;
   private final IntentService intents;
+  private final long firstSequenceOfTerm;
   private final Long2ObjectHashMap<AcquirerResult> proposedReports = new Long2ObjectHashMap<>();
 
   OutcomeService(
@@ -48,6 +52,11 @@ final class OutcomeService {
     this.proposer = proposer;
     this.inDoubtTracker = inDoubtTracker;
     this.intents = intents;
+    this.firstSequenceOfTerm = operations.getNextSequence();
+  }
+
+  boolean hasProposedReport(long reference) {
+    return proposedReports.containsKey(reference);
   }
 
   void handleRecordOutcome(RecordOutcome report, Consumer<Message> responder) {
@@ -156,15 +165,32 @@ final class OutcomeService {
     if (outcome == Outcome.PENDING || intent.hasDeferral()) {
       return false;
     }
+    boolean isCapture = intent.getKind() == OperationKind.CAPTURE;
+    if (isCapture && outcome == Outcome.DECLINED) {
+      // A decline concerns one send. Only an inquiry tells what became of the others.
+      return !mayBeResubmitted(intent) && !hasParentInDoubt(intent);
+    }
     if (outcome != Outcome.NOT_SENT || !Attempts.isDeferrable(intent.getKind())) {
       return true;
     }
-    boolean isCapture = intent.getKind() == OperationKind.CAPTURE;
     if (!ClusterFormat.hasFormat2(leadership.getClusterView())) {
       return !isCapture && status == AcquirerResult.Status.NOT_SENT;
     }
     // A gateway cannot know what became of a capture in doubt, because resolution also sends it.
-    return !(isCapture && inDoubtTracker.isInDoubt(intent.getReference()));
+    return !(isCapture && mayBeResubmitted(intent));
+  }
+
+  /** An earlier leader of this epoch may have had {@code capture} in doubt after its deadline. */
+  private boolean mayBeResubmitted(Operation capture) {
+    long ageMs = proposer.readJournalClock() - capture.getCreatedAtMs();
+    return inDoubtTracker.isInDoubt(capture.getReference())
+        || (References.getSequence(capture.getReference()) < firstSequenceOfTerm
+            && TimeUnit.MILLISECONDS.toNanos(ageMs) > Operations.SEND_DEADLINE_NANOS);
+  }
+
+  private boolean hasParentInDoubt(Operation attempt) {
+    return Attempts.hasParent(attempt)
+        && operations.getOperation(attempt.getParentReference()).getDeferral().getIsInDoubt();
   }
 
   private static Outcome toOutcome(AcquirerResult result) {

@@ -137,9 +137,11 @@ public final class SimulatedApi {
     public void submitOperation(
         Operation request,
         AuthorizeCall card,
+        long ageNanos,
         Runnable onIntent,
         Consumer<SubmissionResult> onResult) {
-      payments.submitOperation(request, card, onIntent, observer.apply(request).andThen(onResult));
+      payments.submitOperation(
+          request, card, ageNanos, onIntent, observer.apply(request).andThen(onResult));
     }
 
     @Override
