@@ -1,7 +1,6 @@
 package dev.lantern.simulation;
 
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE;
-import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE_BATCH;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REFUND;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REVERSE;
 import static dev.lantern.simulation.AcquirerContract.ACQUIRER_NAME;
@@ -250,16 +249,14 @@ class LostHistoryTest {
   void uploadsNoCaptureThatAnEarlierBatchSettled() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
     Operation authorization = fixture.createAuthorizations(3).getFirst();
-    Runnable endFault =
-        fixture.acquirer.addCallFault(
-            new CallFault(CallFault.Effect.REJECTION, Set.of(INQUIRE_BATCH), 1, false));
+    Runnable endFault = rejectCalls(fixture, AcquirerCall.KindCase.CLOSE_BATCH);
     fixture.startClose();
     fixture.runFor(Duration.ofSeconds(3));
     // The ledger has this capture in batch 2.
     submitFollowUps(fixture, OperationKind.CAPTURE, List.of(authorization));
     fixture.runFor(Duration.ofSeconds(3));
-    closeUnrecordedBatch(fixture, 1, true);
     endFault.run();
+    closeUnrecordedBatch(fixture, 1, true);
     fixture.waitUntil("batch 1 settles", fixture::isCloseFinished, Duration.ofMinutes(1));
 
     fixture.closeBatch();

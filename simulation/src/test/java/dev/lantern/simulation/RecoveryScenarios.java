@@ -6,6 +6,7 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.simulation.SettlementFixture.SentCall;
+import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import java.time.Duration;
 import java.util.List;
@@ -73,6 +74,16 @@ final class RecoveryScenarios {
   }
 
   /** Counts the settled sales that no merchant was told are approved. */
+  /** Only reconciliation can find the copies whose responses are lost. */
+  static void createDuplicatedSales(SettlementFixture fixture) {
+    fixture.acquirer.setMode(Mode.DUPLICATE_REQUESTS);
+    fixture.startPayments(100);
+    fixture.runFor(Duration.ofMillis(700));
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    fixture.runFor(Duration.ofSeconds(2));
+    fixture.acquirer.setMode(Mode.NORMAL);
+  }
+
   static long countSettledStrays(SettlementFixture fixture) {
     Set<Long> approvedIds =
         findApprovals(fixture, OperationKind.SALE).stream()

@@ -1,6 +1,7 @@
 package dev.lantern.simulation;
 
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CLOSE_BATCH;
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.UPLOAD_BATCH_PART;
 import static dev.lantern.simulation.LostHistoryTest.assertBalanceIsSettled;
 import static dev.lantern.simulation.LostHistoryTest.rejectCalls;
 import static dev.lantern.simulation.LostHistoryTest.releaseHold;
@@ -13,6 +14,7 @@ import static dev.lantern.simulation.SettlementScenarios.resolveException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementException;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -77,6 +80,71 @@ class RefusedBatchTest {
     var result = SettlementScenarios.sendUnrecordedCall(fixture, lastClose.toBuilder());
 
     assertThat(result.getTotalsList()).isEmpty();
+    assertEverythingSettled(fixture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void settlesOnceIfTheCloseOfASkippedBatchIsDelayed(boolean precedesNextBatch) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    Runnable acceptCloses = rejectCalls(fixture, CLOSE_BATCH);
+    sendPayments(fixture);
+    SettlementException refusal = awaitRefusal(fixture);
+    AcquirerCall delayedClose = fixture.getSentCalls(CLOSE_BATCH).getLast().call();
+    Runnable acceptUploads = rejectCalls(fixture, UPLOAD_BATCH_PART);
+    sendPayments(fixture);
+    assertThat(resolveException(fixture, refusal, Action.RESUBMIT)).isEmpty();
+    awaitBatch(fixture, 2);
+    acceptCloses.run();
+
+    if (precedesNextBatch) {
+      SettlementScenarios.sendUnrecordedCall(fixture, delayedClose.toBuilder());
+    }
+    acceptUploads.run();
+    awaitBatch(fixture, 3);
+    SettlementScenarios.sendUnrecordedCall(fixture, delayedClose.toBuilder());
+
+    assertEverythingSettled(fixture);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "UPLOAD_BATCH_PART, RATE_LIMITED",
+    "UPLOAD_BATCH_PART, NOT_PROCESSED",
+    "CLOSE_BATCH, RATE_LIMITED",
+    "CLOSE_BATCH, NOT_PROCESSED"
+  })
+  void reportsAndSkipsABatchWhoseCallsArePostponed(AcquirerCall.KindCase kind, Status status) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    Runnable acceptCalls = fixture.acquirer.getRefusals().forceStatus(kind, status);
+    sendPayments(fixture);
+
+    assertThat(resolveException(fixture, awaitRefusal(fixture), Action.RESUBMIT)).isEmpty();
+    awaitBatch(fixture, 2);
+    acceptCalls.run();
+
+    awaitBatch(fixture, 3);
+    assertEverythingSettled(fixture);
+  }
+
+  @Test
+  void omitsNoLineBecauseOfServerErrors() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.startPayments(3);
+    fixture.runFor(Duration.ofSeconds(3));
+    Runnable endErrors =
+        fixture.acquirer.getRefusals().forceStatus(UPLOAD_BATCH_PART, Status.UNKNOWN);
+    long endMs = fixture.getNowMs() + 50_000;
+    fixture.setCallListener(call -> {
+      if (call.getUploadBatchPart().getItemsCount() > 0 && fixture.getNowMs() < endMs) {
+        fixture.acquirer.getRefusals().forceStatus(UPLOAD_BATCH_PART, Status.UNKNOWN);
+      } else {
+        endErrors.run();
+      }
+    });
+
+    fixture.closeBatch();
+
     assertEverythingSettled(fixture);
   }
 

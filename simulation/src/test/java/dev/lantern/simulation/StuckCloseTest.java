@@ -5,6 +5,7 @@ import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.LIST_SET
 import static dev.lantern.simulation.AcquirerContract.DRAIN_MARGIN_MS;
 import static dev.lantern.simulation.RecoveryScenarios.countSettledStrays;
 import static dev.lantern.simulation.RecoveryScenarios.createAuthorizations;
+import static dev.lantern.simulation.RecoveryScenarios.createDuplicatedSales;
 import static dev.lantern.simulation.RecoveryScenarios.findApprovals;
 import static dev.lantern.simulation.RecoveryScenarios.runPastCutoff;
 import static dev.lantern.simulation.RecoveryScenarios.submitFollowUps;
@@ -321,16 +322,6 @@ class StuckCloseTest {
     Operation authorization = fixture.createAuthorizations(3).getFirst();
     fixture.acquirer.getIrreversibleIds().add(authorization.getDecision().getTransactionId());
     submitFollowUps(fixture, OperationKind.CANCEL, List.of(authorization));
-  }
-
-  /** Only reconciliation can find the copies whose responses are lost. */
-  private static void createDuplicatedSales(SettlementFixture fixture) {
-    fixture.acquirer.setMode(Mode.DUPLICATE_REQUESTS);
-    fixture.startPayments(100);
-    fixture.runFor(Duration.ofMillis(700));
-    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
-    fixture.runFor(Duration.ofSeconds(2));
-    fixture.acquirer.setMode(Mode.NORMAL);
   }
 
   private static List<SettlementException> findStrayCharges(SettlementFixture fixture) {

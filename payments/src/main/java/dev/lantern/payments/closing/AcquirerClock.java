@@ -8,29 +8,46 @@ import org.jspecify.annotations.Nullable;
 /**
  * The acquirer's time of day, extrapolated from its latest response with the monotonic clock. The
  * acquirer's clock defines its cutoff, so this gateway's wall clock can be wrong without effect.
+ * Only until the first response does the wall clock stand in for it.
  */
 final class AcquirerClock {
   private static final long SYNCHRONIZATION_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long FIRST_READING_TIMEOUT_NANOS = 3 * AcquirerProbe.CALL_PERIOD_NANOS;
   private static final long TOLERANCE_MS = 2_000;
 
   private final AcquirerSession session;
   private @Nullable StepFilter stepFilter;
   private long offsetMs;
+  private boolean isReady;
 
   AcquirerClock(AcquirerSession session) {
     this.session = session;
   }
 
-  /** Keeps the clock synchronized, and runs {@code onSynchronized} after the first reading. */
-  void start(Runnable onSynchronized) {
-    BatchInquiry.inquireBatch(
+  /**
+   * Keeps the clock synchronized. Runs {@code onReady} after the first reading, or after a timeout,
+   * since a drain must not wait for the acquirer.
+   */
+  void start(Runnable onReady) {
+    Runnable reportReady =
+        () -> {
+          if (!isReady) {
+            isReady = true;
+            onReady.run();
+          }
+        };
+    readTime(reportReady);
+    session.schedule(FIRST_READING_TIMEOUT_NANOS, reportReady);
+  }
+
+  private void readTime(Runnable onRead) {
+    AcquirerProbe.awaitAnswer(
         session,
-        1,
-        inquiry -> {
-          long acquirerTimeMs = inquiry.acquirerTimeMs();
+        result -> {
+          long acquirerTimeMs = result.getAcquirerTimeMs();
           acceptReading(acquirerTimeMs == 0 ? session.getWallClockMillis() : acquirerTimeMs);
-          session.schedule(SYNCHRONIZATION_PERIOD_NANOS, () -> start(() -> {}));
-          onSynchronized.run();
+          session.schedule(SYNCHRONIZATION_PERIOD_NANOS, () -> readTime(() -> {}));
+          onRead.run();
         });
   }
 
@@ -46,7 +63,7 @@ final class AcquirerClock {
   }
 
   long getNowMs() {
-    return offsetMs + getMonotonicMs();
+    return stepFilter == null ? session.getWallClockMillis() : offsetMs + getMonotonicMs();
   }
 
   private long getMonotonicMs() {

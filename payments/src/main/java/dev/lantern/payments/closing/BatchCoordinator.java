@@ -23,7 +23,6 @@ import org.slf4j.LoggerFactory;
 final class BatchCoordinator {
   private static final Logger LOG = LoggerFactory.getLogger(BatchCoordinator.class);
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long SWEEP_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final AcquirerSession session;
   private final ShardRequests shards;
@@ -31,9 +30,7 @@ final class BatchCoordinator {
   private final CutoffSchedule schedule;
   private final StrayRefunds refunds;
   private final GapSearch gapSearch;
-
-  /** The batch whose final report is being matched, or 0. */
-  private long matchingBatchId;
+  private final StraySweep sweep;
 
   BatchCoordinator(AcquirerSession session) {
     this.session = session;
@@ -42,11 +39,15 @@ final class BatchCoordinator {
     this.schedule = new CutoffSchedule(session.getProfile());
     this.refunds = new StrayRefunds(session);
     this.gapSearch = new GapSearch(session);
+    this.sweep = new StraySweep(session, clock);
   }
 
   /** Runs until the session is closed. */
   void start() {
-    clock.start(this::inspectOldestBatch);
+    clock.start(() -> {
+      sweep.start();
+      inspectOldestBatch();
+    });
   }
 
   /**
@@ -54,8 +55,11 @@ final class BatchCoordinator {
    */
   private void inspectOldestBatch() {
     shards.readStatuses(earlier ->
-        BatchInquiry.inquireBatch(
-            session, earlier.getBatchId(), inquiry -> inspectSuccessors(earlier, inquiry)));
+        BatchInquiry.inspectBatch(
+            session,
+            earlier,
+            earlier.getBatchId(),
+            inquiry -> inspectSuccessors(earlier, inquiry)));
   }
 
   /** A lost history may have skipped the batch, and settled its lines under a later id. */
@@ -63,12 +67,14 @@ final class BatchCoordinator {
     boolean mayBeSkipped = earlier.hasGap() && !inquiry.isClosed() && !schedule.isHostCapture();
     BatchInquiry.findClosedSuccessor(
         session,
+        earlier,
         earlier.getBatchId(),
         mayBeSkipped ? RefusedBatches.MAX_SKIPPED_COUNT : 0,
         hasClosedSuccessor ->
             shards.readStatuses(progress -> {
               if (progress.getBatchId() != earlier.getBatchId()
-                  || progress.hasGap() != earlier.hasGap()) {
+                  || progress.hasGap() != earlier.hasGap()
+                  || (progress.hasUnsearchedGap() && !earlier.hasUnsearchedGap())) {
                 inspectOldestBatch();
               } else if ((hasClosedSuccessor || progress.isSkipped())
                   && !progress.isSkippedEverywhere()) {
@@ -85,7 +91,11 @@ final class BatchCoordinator {
     }
     BatchState state = progress.getState();
     boolean isKnownClosed = progress.findSettledShard().isPresent() || progress.isSkipped();
-    boolean isClosed = inquiry.isClosed() || isKnownClosed;
+    boolean isClosed =
+        isKnownClosed
+            || (inquiry.isAnswered()
+                ? inquiry.isClosed()
+                : progress.isAnyShardAt(BatchStage.SUBMITTED));
     if (!isClosed && progress.hasGap()) {
       gapSearch.startSearch();
     }
@@ -111,62 +121,49 @@ final class BatchCoordinator {
     } else if (!isClosed || progress.isAnyShardAt(BatchStage.DRAINING)) {
       submitBatch(state, isKnownClosed);
     } else if (progress.isSkipped()) {
-      matchSkippedBatch(state.getBatchId());
+      matchSkippedBatch(progress);
     } else {
-      matchFinalReport(
-          state.getBatchId(), ReportReader.ofSettledBatch(session, state.getBatchId()));
+      matchClosedBatch(state);
     }
   }
 
-  /** No close is sent after a batch is skipped, but an earlier one may still be in flight. */
-  private void matchSkippedBatch(long batchId) {
+  /**
+   * No close is sent after a batch is skipped, but an earlier one may still be in flight. {@link
+   * SkippedBatches} covers one that arrives after this inquiry.
+   */
+  private void matchSkippedBatch(BatchProgress progress) {
     session.schedule(
         TimeUnit.MILLISECONDS.toNanos(2 * session.getProfile().getCallTimeoutMs()),
         () ->
-            BatchInquiry.inquireBatch(
+            BatchInquiry.inspectBatch(
                 session,
-                batchId,
-                inquiry ->
-                    matchFinalReport(
-                        batchId,
-                        inquiry.isClosed()
-                            ? ReportReader.ofSettledBatch(session, batchId)
-                            : ReportReader.ofSkippedBatch())));
+                progress,
+                progress.getBatchId(),
+                inquiry -> {
+                  if (inquiry.isClosed()) {
+                    matchClosedBatch(progress.getState());
+                  } else {
+                    matchFinalReport(progress.getBatchId(), ReportReader.ofSkippedBatch());
+                  }
+                }));
+  }
+
+  private void matchClosedBatch(BatchState state) {
+    long batchId = state.getBatchId();
+    SkippedBatches.findUnmatchedIds(
+        session,
+        state,
+        skippedIds ->
+            matchFinalReport(batchId, ReportReader.ofSettledBatch(session, batchId, skippedIds)));
   }
 
   private void matchFinalReport(long batchId, ReportReader report) {
-    matchingBatchId = batchId;
-    if (schedule.isHostCapture() && schedule.hasList()) {
-      scheduleSweep(batchId);
-    }
-    Runnable onEnd =
-        () -> {
-          matchingBatchId = 0;
-          inspectOldestBatch();
-        };
-    new FinalMatch(session, clock, refunds, batchId, report, onEnd).start();
-  }
-
-  /** A final report that is a day late delays the next drain, but not the voids of its strays. */
-  private void scheduleSweep(long batchId) {
-    session.schedule(
-        SWEEP_PERIOD_NANOS,
-        () -> {
-          if (matchingBatchId != batchId) {
-            return;
-          }
-          Runnable repeatSweep = () -> scheduleSweep(batchId);
-          if (schedule.isInDrainMargin(clock.getNowMs())) {
-            shards.readStatuses(progress ->
-                Reconciliation.voidStrays(session, progress, false, result -> repeatSweep.run()));
-          } else {
-            repeatSweep.run();
-          }
-        });
+    new FinalMatch(session, clock, refunds, batchId, report, this::inspectOldestBatch).start();
   }
 
   private void submitBatch(BatchState state, boolean isClosed) {
-    new BatchSubmission(session, clock, state, this::inspectOldestBatch).start(isClosed);
+    sweep.resumePasses();
+    new BatchSubmission(session, clock, sweep, state, this::inspectOldestBatch).start(isClosed);
   }
 
   /** Polls the home shard, which receives the requests, until the open batch is due. */

@@ -1,5 +1,6 @@
 package dev.lantern.payments.closing;
 
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.settlement.BatchProgress;
@@ -11,6 +12,7 @@ import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionPage;
 import dev.lantern.payments.settlement.proto.Remedy;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -44,6 +46,20 @@ final class BatchRefusals {
 
   boolean isRefused() {
     return isRefused;
+  }
+
+  /**
+   * Returns the results of an upload that blame its lines. The first failure may be transient, and
+   * a batch with differences needs the current format. A server error or a timeout proves nothing
+   * about a line, unless it has also caused the previous batch to be skipped.
+   */
+  Set<Status> getOmittingStatuses(BatchProgress progress) {
+    if (failureCount == 0 || !progress.hasFormat2()) {
+      return Set.of();
+    }
+    return isRefused && progress.getState().getSkippedCount() > 0
+        ? Set.of(Status.REJECTED, Status.UNKNOWN)
+        : Set.of(Status.REJECTED);
   }
 
   /** Counts a failed upload or close, and raises the exception once they have lasted. */
@@ -88,6 +104,11 @@ final class BatchRefusals {
       onAnswer.accept(isCovered && isRepeated && !covers(acquirerTotals, uploadedTotals));
       return;
     }
+    readApproval(onAnswer);
+  }
+
+  /** Reports whether an operator has marked the refusal's exception as approved. */
+  void readApproval(Consumer<Boolean> onAnswer) {
     session.callShard(
         Transactions.HOME_SHARD,
         key,

@@ -1,7 +1,6 @@
 package dev.lantern.payments.closing;
 
 import com.google.protobuf.TextFormat;
-import dev.lantern.common.config.AcquirerProfile.ReversalKey;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
@@ -16,6 +15,7 @@ import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +57,8 @@ final class BatchSubmission {
   private final CutoffSchedule schedule;
   private final CloseDeadlines deadlines;
   private final BatchRefusals refusals;
+  private final SkippedBatches skippedBatches;
+  private final StraySweep sweep;
   private final BatchState state;
   private final Runnable onEnd;
   private final CloseBatchCall.Builder closeCall;
@@ -71,13 +73,20 @@ final class BatchSubmission {
   private boolean hasVoidedEveryStray;
 
   /** {@code onEnd} runs when the batch is submitted, or when the caller must inspect it again. */
-  BatchSubmission(AcquirerSession session, AcquirerClock clock, BatchState state, Runnable onEnd) {
+  BatchSubmission(
+      AcquirerSession session,
+      AcquirerClock clock,
+      StraySweep sweep,
+      BatchState state,
+      Runnable onEnd) {
     this.session = session;
     this.shards = new ShardRequests(session);
     this.clock = clock;
     this.schedule = new CutoffSchedule(session.getProfile());
     this.deadlines = new CloseDeadlines(session, clock, state.getCutoffAtMs());
     this.refusals = new BatchRefusals(session, clock, state.getBatchId());
+    this.skippedBatches = new SkippedBatches(session);
+    this.sweep = sweep;
     this.state = state;
     this.onEnd = onEnd;
     this.closeCall = CloseBatchCall.newBuilder().setBatchId(state.getBatchId());
@@ -96,10 +105,13 @@ final class BatchSubmission {
         createStep().setDrain(drain),
         () -> {
           deadlines.recordDrain();
-          BatchInquiry.inquireBatch(
+          BatchInquiry.tryInquiry(
               session,
               state.getBatchId(),
               inquiry -> {
+                if (inquiry.isAnswered()) {
+                  deadlines.recordAnswer();
+                }
                 if (isKnownClosed || inquiry.isClosed()) {
                   acceptEarlierClose(inquiry.totals());
                 } else {
@@ -136,14 +148,43 @@ final class BatchSubmission {
   }
 
   private void uploadBatch(BatchProgress progress) {
-    // The first failure may be transient, and a batch with differences needs the current format.
-    boolean omitsRejectedLines = refusals.getFailureCount() > 0 && progress.hasFormat2();
-    PartSender sender = new PartSender(session, state.getBatchId(), omitsRejectedLines);
+    Consumer<Boolean> uploadIfSafe =
+        isSafe -> {
+          if (isSafe) {
+            uploadParts(progress);
+          } else {
+            repeatSubmission(progress);
+          }
+        };
+    skippedBatches.fenceIds(
+        progress,
+        isFenced -> {
+          if (isFenced) {
+            uploadParts(progress);
+          } else {
+            refusals.readApproval(uploadIfSafe);
+          }
+        });
+  }
+
+  private void uploadParts(BatchProgress progress) {
+    PartSender sender =
+        new PartSender(
+            session,
+            state.getBatchId(),
+            refusals.getOmittingStatuses(progress),
+            onDecision ->
+                refusals.recordFailure(
+                    progress,
+                    () ->
+                        shards.readStatuses(
+                            current -> onDecision.accept(!refusals.mustSkip(current)))));
     BatchUpload.uploadBatch(
         session,
         progress,
         sender,
         emptyPartCount,
+        skippedBatches,
         uploaded -> {
           if (sender.hasFailed()) {
             repeatSubmission(progress);
@@ -175,21 +216,21 @@ final class BatchSubmission {
         && deadlines.getChargeVoidCount() == 0;
   }
 
-  /** While voids by reference make progress, a second void by id would only double the backlog. */
+  /** Only a pass that starts with a complete list and no open operation can be the last. */
   private void reconcileBatch(BatchProgress progress) {
     boolean isLastResort = isLastResort();
-    boolean skipsQueuedReferences =
-        progress.hasFormat2()
-            && session.getProfile().recovery().reversalKey() != ReversalKey.TRANSACTION_ID
-            && !isLastResort;
-    boolean isContentFinal = progress.getBatchSum(BatchStatus::getOpenCount) == 0;
+    boolean isContentFinal =
+        progress.getBatchSum(BatchStatus::getOpenCount) == 0 && deadlines.isListComplete();
+    if (deadlines.isListComplete()) {
+      sweep.suspendPasses();
+    }
     isPassRunning = true;
     isAwaitingPass = true;
     watchPass(++passCount, session.getNowNanos() + schedule.getPassTimeoutNanos());
     Reconciliation.voidStrays(
         session,
         progress,
-        skipsQueuedReferences,
+        isLastResort,
         result -> {
           isPassRunning = false;
           hasReconciled = true;
@@ -240,8 +281,7 @@ final class BatchSubmission {
     }
     session.callAcquirer(
         AcquirerCall.newBuilder().setCloseBatch(closeCall),
-        Set.of(
-            Status.OK, Status.DUPLICATE, Status.TOTALS_MISMATCH, Status.REJECTED, Status.UNKNOWN),
+        EnumSet.complementOf(EnumSet.of(Status.NOT_SENT)),
         result -> {
           if (result.getStatus() == Status.TOTALS_MISMATCH) {
             handleMismatch(result.getTotalsList(), progress);
@@ -307,6 +347,7 @@ final class BatchSubmission {
   }
 
   private void resetSubmission() {
+    sweep.resumePasses();
     isUploaded = schedule.isHostCapture();
     isListClean = !schedule.hasList();
     hasReconciled = false;
@@ -332,10 +373,12 @@ final class BatchSubmission {
     if (delayNanos <= 0) {
       step.accept(progress);
     } else if (refusals.mustSkip(progress)) {
-      BatchUpload.withdrawBatch(
+      // If the acquirer refuses this, the upload of the next batch repeats it.
+      BatchWithdrawal.withdrawBatch(
           session,
           progress,
-          () -> readProgress(_ -> shards.markSkipped(state.getBatchId(), onEnd)));
+          state.getBatchId(),
+          _ -> readProgress(_ -> shards.markSkipped(state.getBatchId(), onEnd)));
     } else {
       session.schedule(
           Math.min(delayNanos, REPEAT_DELAY_NANOS),

@@ -25,7 +25,7 @@ final class BatchUpload {
   private static final long RESCAN_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** Encoding a part holds the gateway's loop. Changing this changes the parts of an open close. */
-  private static final int MIN_PART_SIZE = 500;
+  static final int MIN_PART_SIZE = 500;
 
   private final AcquirerSession session;
   private final ShardRequests shards;
@@ -33,7 +33,7 @@ final class BatchUpload {
   private final long batchId;
   private final PartSender sender;
   private final int emptyPartCount;
-  private final boolean isWithdrawal;
+  private final SkippedBatches skippedBatches;
   private final CloseBatchCall.Builder closeCall = CloseBatchCall.newBuilder();
   private final RunningTotals totals = new RunningTotals();
 
@@ -42,14 +42,14 @@ final class BatchUpload {
       BatchProgress batch,
       PartSender sender,
       int emptyPartCount,
-      boolean isWithdrawal) {
+      SkippedBatches skippedBatches) {
     this.session = session;
     this.shards = new ShardRequests(session);
     this.batch = batch;
     this.batchId = batch.getBatchId();
     this.sender = sender;
     this.emptyPartCount = emptyPartCount;
-    this.isWithdrawal = isWithdrawal;
+    this.skippedBatches = skippedBatches;
   }
 
   /**
@@ -64,14 +64,13 @@ final class BatchUpload {
       BatchProgress batch,
       PartSender sender,
       int emptyPartCount,
+      SkippedBatches skippedBatches,
       Consumer<CloseBatchCall> onUploaded) {
-    new BatchUpload(session, batch, sender, emptyPartCount, false).start(onUploaded);
+    new BatchUpload(session, batch, sender, emptyPartCount, skippedBatches).start(onUploaded);
   }
 
-  /** Empties the parts, if the acquirer takes that, so that a late close settles nothing. */
-  static void withdrawBatch(AcquirerSession session, BatchProgress batch, Runnable onWithdrawn) {
-    PartSender sender = new PartSender(session, batch.getBatchId(), false);
-    new BatchUpload(session, batch, sender, 0, true).start(_ -> onWithdrawn.run());
+  static long getPartId(AcquirerSession session, int shard, long partIndex) {
+    return partIndex * session.getShardCount() + shard;
   }
 
   private void start(Consumer<CloseBatchCall> onUploaded) {
@@ -103,7 +102,8 @@ final class BatchUpload {
     private void handlePage(BatchPage page, Runnable onHandled) {
       for (AcquirerTransaction item : page.getItemsList()) {
         digest.addTransaction(item);
-        if (!page.getSettledTransactionIdsList().contains(item.getTransactionId())) {
+        if (!page.getSettledTransactionIdsList().contains(item.getTransactionId())
+            && !skippedBatches.hasSettled(item.getTransactionId())) {
           items.add(item);
         }
       }
@@ -147,10 +147,10 @@ final class BatchUpload {
     }
 
     private void uploadPart(Runnable onUploaded) {
-      List<AcquirerTransaction> lines = isWithdrawal ? List.of() : List.copyOf(items);
+      List<AcquirerTransaction> lines = List.copyOf(items);
       items.clear();
       sender.sendPart(
-          (long) partIndex++ * session.getShardCount() + shard,
+          getPartId(session, shard, partIndex++),
           lines,
           sentLines -> {
             sentLines.forEach(streamTotals::addTransaction);

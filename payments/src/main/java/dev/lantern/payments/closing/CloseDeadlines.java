@@ -17,6 +17,10 @@ import java.util.concurrent.TimeUnit;
 final class CloseDeadlines {
   private static final long PROBE_PERIOD_MS = 2_000;
 
+  /** The acquirer counts as available for this long after an answer. */
+  private static final long ANSWER_LIFETIME_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(PROBE_PERIOD_MS + 500);
+
   /** Several times the longest backoff of a void. */
   private static final long MIN_TIMEOUT_MS = 60_000;
 
@@ -30,6 +34,7 @@ final class CloseDeadlines {
   private boolean isProbing;
   private boolean hasLateMismatch;
 
+  private long answerExpiryNanos;
   private long drainedNanos;
   private long idleMs;
   private long voidableCount;
@@ -46,6 +51,7 @@ final class CloseDeadlines {
     this.clock = clock;
     this.schedule = new CutoffSchedule(session.getProfile());
     this.cutoffMs = cutoffMs;
+    this.answerExpiryNanos = session.getNowNanos();
   }
 
   /** Notes that every shard has committed the drain, so that the batch gets no further intent. */
@@ -81,6 +87,11 @@ final class CloseDeadlines {
     return idleMs >= schedule.getRequiredIdleMs();
   }
 
+  /** Notes that the acquirer has just answered a call. */
+  void recordAnswer() {
+    answerExpiryNanos = session.getNowNanos() + ANSWER_LIFETIME_NANOS;
+  }
+
   /** Lets the timeouts advance, if the acquirer answers. */
   void measureWait() {
     if (isProbing) {
@@ -90,9 +101,10 @@ final class CloseDeadlines {
     session.schedule(
         TimeUnit.MILLISECONDS.toNanos(PROBE_PERIOD_MS),
         () ->
-            BatchInquiry.awaitAcquirer(
+            AcquirerProbe.awaitAnswer(
                 session,
-                () -> {
+                _ -> {
+                  recordAnswer();
                   waitedMs += PROBE_PERIOD_MS;
                   isProbing = false;
                 }));
@@ -103,8 +115,18 @@ final class CloseDeadlines {
     return chargeVoidCount;
   }
 
-  /** Inquiries save sales, so they continue for as long as voiding the rest still fits in. */
+  /**
+   * Inquiries save sales, so they continue for as long as voiding the rest still fits in. A void
+   * that cannot reach a host before its cutoff would fail a sale that settles, so such operations
+   * are left to the resolver.
+   */
   boolean mustVoidOpenOperations() {
+    if (session.getNowNanos() - answerExpiryNanos >= 0
+        || (schedule.isHostCapture()
+            && !schedule.canVoidBeforeCutoff(
+                voidableCount + chargeVoidCount, cutoffMs, clock.getNowMs()))) {
+      return false;
+    }
     long inquiryTimeMs =
         1_000 * maxVoidableCount / session.getProfile().recovery().inquiriesPerSecond();
     return voidableCount > 0
@@ -138,7 +160,9 @@ final class CloseDeadlines {
         getBaseTimeoutMs()
             + profile.recovery().minReversalAgeMs()
             + schedule.estimateVoidTimeMs(maxChargeVoidCount);
-    return clock.getNowMs() >= schedule.getVoidDeadlineMs(cutoffMs)
+    // A close settles what has reached a host since its cutoff, so it needs the complete list.
+    return (clock.getNowMs() >= schedule.getVoidDeadlineMs(cutoffMs)
+            && (!schedule.isHostCapture() || isListComplete()))
         || waitedMs - voidStartMs >= timeoutMs;
   }
 

@@ -1,11 +1,15 @@
 package dev.lantern.payments.closing;
 
+import dev.lantern.payments.acquirer.CallResults;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.UploadBatchPartCall;
 import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.resolution.Backoff;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -25,16 +29,33 @@ final class PartSender {
   /** More rejected lines suggest a fault of the whole batch. */
   private static final int MAX_OMITTED_COUNT = 100;
 
+  private static final Backoff POSTPONED_BACKOFF =
+      new Backoff(Duration.ofMillis(250), Duration.ofSeconds(8));
+
+  /** Decides about a part that the acquirer keeps postponing, as with HTTP 401 or 429. */
+  @FunctionalInterface
+  interface PostponementHandler {
+    /** Passes true to {@code onDecision} to send the part again, or false to end the upload. */
+    void handlePostponement(Consumer<Boolean> onDecision);
+  }
+
   private final AcquirerSession session;
   private final long batchId;
-  private final boolean omitsRejectedLines;
+  private final Set<Status> omittingStatuses;
+  private final PostponementHandler postponementHandler;
   private int omittedCount;
   private boolean hasFailed;
 
-  PartSender(AcquirerSession session, long batchId, boolean omitsRejectedLines) {
+  /** A line is omitted only if each of its attempts ends with one of {@code omittingStatuses}. */
+  PartSender(
+      AcquirerSession session,
+      long batchId,
+      Set<Status> omittingStatuses,
+      PostponementHandler postponementHandler) {
     this.session = session;
     this.batchId = batchId;
-    this.omitsRejectedLines = omitsRejectedLines;
+    this.omittingStatuses = omittingStatuses;
+    this.postponementHandler = postponementHandler;
   }
 
   /** Returns whether a part was not accepted, after which no further one is sent. */
@@ -54,12 +75,17 @@ final class PartSender {
         partId,
         lines,
         isAccepted -> {
-          if (isAccepted || lines.isEmpty() || !omitsRejectedLines) {
+          if (isAccepted || lines.isEmpty() || hasFailed) {
             failUnlessAccepted.accept(isAccepted);
           } else {
             sendAcceptedLines(partId, lines, onSent);
           }
         });
+  }
+
+  /** Reports the status of the last attempt. */
+  void sendEmptyPart(long partId, Consumer<Status> onResult) {
+    sendAttempt(createCall(partId, List.of()), 1, 0, false, onResult);
   }
 
   private void sendAcceptedLines(
@@ -123,29 +149,67 @@ final class PartSender {
   }
 
   private void tryLines(long partId, List<AcquirerTransaction> lines, Consumer<Boolean> onResult) {
-    var part = UploadBatchPartCall.newBuilder().setBatchId(batchId).setPartId(partId);
-    sendAttempt(AcquirerCall.newBuilder().setUploadBatchPart(part.addAllItems(lines)), 1, onResult);
+    sendAttempt(
+        createCall(partId, lines), 1, 0, false, status -> onResult.accept(isAccepted(status)));
   }
 
+  private AcquirerCall.Builder createCall(long partId, List<AcquirerTransaction> lines) {
+    var part = UploadBatchPartCall.newBuilder().setBatchId(batchId).setPartId(partId);
+    return AcquirerCall.newBuilder().setUploadBatchPart(part.addAllItems(lines));
+  }
+
+  /** {@code hasOtherFailure} says that an earlier attempt failed without an omitting status. */
   private void sendAttempt(
-      AcquirerCall.Builder call, int attemptNumber, Consumer<Boolean> onResult) {
+      AcquirerCall.Builder call,
+      int attemptNumber,
+      int postponedCount,
+      boolean hasOtherFailure,
+      Consumer<Status> onResult) {
     if (hasFailed) {
-      session.schedule(0, () -> onResult.accept(false));
+      session.schedule(0, () -> onResult.accept(Status.NOT_SENT));
       return;
     }
     session.callAcquirer(
         call,
-        Set.of(Status.OK, Status.DUPLICATE, Status.REJECTED, Status.UNKNOWN),
+        EnumSet.complementOf(EnumSet.of(Status.NOT_SENT)),
         result -> {
-          boolean isAccepted =
-              result.getStatus() == Status.OK || result.getStatus() == Status.DUPLICATE;
-          if (isAccepted || attemptNumber == MAX_ATTEMPT_COUNT) {
-            onResult.accept(isAccepted);
+          Status status = result.getStatus();
+          boolean isOtherFailure = hasOtherFailure || !omittingStatuses.contains(status);
+          if (isAccepted(status)) {
+            onResult.accept(status);
+          } else if (CallResults.isPostponed(status)) {
+            repeatPostponedCall(
+                postponedCount,
+                () ->
+                    sendAttempt(
+                        call, attemptNumber, postponedCount + 1, hasOtherFailure, onResult));
+          } else if (attemptNumber == MAX_ATTEMPT_COUNT) {
+            hasFailed |= isOtherFailure;
+            onResult.accept(status);
           } else {
             session.schedule(
                 RETRY_DELAY_NANOS * attemptNumber,
-                () -> sendAttempt(call, attemptNumber + 1, onResult));
+                () -> sendAttempt(call, attemptNumber + 1, 0, isOtherFailure, onResult));
           }
         });
+  }
+
+  /** A rate limit must not restart the upload, which could then never finish. */
+  private void repeatPostponedCall(int postponedCount, Runnable repeatCall) {
+    Consumer<Boolean> onDecision =
+        mustRepeat -> {
+          hasFailed |= !mustRepeat;
+          session.schedule(
+              mustRepeat ? POSTPONED_BACKOFF.getDelayNanos(postponedCount) : 0, repeatCall);
+        };
+    if (postponedCount + 1 < MAX_ATTEMPT_COUNT) {
+      onDecision.accept(true);
+    } else {
+      postponementHandler.handlePostponement(onDecision);
+    }
+  }
+
+  private static boolean isAccepted(Status status) {
+    return status == Status.OK || status == Status.DUPLICATE;
   }
 }

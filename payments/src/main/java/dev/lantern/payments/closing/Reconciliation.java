@@ -1,5 +1,6 @@
 package dev.lantern.payments.closing;
 
+import dev.lantern.common.config.AcquirerProfile.ReversalKey;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
@@ -83,13 +84,18 @@ public final class Reconciliation {
   /**
    * Has the shards commit a void of each stray, and an exception for each unrecorded transaction.
    *
-   * @param skipsQueuedReferences whether a queued void by reference suffices for its strays
+   * @param isLastResort whether to void a stray by id although a void of its reference is queued.
+   *     While those voids make progress, that would only double the backlog.
    */
   static void voidStrays(
       AcquirerSession session,
       BatchProgress batch,
-      boolean skipsQueuedReferences,
+      boolean isLastResort,
       Consumer<Result> onResult) {
+    boolean skipsQueuedReferences =
+        batch.hasFormat2()
+            && session.getProfile().recovery().reversalKey() != ReversalKey.TRANSACTION_ID
+            && !isLastResort;
     Reconciliation run = new Reconciliation(session, batch, skipsQueuedReferences);
     Runnable reportResult = () -> onResult.accept(new Result(run.strayCount, run.totals.toList()));
     run.readList(run::addLine, () -> run.checkDifferingShards(reportResult));

@@ -2,15 +2,16 @@ package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.ListSettledCall;
 import dev.lantern.payments.acquirer.proto.ListTransactionsCall;
 import dev.lantern.payments.resolution.AcquirerSession;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 
 /**
  * Streams one of an acquirer's paged reports. It holds at most two pages: the one that is being
@@ -20,43 +21,65 @@ final class ReportReader {
   /** Decoding and checking a page holds loops that also serve payments. */
   private static final int PAGE_SIZE = 2_000;
 
-  /** Takes a cursor and the receiver of its page. */
-  private final BiConsumer<Long, Consumer<AcquirerResult>> pageFetcher;
+  /** One for each report. It takes a cursor and the receiver of its page. */
+  private final List<BiConsumer<Long, Consumer<AcquirerResult>>> pageFetchers;
 
-  private ReportReader(BiConsumer<Long, Consumer<AcquirerResult>> pageFetcher) {
-    this.pageFetcher = pageFetcher;
-  }
-
-  private ReportReader(AcquirerSession session, LongFunction<AcquirerCall.Builder> callFactory) {
-    this((cursor, onPage) ->
-        session.callAcquirer(callFactory.apply(cursor), Set.of(AcquirerResult.Status.OK), onPage));
+  private ReportReader(List<BiConsumer<Long, Consumer<AcquirerResult>>> pageFetchers) {
+    this.pageFetchers = pageFetchers;
   }
 
   /** Returns a reader without lines, for a batch id that the acquirer never closed. */
   static ReportReader ofSkippedBatch() {
-    return new ReportReader((_, onPage) -> onPage.accept(AcquirerResult.getDefaultInstance()));
+    return new ReportReader(List.of());
   }
 
   /** Returns a reader of the approvals that no closed batch holds. */
   static ReportReader ofOpenTransactions(AcquirerSession session) {
     var list = ListTransactionsCall.newBuilder().setLimit(PAGE_SIZE);
     return new ReportReader(
-        session, cursor -> AcquirerCall.newBuilder().setListTransactions(list.setCursor(cursor)));
+        List.of((cursor, onPage) ->
+            session.callAcquirer(
+                AcquirerCall.newBuilder().setListTransactions(list.setCursor(cursor)),
+                Set.of(Status.OK),
+                onPage)));
   }
 
-  /** Returns a reader of a closed batch's final report, which waits until the report exists. */
-  static ReportReader ofSettledBatch(AcquirerSession session, long batchId) {
+  /**
+   * Returns a reader of a closed batch's final report, which waits until the report exists.
+   *
+   * @param skippedIds earlier ids whose reports are included, if the acquirer has closed them
+   */
+  static ReportReader ofSettledBatch(AcquirerSession session, long batchId, List<Long> skippedIds) {
+    List<BiConsumer<Long, Consumer<AcquirerResult>>> fetchers = new ArrayList<>();
+    fetchers.add(createFetcher(session, batchId, Set.of(Status.OK)));
+    for (long skippedId : skippedIds) {
+      fetchers.add(createFetcher(session, skippedId, Set.of(Status.OK, Status.NOT_FOUND)));
+    }
+    return new ReportReader(fetchers);
+  }
+
+  private static BiConsumer<Long, Consumer<AcquirerResult>> createFetcher(
+      AcquirerSession session, long batchId, Set<Status> expectedStatuses) {
     var list = ListSettledCall.newBuilder().setBatchId(batchId).setLimit(PAGE_SIZE);
-    return new ReportReader(
-        session, cursor -> AcquirerCall.newBuilder().setListSettled(list.setCursor(cursor)));
+    return (cursor, onPage) ->
+        session.callAcquirer(
+            AcquirerCall.newBuilder().setListSettled(list.setCursor(cursor)),
+            expectedStatuses,
+            onPage);
   }
 
   /** Passes each page to {@code pageHandler}, with a task to run when it has been handled. */
   void readPages(BiConsumer<List<AcquirerTransaction>, Runnable> pageHandler, Runnable onEnd) {
-    fetchPage(0, page -> handlePage(page, pageHandler, onEnd));
+    ConcurrentSteps.runLimited(
+        pageFetchers,
+        1,
+        (fetcher, onDone) ->
+            fetcher.accept(0L, page -> handlePage(fetcher, page, pageHandler, onDone)),
+        onEnd);
   }
 
-  private void handlePage(
+  private static void handlePage(
+      BiConsumer<Long, Consumer<AcquirerResult>> fetcher,
       AcquirerResult page,
       BiConsumer<List<AcquirerTransaction>, Runnable> pageHandler,
       Runnable onEnd) {
@@ -68,7 +91,7 @@ final class ReportReader {
     List<Consumer<Runnable>> steps =
         List.of(
             onDone ->
-                fetchPage(
+                fetcher.accept(
                     page.getNextCursor(),
                     result -> {
                       nextPage[0] = result;
@@ -76,10 +99,6 @@ final class ReportReader {
                     }),
             onDone -> pageHandler.accept(page.getTransactionsList(), onDone));
     ConcurrentSteps.runAll(
-        steps, Consumer::accept, () -> handlePage(nextPage[0], pageHandler, onEnd));
-  }
-
-  private void fetchPage(long cursor, Consumer<AcquirerResult> onPage) {
-    pageFetcher.accept(cursor, onPage);
+        steps, Consumer::accept, () -> handlePage(fetcher, nextPage[0], pageHandler, onEnd));
   }
 }

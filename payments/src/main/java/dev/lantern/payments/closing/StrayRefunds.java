@@ -96,9 +96,9 @@ final class StrayRefunds {
       onEnd.run();
       return;
     }
-    BatchInquiry.awaitAcquirer(
+    AcquirerProbe.awaitAnswer(
         session,
-        () ->
+        _ ->
             ConcurrentSteps.runLimited(
                 exceptions, MAX_CONCURRENT_REFUNDS, this::submitAttempt, onEnd));
   }

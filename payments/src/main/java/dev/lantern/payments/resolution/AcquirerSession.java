@@ -23,6 +23,7 @@ public final class AcquirerSession {
   private static final Logger LOG = LoggerFactory.getLogger(AcquirerSession.class);
   private static final long SHARD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(250), Duration.ofSeconds(8));
+  private static final long MAX_UNSENT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int FAILURE_COUNT_TO_LOG = 5;
 
   private final GatewayPorts ports;
@@ -84,6 +85,11 @@ public final class AcquirerSession {
     repeatCall(call.setAcquirer(profile.name()).build(), expectedStatuses, onResult, 0);
   }
 
+  /** Sends {@code call} once, and reports a result of any status. */
+  public void tryAcquirerCall(AcquirerCall.Builder call, Consumer<AcquirerResult> onResult) {
+    callAcquirerOnce(call.setAcquirer(profile.name()).build(), onResult);
+  }
+
   /** Performs an operation that has no card at most once for its idempotency key. */
   public void submitOperation(Operation request, Consumer<SubmissionResult> onResult) {
     ports
@@ -134,8 +140,12 @@ public final class AcquirerSession {
                 call.getKindCase(),
                 result.getStatus());
           }
+          // An unsent call costs the acquirer nothing, and an outage can end just before a cutoff.
+          boolean isUnsent = result.getStatus() == AcquirerResult.Status.NOT_SENT;
           schedule(
-              BACKOFF.getDelayNanos(failureCount),
+              Math.min(
+                  BACKOFF.getDelayNanos(failureCount),
+                  isUnsent ? MAX_UNSENT_DELAY_NANOS : Long.MAX_VALUE),
               () -> repeatCall(call, expectedStatuses, onResult, failureCount + 1));
         });
   }

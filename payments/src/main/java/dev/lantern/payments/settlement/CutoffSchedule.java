@@ -96,6 +96,11 @@ public record CutoffSchedule(AcquirerProfile profile) {
     return (long) (voidSeconds * 1_000);
   }
 
+  /** Returns whether {@code operationCount} voids that start at {@code nowMs} end in time. */
+  public boolean canVoidBeforeCutoff(long operationCount, long cutoffMs, long nowMs) {
+    return nowMs + estimateVoidTimeMs(operationCount) + CLOCK_ERROR_MS < cutoffMs;
+  }
+
   /**
    * Returns the time from which a close no longer waits for voids. A terminal-capture batch must
    * arrive by the cutoff, whereas a host has nothing left to void after it.
@@ -136,7 +141,7 @@ public record CutoffSchedule(AcquirerProfile profile) {
   }
 
   /** The last quarter of the drain margin is reserved for the report and the submission. */
-  private long getSubmissionTimeMs() {
+  public long getSubmissionTimeMs() {
     return profile.settlement().drainMarginMs() / 4;
   }
 }

@@ -51,9 +51,11 @@ import dev.lantern.payments.shard.ShardState;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -70,6 +72,8 @@ final class SettlementService implements SettlementLeader {
   private final VoidSender voidSender;
   private final Scheduler scheduler;
   private final DeferredOperationSender deferredSender;
+
+  private final Map<String, DrainMargin> drainMargins = new HashMap<>();
 
   /** The acquirer of each drain that is proposed and not yet applied. */
   private final List<String> proposedDrains = new ArrayList<>();
@@ -122,11 +126,17 @@ final class SettlementService implements SettlementLeader {
         || state.getPreGapRefunds().mustWait(request)) {
       return false;
     }
-    boolean isDraining =
-        state.getBatches(acquirer).getStage() == BatchStage.DRAINING
-            || proposedDrains.contains(acquirer);
-    return !isDraining
-        || profiles.getProfile(acquirer).settlement().captureKind() == CaptureKind.TERMINAL;
+    return !isHostCapture(acquirer)
+        || !(state.getBatches(acquirer).getStage() == BatchStage.DRAINING
+            || proposedDrains.contains(acquirer)
+            || isInDrainMargin(acquirer));
+  }
+
+  /** Keeps operations from a host whose drain is late, whatever delays its coordinator (S3). */
+  private boolean isInDrainMargin(String acquirer) {
+    return drainMargins
+        .computeIfAbsent(acquirer, _ -> new DrainMargin(profiles.getProfile(acquirer)))
+        .containsTime(scheduler.getWallClockMillis());
   }
 
   @Override

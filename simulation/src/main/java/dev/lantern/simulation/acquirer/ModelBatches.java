@@ -54,6 +54,11 @@ final class ModelBatches {
   }
 
   AcquirerResult.Builder processCall(AcquirerCall call, long nowMs) {
+    Status forcedStatus = refusals.findForcedStatus(call.getKindCase());
+    if (forcedStatus != null) {
+      recordFailedCall(call);
+      return createResult(forcedStatus);
+    }
     return switch (call.getKindCase()) {
       case LIST_TRANSACTIONS ->
           listPage(

@@ -1,17 +1,23 @@
 package dev.lantern.simulation.acquirer;
 
+import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.acquirer.proto.UploadBatchPartCall;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** What a terminal-capture {@link ModelAcquirer} never accepts in a batch. */
+/** The batches, lines and batch calls that a {@link ModelAcquirer} does not accept. */
 public final class ModelRefusals {
   private final Set<Long> refusedBatchIds = new HashSet<>();
   private final Set<Long> miscountedBatchIds = new HashSet<>();
   private final Set<Long> rejectedIds = new HashSet<>();
   private final Set<Long> ignoredIds = new HashSet<>();
+  private final Map<KindCase, Status> forcedStatuses = new EnumMap<>(KindCase.class);
 
   /** Answers every close of {@code batchId} with a mismatch, even one with equal totals. */
   public void refuseBatch(long batchId) {
@@ -31,6 +37,18 @@ public final class ModelRefusals {
   /** Accepts the line of {@code transactionId}, but neither counts nor settles it. */
   public void ignoreLine(long transactionId) {
     ignoredIds.add(transactionId);
+  }
+
+  /**
+   * Answers each report or batch call of {@code kind} with {@code status}, until the action runs.
+   */
+  public Runnable forceStatus(KindCase kind, Status status) {
+    forcedStatuses.put(kind, status);
+    return () -> forcedStatuses.remove(kind);
+  }
+
+  @Nullable Status findForcedStatus(KindCase kind) {
+    return forcedStatuses.get(kind);
   }
 
   public void clear() {

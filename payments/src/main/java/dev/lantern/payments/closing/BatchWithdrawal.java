@@ -1,0 +1,65 @@
+package dev.lantern.payments.closing;
+
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.BatchProgress;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/**
+ * Makes a terminal-capture acquirer refuse every close of a batch id, however late it arrives.
+ *
+ * <p>A close names the number of parts that were accepted before it was sent, and a part cannot be
+ * removed. One further part, the fence, therefore makes every close a mismatch, even if delayed
+ * uploads restore the lines. The other parts are emptied, in case the acquirer closes the id by
+ * hand.
+ */
+final class BatchWithdrawal {
+  /** {@link BatchUpload#getPartId} never returns this. */
+  private static final long FENCE_PART_ID = 0;
+
+  enum Result {
+    FENCED,
+    CLOSED,
+    REFUSED
+  }
+
+  private BatchWithdrawal() {}
+
+  /** Withdraws {@code batchId}, whose lines are all in the oldest batch of {@code progress}. */
+  static void withdrawBatch(
+      AcquirerSession session, BatchProgress progress, long batchId, Consumer<Result> onResult) {
+    PartSender sender =
+        new PartSender(session, batchId, Set.of(), onDecision -> onDecision.accept(false));
+    sender.sendEmptyPart(
+        FENCE_PART_ID,
+        status -> {
+          if (status == Status.OK) {
+            emptyParts(session, progress, sender, () -> onResult.accept(Result.FENCED));
+          } else {
+            onResult.accept(status == Status.DUPLICATE ? Result.CLOSED : Result.REFUSED);
+          }
+        });
+  }
+
+  private static void emptyParts(
+      AcquirerSession session, BatchProgress progress, PartSender sender, Runnable onDone) {
+    ShardRequests shards = new ShardRequests(session);
+    shards.runScans(
+        shards.getShards(),
+        (shard, onShardDone) -> {
+          long lineCount = progress.getStatus(shard).getState().getDigest().getCount();
+          ConcurrentSteps.runLimited(
+              LongStream.range(0, Math.ceilDiv(lineCount, BatchUpload.MIN_PART_SIZE))
+                  .boxed()
+                  .toList(),
+              1,
+              (partIndex, onSent) ->
+                  sender.sendEmptyPart(
+                      BatchUpload.getPartId(session, shard, partIndex), _ -> onSent.run()),
+              onShardDone);
+        },
+        onDone);
+  }
+}
