@@ -1,20 +1,27 @@
 package dev.lantern.replication.shard;
 
+import dev.lantern.common.runtime.Role;
+import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.LogSummary;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.Seal;
 import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.ShardMessage;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** The first steps of R5: seal the old in-sync set, then adopt the best sealed log. */
+/**
+ * The first steps of R5: seal the old in-sync set, then adopt the best sealed log. If the operator
+ * has ordered to adopt the survivors, the best log can be on any node, so all are sealed.
+ */
 final class Election implements ShardRole {
   private enum Phase {
     SEALING,
@@ -26,12 +33,9 @@ final class Election implements ShardRole {
   /** Restarted members may have old disks, so the others get this long to offer a better log. */
   private static final int RESTART_GRACE_TICKS = 40;
 
-  private static final Comparator<LogPosition> LOG_ORDER =
-      Comparator.comparingLong(LogPosition::getTerm).thenComparingLong(LogPosition::getIndex);
-
   private final ShardContext context;
   private final Fetcher fetcher;
-  private final Runnable onAdopted;
+  private final Consumer<LogPosition> onAdopted;
   private final Map<Member, LogSummary> sealedLogs = new LinkedHashMap<>();
 
   /** These have no part in the choice of the log, but can be further sources of it. */
@@ -42,8 +46,12 @@ final class Election implements ShardRole {
   private int graceTicks;
   private int stallTicks;
 
+  /** {@code onAdopted} receives the result of {@link #findConservativeBase}. */
   Election(
-      ShardContext context, ShardConfiguration configuration, Fetcher fetcher, Runnable onAdopted) {
+      ShardContext context,
+      ShardConfiguration configuration,
+      Fetcher fetcher,
+      Consumer<LogPosition> onAdopted) {
     this.context = context;
     this.configuration = configuration;
     this.fetcher = fetcher;
@@ -68,6 +76,24 @@ final class Election implements ShardRole {
     return stallTicks;
   }
 
+  /**
+   * Returns the latest base that is safe without knowing what the other site holds (R4): the start
+   * of this log, or an earlier term's base that this log includes. Every site has fsynced such a
+   * base, and a sealed log replica's tail starts at one.
+   */
+  private LogPosition findConservativeBase() {
+    long index = context.log().getStart().getIndex();
+    if (context.holdsBase(configuration)) {
+      index = Math.max(index, configuration.getBase().getIndex());
+    }
+    for (Map.Entry<Member, LogSummary> sealed : sealedLogs.entrySet()) {
+      if (context.isLogReplica(sealed.getKey().getNode())) {
+        index = Math.max(index, sealed.getValue().getStartIndex());
+      }
+    }
+    return context.log().getPositionAt(Math.min(index, context.replicatedLog().getCommitIndex()));
+  }
+
   void updateConfiguration(ShardConfiguration newConfiguration) {
     configuration = newConfiguration;
   }
@@ -81,7 +107,7 @@ final class Election implements ShardRole {
     // The witnesses judge this node's own disk by its report.
     stallTicks = context.log().isDurable() ? stallTicks + 1 : 0;
     sendSeals();
-    if (evaluateQuorum() == SealQuorum.RESTARTED_MEMBERS) {
+    if (evaluateQuorum() == SealQuorum.RESTARTED_MEMBERS && graceTicks < RESTART_GRACE_TICKS) {
       graceTicks++;
       stallTicks = 0;
     }
@@ -110,8 +136,13 @@ final class Election implements ShardRole {
   }
 
   private List<String> getUnsealedNodes() {
-    return configuration.getInSyncList().stream()
-        .map(Member::getNode)
+    Stream<String> nodes =
+        configuration.getAdoptSurvivors()
+            ? Stream.of(Role.STORE, Role.LOG_REPLICA)
+                .flatMap(role -> context.loop().topology().getNodes(role).stream())
+                .map(Topology.Node::name)
+            : configuration.getInSyncList().stream().map(Member::getNode);
+    return nodes
         .filter(node -> sealedLogs.keySet().stream().noneMatch(p -> p.getNode().equals(node)))
         .toList();
   }
@@ -130,18 +161,26 @@ final class Election implements ShardRole {
               graceTicks >= RESTART_GRACE_TICKS || getUnsealedNodes().isEmpty();
           case CONTINUOUS_MEMBER -> true;
         };
-    if (isSealed && sealedLogs.containsKey(context.getSelf())) {
-      phase = Phase.COPYING;
-      // Entries that are known to be committed are applied as they arrive, and leave memory.
-      Map.Entry<Member, LogSummary> best =
-          Collections.max(
-              sealedLogs.entrySet(),
-              Map.Entry.comparingByValue(
-                  Comparator.comparing(LogSummary::getLast, LOG_ORDER)
-                      .thenComparingLong(LogSummary::getCommitIndex)));
-      adoptLog(
-          best.getKey().getNode(), best.getValue().getLast(), sealedLogs.entrySet().iterator());
+    if (!isSealed || !sealedLogs.containsKey(context.getSelf())) {
+      return;
     }
+    Comparator<Map.Entry<Member, LogSummary>> order =
+        Map.Entry.comparingByValue(
+            Comparator.comparing(LogSummary::getLast, LogPositions.ORDER)
+                .thenComparingLong(LogSummary::getCommitIndex));
+    Map.Entry<Member, LogSummary> best = Collections.max(sealedLogs.entrySet(), order);
+    LogPosition target = best.getValue().getLast();
+    List<Map.Entry<Member, LogSummary>> logs = new ArrayList<>(sealedLogs.entrySet());
+    if (configuration.getAdoptSurvivors()) {
+      if (LogPositions.isAfter(configuration.getAdoptionTarget(), target)) {
+        return;
+      }
+      // In this order, each log can close the gap to the next.
+      logs.sort(order);
+    }
+    phase = Phase.COPYING;
+    // Entries that are known to be committed are applied as they arrive, and leave memory.
+    adoptLog(best.getKey().getNode(), target, logs.iterator());
   }
 
   private void adoptLog(
@@ -155,7 +194,8 @@ final class Election implements ShardRole {
 
   /**
    * The source has trimmed entries that this log lacks. A sealed log that ends in the term of
-   * {@code target} is a prefix of the source's, and may still have them.
+   * {@code target} is a prefix of the source's, and may still have them. Among survivors, so may
+   * any log that is newer than this one.
    */
   private void copyTrimmedEntries(
       String sourceNode, LogPosition target, Iterator<Map.Entry<Member, LogSummary>> untriedLogs) {
@@ -163,7 +203,11 @@ final class Election implements ShardRole {
       Map.Entry<Member, LogSummary> sealed = untriedLogs.next();
       String node = sealed.getKey().getNode();
       LogPosition last = sealed.getValue().getLast();
-      if (!node.equals(sourceNode) && last.getTerm() == target.getTerm()) {
+      boolean mayCloseGap =
+          configuration.getAdoptSurvivors()
+              ? LogPositions.isAfter(last, context.log().getLast())
+              : last.getTerm() == target.getTerm();
+      if (!node.equals(sourceNode) && mayCloseGap) {
         copyLog(
             node,
             last,
@@ -212,6 +256,6 @@ final class Election implements ShardRole {
       commitIndex = Math.max(commitIndex, configuration.getBase().getIndex());
     }
     replicatedLog.advanceCommitIndex(Math.min(commitIndex, context.log().getLastIndex()));
-    onAdopted.run();
+    onAdopted.accept(findConservativeBase());
   }
 }

@@ -54,11 +54,11 @@ final class FollowerGroup {
   private boolean needsMember = true;
 
   FollowerGroup(
-      ShardContext context, ClusterView view, StateMachine stateMachine, long termStartIndex) {
+      ShardContext context, InSyncSet inSyncSet, StateMachine stateMachine, long termStartIndex) {
     this.context = context;
     this.stateMachine = stateMachine;
     this.termStartIndex = termStartIndex;
-    this.inSyncSet = new InSyncSet(context, view);
+    this.inSyncSet = inSyncSet;
     this.history = new ProgressHistory(termStartIndex);
   }
 

@@ -19,13 +19,16 @@ import org.jspecify.annotations.Nullable;
 final class InSyncSet {
   private final ShardContext context;
   private final Location otherSite;
+  private final LogPosition conservativeBase;
   private ShardConfiguration configuration;
   private boolean isOtherSiteRetired;
   private @Nullable MembershipChange pendingChange;
   private @Nullable LogPosition base;
   private boolean needsLogReplicas;
 
-  InSyncSet(ShardContext context, ClusterView view) {
+  /** {@code conservativeBase} applies to a set that replaces lost members. */
+  InSyncSet(ShardContext context, ClusterView view, LogPosition conservativeBase) {
+    this.conservativeBase = conservativeBase;
     this.context = context;
     this.otherSite = context.getLocation(context.getSelf().getNode()).getOtherSite();
     this.configuration = view.getShards(context.shard());
@@ -83,13 +86,19 @@ final class InSyncSet {
     }
     needsLogReplicas =
         !isOtherSiteRetired && healthyMembers.stream().noneMatch(this::isInOtherSite);
-    if (configuration.getInSyncList().stream().anyMatch(this::isInOtherSite)) {
+    // Rebuilt witnesses list every node, in a set that no leader has installed.
+    boolean hasMemberInOtherSite =
+        configuration.getInstalledTerm() > 0
+            && configuration.getInSyncList().stream().anyMatch(this::isInOtherSite);
+    if (hasMemberInOtherSite) {
       // A member has fsynced every committed entry, so any committed position is a valid base.
       if (!needsLogReplicas) {
         base = null;
       } else if (base == null) {
         base = context.log().getPositionAt(context.replicatedLog().getCommitIndex());
       }
+    } else if (configuration.getAdoptSurvivors()) {
+      base = needsLogReplicas ? conservativeBase : null;
     } else if (configuration.hasBase() || configuration.getInSyncCount() == 0) {
       // Only the absent site's own acknowledgements could justify a later base.
       base = configuration.getBase();

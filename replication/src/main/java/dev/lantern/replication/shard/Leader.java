@@ -53,14 +53,17 @@ final class Leader implements ShardRole, Leadership {
   private long confirmedRound;
   private int ticksSinceRound;
 
-  Leader(ShardContext context, Applier applier, ClusterView view) {
+  /** {@code conservativeBase} is a base that is safe whatever the other site holds (R4). */
+  Leader(ShardContext context, Applier applier, ClusterView view, LogPosition conservativeBase) {
     this.context = context;
     this.applier = applier;
     this.view = view;
     this.term = view.getShards(context.shard()).getTerm();
     this.epoch = view.getShards(context.shard()).getEpoch();
     this.termStartIndex = context.log().getLastIndex() + 1;
-    this.followers = new FollowerGroup(context, view, applier.getStateMachine(), termStartIndex);
+    InSyncSet inSyncSet = new InSyncSet(context, view, conservativeBase);
+    this.followers =
+        new FollowerGroup(context, inSyncSet, applier.getStateMachine(), termStartIndex);
     this.progress = new LeaderProgress(context);
     this.roundTimer =
         new RoundTimer(

@@ -128,8 +128,8 @@ final class ReplicatedLog {
     if (index <= commitIndex) {
       throw new IllegalStateException(
           ("Shard %d conflicts with the cluster at index=%d, which is within commitIndex=%d. This"
-                  + " node has committed entries that the adopted log lacks: keep its data for"
-                  + " reconciliation and restart it with an empty data directory")
+                  + " node has committed entries that the adopted log lacks, and may hold the only"
+                  + " copy of approvals. Move its data directory aside, keep it, and restart it")
               .formatted(shard, index, commitIndex));
     }
   }

@@ -28,6 +28,9 @@ public enum SealQuorum {
     if (configuration.getInSyncCount() == 0) {
       return CONTINUOUS_MEMBER;
     }
+    if (configuration.getAdoptSurvivors() && !lastTermsByProcess.isEmpty()) {
+      return RESTARTED_MEMBERS;
+    }
     Set<Location> restartedLocations = EnumSet.noneOf(Location.class);
     for (Member member : configuration.getInSyncList()) {
       if (lastTermsByProcess.containsKey(member)) {
@@ -41,7 +44,6 @@ public enum SealQuorum {
         }
       });
     }
-    boolean isWaived = configuration.getAdoptSurvivors() && !lastTermsByProcess.isEmpty();
-    return restartedLocations.size() >= 2 || isWaived ? RESTARTED_MEMBERS : INSUFFICIENT;
+    return restartedLocations.size() >= 2 ? RESTARTED_MEMBERS : INSUFFICIENT;
   }
 }

@@ -4,6 +4,7 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.proto.LogSummary;
 import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.ReplicaRole;
 import dev.lantern.replication.proto.ShardConfiguration;
@@ -107,6 +108,7 @@ final class ShardReplica {
         .setTerm(log.getPromisedTerm())
         .setRole(getReportedRole())
         .setStartIndex(log.getStart().getIndex())
+        .setStartTerm(log.getStart().getTerm())
         .setLast(log.getLast())
         .setCommitIndex(context.replicatedLog().getCommitIndex())
         .setHoldsBase(context.holdsBase(configuration))
@@ -201,9 +203,9 @@ final class ShardReplica {
 
   private void sendSealResult(String candidateNode) {
     sealingNodes.remove(candidateNode);
-    context.sendMessage(
-        candidateNode,
-        ShardMessage.newBuilder().setSealResult(context.replicatedLog().getSummary()));
+    LogSummary.Builder summary = context.replicatedLog().getSummary().toBuilder();
+    summary.setStartIndex(log.getStart().getIndex());
+    context.sendMessage(candidateNode, ShardMessage.newBuilder().setSealResult(summary));
   }
 
   private void promiseTerm(long term) {
@@ -245,8 +247,8 @@ final class ShardReplica {
             context,
             configuration,
             fetcher,
-            () -> {
-              Leader leader = new Leader(context, storeApplier, view);
+            base -> {
+              Leader leader = new Leader(context, storeApplier, view, base);
               role = leader;
               leader.start();
             });
@@ -279,6 +281,10 @@ final class ShardReplica {
   }
 
   private long getTrimIndex() {
+    if (configuration.getAdoptSurvivors()) {
+      // Another survivor, or an absent site, may need any entry.
+      return 0;
+    }
     LogPosition leaderBase = role instanceof Follower follower ? follower.getBase() : null;
     if (applier == null) {
       long baseIndex =

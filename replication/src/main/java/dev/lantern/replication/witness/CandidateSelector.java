@@ -4,16 +4,17 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.proto.ClusterView;
-import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.ShardConfiguration;
+import dev.lantern.replication.shard.LogPositions;
 import dev.lantern.replication.shard.SealQuorum;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Predicts from the nodes' reports which stores could win a new term (R4 to R6). A wrong prediction
@@ -28,15 +29,14 @@ final class CandidateSelector {
     INELIGIBLE
   }
 
-  private static final Comparator<LogPosition> LOG_ORDER =
-      Comparator.comparingLong(LogPosition::getTerm).thenComparingLong(LogPosition::getIndex);
-
   private final Topology topology;
   private final ClusterHealth health;
+  private final SurvivingLogs survivors;
 
   CandidateSelector(Topology topology, ClusterHealth health) {
     this.topology = topology;
     this.health = health;
+    this.survivors = new SurvivingLogs(topology, health);
   }
 
   /** Returns the stores of {@code site} that could lead {@code shard}, best first. */
@@ -52,9 +52,11 @@ final class CandidateSelector {
     }
     Comparator<String> order = Comparator.comparing(node -> getStanding(node, shard));
     if (shard.getAdoptSurvivors()) {
+      // A longer log can give an absent site more of the entries that it lacks.
       order =
           Comparator.comparing(
-              (String node) -> getReplica(node, shard).getLast(), LOG_ORDER.reversed());
+                  (String node) -> getReplica(node, shard).getLast(), LogPositions.ORDER.reversed())
+              .thenComparingLong(node -> getReplica(node, shard).getStartIndex());
     }
     hosts.removeIf(node ->
         topology.getNode(node).location() != site
@@ -63,6 +65,22 @@ final class CandidateSelector {
             || getStanding(node, shard) == Standing.INELIGIBLE);
     hosts.sort(order);
     return hosts;
+  }
+
+  /** Explains why no site can lead every shard of {@code view}, if some adopt the survivors. */
+  Optional<String> findAdoptionObstacle(ClusterView view) {
+    if (view.getShardsList().stream().noneMatch(ShardConfiguration::getAdoptSurvivors)) {
+      return Optional.empty();
+    }
+    List<String> obstacles = new ArrayList<>();
+    for (Location site : List.of(Location.A, Location.B)) {
+      Optional<String> obstacle = findSiteObstacle(view, site);
+      if (obstacle.isEmpty()) {
+        return obstacle;
+      }
+      obstacles.add("Site " + site.getLabel() + ": " + obstacle.get());
+    }
+    return Optional.of("no site can adopt the surviving logs. " + String.join(". ", obstacles));
   }
 
   /** Returns the incarnation that {@code node} last reported. */
@@ -83,6 +101,37 @@ final class CandidateSelector {
     return false;
   }
 
+  private Optional<String> findSiteObstacle(ClusterView view, Location site) {
+    if (view.getRetiredSite().equals(site.getLabel())
+        && !view.getActiveSite().equals(site.getLabel())) {
+      return Optional.of("it is retired");
+    }
+    return view.getShardsList().stream()
+        .filter(shard -> findCandidates(view, shard, site).isEmpty())
+        .findFirst()
+        .map(shard -> describeMissingCandidate(view, shard, site));
+  }
+
+  private String describeMissingCandidate(
+      ClusterView view, ShardConfiguration shard, Location site) {
+    List<String> hosts = findLiveHosts(shard);
+    List<String> stores =
+        hosts.stream()
+            .filter(node -> topology.getNode(node).location() == site)
+            .filter(node -> getReplica(node, shard).getLast().getIndex() > 0)
+            .toList();
+    if (!stores.isEmpty() && !hasSecondLocation(view, hosts, site)) {
+      return "shard " + shard.getShard() + " has no second location";
+    }
+    boolean isTargetUnreachable =
+        shard.getAdoptSurvivors()
+            && !stores.isEmpty()
+            && stores.stream().noneMatch(store -> survivors.canReachTarget(store, shard));
+    return isTargetUnreachable
+        ? survivors.describeTarget(shard)
+        : "no working store has the data to lead shard " + shard.getShard();
+  }
+
   private List<String> findLiveHosts(ShardConfiguration shard) {
     List<String> hosts = new ArrayList<>();
     for (String replica : shard.getReplicasList()) {
@@ -91,11 +140,14 @@ final class CandidateSelector {
     for (Member member : shard.getInSyncList()) {
       addLiveHost(hosts, member.getNode());
     }
-    if (shard.hasBase()) {
-      // A store that was being replaced can have been the absent site's last member.
-      topology.getNodes(Role.STORE).stream()
-          .filter(store -> getReplica(store.name(), shard).getHoldsBase())
-          .forEach(store -> addLiveHost(hosts, store.name()));
+    if (shard.hasBase() || shard.getAdoptSurvivors()) {
+      // A store that was being replaced can have been its site's last member.
+      for (Topology.Node store : topology.getNodes(Role.STORE)) {
+        ReplicaReport replica = getReplica(store.name(), shard);
+        if (shard.getAdoptSurvivors() ? replica.getLast().getIndex() > 0 : replica.getHoldsBase()) {
+          addLiveHost(hosts, store.name());
+        }
+      }
     }
     return hosts;
   }
@@ -113,6 +165,11 @@ final class CandidateSelector {
   }
 
   private Standing getStanding(String node, ShardConfiguration shard) {
+    if (shard.getAdoptSurvivors() && shard.getInSyncCount() > 0) {
+      return survivors.canReachTarget(node, shard)
+          ? Standing.CAN_COPY_ENTRIES
+          : Standing.INELIGIBLE;
+    }
     if (shard.getInSyncCount() == 0 || isContinuousMember(node, shard)) {
       return Standing.CONTINUOUS_MEMBER;
     }
@@ -123,7 +180,6 @@ final class CandidateSelector {
     }
     boolean canCopyEntries =
         (shard.hasBase() && replica.getHoldsBase())
-            || (shard.getAdoptSurvivors() && replica.getLast().getIndex() > 0)
             || shard.getInSyncList().stream().anyMatch(m -> overlapsJournal(replica, m, shard));
     return canCopyEntries ? Standing.CAN_COPY_ENTRIES : Standing.INELIGIBLE;
   }

@@ -65,6 +65,10 @@ final class ClusterController {
     return epochs.findSwitchoverObstacle(view);
   }
 
+  Optional<String> findAdoptionObstacle(ClusterView view) {
+    return selector.findAdoptionObstacle(view);
+  }
+
   boolean hasLiveLogReplica() {
     return selector.hasLiveLogReplica();
   }

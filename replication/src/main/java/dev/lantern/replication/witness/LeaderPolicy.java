@@ -14,7 +14,10 @@ import java.util.stream.Stream;
  * store in its {@code replicas}, which {@link ReplicaPlacement} spreads evenly.
  */
 final class LeaderPolicy {
-  /** How long a new cluster waits for all of a shard's replicas in the active site to start. */
+  /**
+   * How long a new cluster waits for all of a shard's replicas in the active site to start, and
+   * rebuilt witnesses for every log.
+   */
   private static final long FIRST_APPOINTMENT_GRACE_MILLIS = 10_000;
 
   /** A move delays one shard's payments by an election, so moves are rare and never concurrent. */
@@ -26,6 +29,7 @@ final class LeaderPolicy {
   private final Topology topology;
   private final ClusterHealth health;
   private final CandidateSelector selector;
+  private final SurvivingLogs survivors;
   private final Consumer<String> eventLog;
   private final List<ShardProgress> progressByShard;
   private long nextRebalanceMillis = REBALANCE_DELAY_MILLIS;
@@ -38,6 +42,7 @@ final class LeaderPolicy {
     this.topology = topology;
     this.health = health;
     this.selector = selector;
+    this.survivors = new SurvivingLogs(topology, health);
     this.eventLog = eventLog;
     this.progressByShard =
         Stream.generate(ShardProgress::new).limit(topology.getPaymentShardCount() + 1).toList();
@@ -54,9 +59,14 @@ final class LeaderPolicy {
   /** Replaces the leaders that failed, where a better candidate exists. */
   void repairLeaders(ClusterView.Builder next) {
     ClusterView view = next.build();
-    for (ShardConfiguration shard : view.getShardsList()) {
-      ShardProgress progress = getProgress(shard.getShard());
+    for (int index = 0; index < view.getShardsCount(); index++) {
+      ShardProgress progress = getProgress(index);
       if (progress.needsNewTerm(health.getNowMillis())) {
+        if (view.getShards(index).getAdoptSurvivors()) {
+          next.getShardsBuilder(index)
+              .setAdoptionTarget(survivors.findTarget(view.getShards(index)));
+        }
+        ShardConfiguration shard = next.getShards(index);
         selectReplacement(view, shard)
             .ifPresent(store -> appointLeader(next, shard, store, progress.getCause()));
       }
@@ -129,7 +139,8 @@ final class LeaderPolicy {
     if (!shard.hasLeader()
         && shard.getInstalledTerm() == 0
         && health.getNowMillis() < FIRST_APPOINTMENT_GRACE_MILLIS) {
-      return candidates.stream().findFirst().filter(_ -> areAllHealthy);
+      boolean areLogsCompared = !shard.getAdoptSurvivors() || survivors.doAllNodesReport();
+      return candidates.stream().findFirst().filter(_ -> areAllHealthy && areLogsCompared);
     }
     // Starting after a stalled leader gives every candidate a turn.
     int startIndex = isStalled ? candidates.indexOf(shard.getLeader().getNode()) + 1 : 0;

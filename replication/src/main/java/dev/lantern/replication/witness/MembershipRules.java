@@ -39,6 +39,7 @@ final class MembershipRules {
           .addAllInSync(change.getInSyncList())
           .setInstalledTerm(current.getTerm())
           .clearAdoptSurvivors()
+          .clearAdoptionTarget()
           .clearBase();
       if (change.hasBase()) {
         next.setBase(change.getBase());
@@ -79,8 +80,11 @@ final class MembershipRules {
     if (!change.hasBase()) {
       return Optional.of("it has no base for the absent site (R4)");
     }
+    // An adopted log can lack the base.
     boolean wasAbsent =
-        current.hasBase() && !hasMemberAt(topology, current.getInSyncList(), otherSite);
+        current.hasBase()
+            && !current.getAdoptSurvivors()
+            && !hasMemberAt(topology, current.getInSyncList(), otherSite);
     return wasAbsent && !change.getBase().equals(current.getBase())
         ? Optional.of("it moves the base of the absent site (R4)")
         : Optional.empty();

@@ -4,6 +4,7 @@ import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.ReplicaRole;
+import dev.lantern.replication.proto.StoreReport;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ final class NodeHealth {
 
   private final RecentResponses recentResponses = new RecentResponses();
   private NodeReport report = NodeReport.getDefaultInstance();
+  private NodeReport outdatedReport = NodeReport.getDefaultInstance();
   private long previousIncarnation;
   private long reportMillis = NEVER_MILLIS;
   private long merchantRequestMillis = NEVER_MILLIS;
@@ -67,7 +69,8 @@ final class NodeHealth {
   /**
    * Notes a report that was ignored, because the sender's release predates the cluster's format.
    */
-  void recordOutdatedReport(long nowMillis) {
+  void recordOutdatedReport(NodeReport next, long nowMillis) {
+    outdatedReport = next;
     outdatedReportMillis = nowMillis;
   }
 
@@ -118,6 +121,15 @@ final class NodeHealth {
       }
     }
     return replicasByShard.getOrDefault(shard, ReplicaReport.getDefaultInstance());
+  }
+
+  /** Returns the node's journal if it still reports, even if the node cannot serve from it. */
+  Optional<StoreReport> findJournalReport(long nowMillis) {
+    if (getSilenceCondition(nowMillis) != NodeCondition.FAILED) {
+      return Optional.of(report.getStore());
+    }
+    return Optional.of(outdatedReport.getStore())
+        .filter(_ -> nowMillis - outdatedReportMillis < FAILED_SILENCE_MILLIS);
   }
 
   /** Returns the condition of the process and its disk, regardless of who can reach it. */

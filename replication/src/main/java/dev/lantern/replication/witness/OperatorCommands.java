@@ -10,6 +10,7 @@ import dev.lantern.replication.proto.OperatorCommand;
 import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.WitnessState;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /** Validates operator commands, and applies each together with its audit record. */
@@ -129,23 +130,28 @@ final class OperatorCommands {
 
   private CommandResult adoptSurvivors(ClusterView.Builder next) {
     ClusterView view = next.build();
-    List<Integer> shards = findShards(view, shard -> !hasCandidate(view, shard));
+    List<Integer> shards =
+        findShards(view, shard -> shard.getAdoptSurvivors() || !hasCandidate(view, shard));
     if (shards.isEmpty()) {
       return view.getRecoveryHold()
           ? COMMITTED
           : refuseCommand("every shard can elect a leader without losing an entry");
     }
-    List<Integer> unaffectedShards =
-        shards.stream()
-            .filter(s ->
-                !hasCandidate(view, view.getShards(s).toBuilder().setAdoptSurvivors(true).build()))
-            .toList();
-    if (!unaffectedShards.isEmpty()) {
-      return refuseCommand(
-          "shards " + unaffectedShards + " have no running store with data, or no second location");
+    ClusterView.Builder adopting = view.toBuilder();
+    SurvivingLogs survivors = new SurvivingLogs(topology, health);
+    for (int index : shards) {
+      // A repeated command gives up a log whose node no longer reports.
+      ShardConfiguration.Builder shard = adopting.getShardsBuilder(index).clearAdoptionTarget();
+      shard.setAdoptSurvivors(true).setAdoptionTarget(survivors.findTarget(shard.build()));
     }
-    shards.forEach(shard -> next.getShardsBuilder(shard).setAdoptSurvivors(true));
-    startRecovery(next);
+    Optional<String> obstacle = selector.findAdoptionObstacle(adopting.build());
+    if (obstacle.isPresent()) {
+      return refuseCommand(obstacle.get());
+    }
+    shards.forEach(index -> next.setShards(index, adopting.getShards(index)));
+    if (!shards.stream().map(view::getShards).allMatch(ShardConfiguration::getAdoptSurvivors)) {
+      startRecovery(next);
+    }
     return COMMITTED;
   }
 

@@ -31,6 +31,7 @@ record ServiceDiagnosis(
     if (view.getRecoveryHold()) {
       causes.add("the recovery hold is set until an operator runs 'lantern cluster release-hold'");
     }
+    controller.findAdoptionObstacle(view).ifPresent(causes::add);
     if (view.getPhase() == EpochPhase.EPOCH_PHASE_REVOKING) {
       causes.add("the epoch is moving to site " + view.getIncomingSite());
       return new Payments(Payments.NOT_SERVED, causes, unservedPercent);

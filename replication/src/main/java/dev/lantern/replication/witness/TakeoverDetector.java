@@ -87,7 +87,9 @@ final class TakeoverDetector {
                 && active.acquirerCount() > 0
                 && active.isIngressReachable()
                 && active.servableShards().cardinality() == view.getShardsCount());
-    boolean isInstalled = view.getShardsList().stream().allMatch(s -> s.getInstalledTerm() > 0);
+    boolean isInstalled =
+        view.getShardsList().stream()
+            .allMatch(s -> s.getInstalledTerm() > 0 || s.getAdoptSurvivors());
     if (reason.isEmpty()) {
       reasonStartMillis = nowMillis;
     }

@@ -223,7 +223,7 @@ public final class WitnessNode {
       return;
     }
     if (report.getFormatVersion() < state.getView().getFormatVersion()) {
-      health.getNode(report.getNode()).recordOutdatedReport(health.getNowMillis());
+      health.getNode(report.getNode()).recordOutdatedReport(report, health.getNowMillis());
       return;
     }
     health.recordReport(report);

@@ -83,7 +83,7 @@ final class ElectionTest {
     Stream.of(members).forEach(member -> configuration.addInSync(member.context.getSelf()));
     Election election =
         new Election(
-            candidate.context, configuration.build(), candidate.fetcher, () -> isAdopted = true);
+            candidate.context, configuration.build(), candidate.fetcher, _ -> isAdopted = true);
     for (Replica member : members) {
       election.handleSealResult(
           member.context.getSelf(), member.context.replicatedLog().getSummary());

@@ -188,7 +188,7 @@ final class TailFetchTimeoutTest {
               store.contexts.get(index),
               configuration.build(),
               store.fetchers.get(index),
-              () -> adoptedCount++);
+              _ -> adoptedCount++);
       members.forEach(m -> election.handleSealResult(m.getSelf(), m.replicatedLog().getSummary()));
       election.start();
       elections.add(election);

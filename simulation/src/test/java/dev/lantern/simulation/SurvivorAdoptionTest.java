@@ -1,0 +1,227 @@
+package dev.lantern.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.Message;
+import dev.lantern.common.runtime.FormatVersions;
+import dev.lantern.common.runtime.Role;
+import dev.lantern.replication.proto.AuditRecord;
+import dev.lantern.replication.proto.NodeReport;
+import dev.lantern.replication.proto.OperatorAction;
+import dev.lantern.replication.proto.ShardConfiguration;
+import dev.lantern.replication.proto.ShardMessage;
+import dev.lantern.replication.witness.InitialState;
+import dev.lantern.simulation.machine.Machine;
+import dev.lantern.simulation.machine.ReplicaMachine;
+import dev.lantern.simulation.machine.WitnessMachine;
+import dev.lantern.testkit.SimulatedWorld;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The recovery commands compare every surviving log. The journal checkers fail a test in which a
+ * committed entry is replaced, unless the test has declared it lost.
+ */
+class SurvivorAdoptionTest {
+  private static final int SHARD = 1;
+  private static final String LOG_REPLICAS = "third-log-replica";
+  private static final String WITNESSES = "third-witness";
+
+  private final List<String> trace = new ArrayList<>();
+  private final SimulatedCluster cluster =
+      LongStream.range(1, 100)
+          .mapToObj(seed -> new SimulatedCluster(new SimulatedWorld(seed), trace::add, 1))
+          .filter(candidate -> candidate.getReplicasPerSite() == 2)
+          .filter(candidate -> candidate.getTopology().getNodes(Role.STORE).size() == 4)
+          .findFirst()
+          .orElseThrow();
+  private final ClusterWaiter waiter = new ClusterWaiter(cluster);
+  private final Merchants merchants = new Merchants(cluster);
+
+  @BeforeEach
+  void startPayments() {
+    waiter.requireCondition("the cluster serves", cluster::isFullyRedundant);
+    merchants.start();
+    runFor(3);
+  }
+
+  /** After the longer absence, the stale store cannot copy site b's log, and site b must lead. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40})
+  void adoptsTheStandbysLogInsteadOfAStaleOneInTheActiveSite(int staleSeconds) {
+    killNodes("a-store-2");
+    runFor(staleSeconds);
+    stopPayments();
+    killNodes("b-");
+    runFor(3);
+    wipeNodes("a-store-1", LOG_REPLICAS);
+    long survivingIndex = getLastIndex("b-store-1");
+    assertThat(getLastIndex("a-store-2")).isLessThan(survivingIndex);
+    declareLostAfter("b-store-1");
+    startAllNodes();
+
+    adoptSurvivors();
+
+    waiter.requireCondition("every replica joins", cluster::isFullyRedundant);
+    assertThat(getLastIndex("a-store-2")).isGreaterThan(survivingIndex);
+  }
+
+  @Test
+  void refusesATailThatNoStoreReachesUntilItIsMovedAside() {
+    killNodes("b-store-1");
+    runFor(5);
+    wipeNodes("b-store-2");
+    runFor(5);
+    stopPayments();
+    wipeNodes("a-");
+    startAllNodes();
+    long tailIndex = getLastIndex(LOG_REPLICAS);
+
+    adoptSurvivors();
+
+    assertThat(trace)
+        .anyMatch(line ->
+            line.contains("Refused")
+                && line.contains(LOG_REPLICAS + "-1")
+                && line.contains("move their data directories aside"));
+    assertThat(cluster.getView().getRecoveryHold()).isFalse();
+    assertThat(getLastIndex(LOG_REPLICAS)).isEqualTo(tailIndex);
+
+    wipeNodes(LOG_REPLICAS);
+    declareLostAfter("b-store-1");
+    startAllNodes();
+    adoptSurvivors();
+    waiter.requireCondition("every replica joins", cluster::isFullyRedundant);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"third-", WITNESSES})
+  void keepsTheStandbysTailWholeWhenWitnessesAreRebuiltInItsAbsence(String wipedNodes) {
+    killNodes("b-");
+    runFor(40);
+    stopPayments();
+    rebuildWitnesses(wipedNodes);
+    findNodes("third-").forEach(Machine::start);
+    waiter.requireCondition("site a serves", () -> isServedBy("a-"));
+
+    wipeNodes("a-");
+    findNodes("b-").forEach(Machine::start);
+
+    waiter.requireCondition("site b takes over", () -> isServedBy("b-"));
+  }
+
+  @Test
+  void waitsForTheNewestLogWhileItsStoreRunsAnOlderRelease() {
+    killNodes("b-", "a-store-2");
+    runFor(5);
+    stopPayments();
+    killNodes("a-store-1");
+    rebuildWitnesses("third-");
+    cluster.getWorld().setMessageRewriter(SurvivorAdoptionTest::downgradeFirstStore);
+    startAllNodes();
+    runFor(10);
+    killNodes("a-store-1");
+    runFor(10);
+    assertThat(cluster.getView().getShards(SHARD).getInstalledTerm()).isZero();
+
+    cluster.getWorld().setMessageRewriter(message -> message);
+    startAllNodes();
+
+    waiter.requireCondition("every replica joins", cluster::isFullyRedundant);
+  }
+
+  /** The transport passes only the reports of such a store. No replica has shard 99. */
+  private static Message downgradeFirstStore(Message message) {
+    return switch (message) {
+      case NodeReport report when report.getNode().equals("a-store-1") ->
+          report.toBuilder().setFormatVersion(FormatVersions.FORMAT_2).build();
+      case ShardMessage sent when sent.getSender().getNode().equals("a-store-1") ->
+          sent.toBuilder().setShard(99).build();
+      default -> message;
+    };
+  }
+
+  private void rebuildWitnesses(String wipedNodes) {
+    wipeNodes(wipedNodes);
+    runFor(4);
+    AuditRecord.Builder rebuild = AuditRecord.newBuilder().setEpoch(100);
+    rebuild.getCommandBuilder().setTarget("a");
+    cluster.getProtocolChecker().expectRebuiltWitnesses();
+    cluster
+        .getMachines(WitnessMachine.class)
+        .getFirst()
+        .setContent(InitialState.createRecoveryContent(cluster.getTopology(), 2, rebuild.build()));
+  }
+
+  private void adoptSurvivors() {
+    cluster.submitCommand(OperatorAction.OPERATOR_ACTION_ADOPT_SURVIVORS, "", () -> {});
+    runFor(1);
+  }
+
+  private boolean isServedBy(String prefix) {
+    List<ShardConfiguration> shards = cluster.getView().getShardsList();
+    return !shards.isEmpty()
+        && shards.stream()
+            .allMatch(shard ->
+                shard.getLeader().getNode().startsWith(prefix)
+                    && cluster.getJournalChecker(shard.getShard()).getCommittedTerm()
+                        == shard.getTerm());
+  }
+
+  private void declareLostAfter(String store) {
+    for (int shard = 0; shard <= SHARD; shard++) {
+      int committedCount = cluster.getJournalChecker(shard).getCommittedEntries().size();
+      cluster
+          .getJournalChecker(shard)
+          .truncateHistory((int) Math.min(committedCount, getLastIndex(store, shard)));
+    }
+  }
+
+  private long getLastIndex(String node) {
+    return getLastIndex(node, SHARD);
+  }
+
+  private long getLastIndex(String node, int shard) {
+    ReplicaMachine machine = (ReplicaMachine) findNodes(node).getFirst();
+    return machine.createReport().getReplicasList().stream()
+        .filter(replica -> replica.getShard() == shard)
+        .mapToLong(replica -> replica.getLast().getIndex())
+        .sum();
+  }
+
+  private void stopPayments() {
+    merchants.stop();
+    runFor(1);
+  }
+
+  private void startAllNodes() {
+    cluster.getMachines().forEach(Machine::start);
+    runFor(5);
+  }
+
+  private void killNodes(String... prefixes) {
+    findNodes(prefixes).forEach(Machine::kill);
+  }
+
+  private void wipeNodes(String... prefixes) {
+    killNodes(prefixes);
+    findNodes(prefixes).forEach(machine -> machine.damageDisk(Machine.DiskDamage.WIPE));
+  }
+
+  private List<Machine> findNodes(String... prefixes) {
+    return cluster.getMachines().stream()
+        .filter(machine -> Stream.of(prefixes).anyMatch(machine.getNode().name()::startsWith))
+        .toList();
+  }
+
+  private void runFor(int seconds) {
+    cluster.getWorld().runFor(SECONDS.toNanos(seconds));
+  }
+}
