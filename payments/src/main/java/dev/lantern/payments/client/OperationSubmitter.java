@@ -23,15 +23,6 @@ public interface OperationSubmitter {
       Runnable onIntent,
       Consumer<SubmissionResult> onResult);
 
-  /** The same, for a request that is new. */
-  default void submitOperation(
-      Operation request,
-      AuthorizeCall card,
-      Runnable onIntent,
-      Consumer<SubmissionResult> onResult) {
-    submitOperation(request, card, /* ageNanos= */ 0, onIntent, onResult);
-  }
-
   /** The same, for a caller whose request is new, and that needs only the result. */
   default void submitOperation(
       Operation request, AuthorizeCall card, Consumer<SubmissionResult> onResult) {

@@ -43,6 +43,7 @@ final class IntentService {
   private final Proposer proposer;
   private final InDoubtTracker inDoubtTracker;
   private final SettlementLeader settlement;
+  private final RejectionFences fences;
   private final int paymentShardCount;
   private final Long2ObjectHashMap<List<Runnable>> waitersByProposedSlot =
       new Long2ObjectHashMap<>();
@@ -54,12 +55,14 @@ final class IntentService {
       Proposer proposer,
       InDoubtTracker inDoubtTracker,
       SettlementLeader settlement,
+      RejectionFences fences,
       int paymentShardCount) {
     this.state = state;
     this.leadership = leadership;
     this.proposer = proposer;
     this.inDoubtTracker = inDoubtTracker;
     this.settlement = settlement;
+    this.fences = fences;
     this.paymentShardCount = paymentShardCount;
   }
 
@@ -78,7 +81,7 @@ final class IntentService {
     fullCurrencies = state.getLedger().findFullCurrencies((1L << 62) / paymentShardCount);
   }
 
-  /** Returns false, unless {@code task} will run after the uncommitted intent in {@code slot}. */
+  /** Returns false, unless {@code task} will run after the uncommitted command for {@code slot}. */
   boolean deferWhileProposed(long slot, Runnable task) {
     List<Runnable> waiters = waitersByProposedSlot.get(slot);
     if (waiters != null && waiters.size() < MAX_WAITERS_PER_SLOT) {
@@ -140,7 +143,9 @@ final class IntentService {
     switch (checkAdmission(begin.getOperation())) {
       case Admission.Admitted(Operation admitted) -> {
         Status refusal = findRefusal(begin, admitted);
-        if (refusal == null) {
+        if (fences.findArrivalCheck(begin) instanceof BeginIntentResponse check) {
+          responder.accept(check);
+        } else if (refusal == null) {
           proposeIntent(
               begin, slot, isDeferrable(admitted) && !settlement.isAccepting(admitted), responder);
         } else {
@@ -148,7 +153,15 @@ final class IntentService {
         }
       }
       case Admission.Rejected(Rejection rejection) -> {
-        if (isConfirmed) {
+        boolean needsFence =
+            RejectionFences.needsFence(begin.getOperation(), rejection)
+                && ClusterFormat.hasFormat3(leadership.getClusterView());
+        if (needsFence && !fences.isMarkedRejected(begin.getKeyHash())) {
+          proposeRejectedKey(begin, slot, responder);
+        } else if (isConfirmed) {
+          if (needsFence) {
+            fences.advanceFence(begin.getKeyHash());
+          }
           responder.accept(createRejection(rejection));
         } else {
           leadership.confirmLeadership(() -> serveRequest(begin, responder, true));
@@ -234,6 +247,23 @@ final class IntentService {
     return inDoubtTracker.hasOperationsInDoubt(acquirer)
         && state.getOperations().countOpenOperations(acquirer)
             >= settlement.computeMaxOpenCount(acquirer) / paymentShardCount;
+  }
+
+  /** The commit confirms leadership. The request is then checked again, as the state may differ. */
+  private void proposeRejectedKey(BeginIntent begin, long slot, Consumer<Message> responder) {
+    if (leadership.isAtCapacity()) {
+      responder.accept(createRefusal(Status.AT_CAPACITY));
+      return;
+    }
+    List<Runnable> waiters = new ArrayList<>(0);
+    waitersByProposedSlot.put(slot, waiters);
+    proposer.proposeCommand(
+        ShardCommand.newBuilder().setRejectedKeyHash(begin.getKeyHash()),
+        _ -> {
+          waitersByProposedSlot.remove(slot);
+          serveRequest(begin, responder, true);
+          waiters.forEach(Runnable::run);
+        });
   }
 
   private void proposeIntent(

@@ -71,7 +71,7 @@ final class PaymentShardLeader implements ShardLeader {
             state.getOperations(),
             leadership.getEpoch(),
             getOverdueNanos(environment.acquirers()),
-            settlement::resolveOperation);
+            this::resolveOperation);
     this.intents =
         new IntentService(
             state,
@@ -79,6 +79,7 @@ final class PaymentShardLeader implements ShardLeader {
             proposer,
             inDoubtTracker,
             settlement,
+            new RejectionFences(scheduler, state.getStorage(), leadership.getTerm()),
             topology.getPaymentShardCount());
     this.outcomes =
         new OutcomeService(state.getOperations(), leadership, proposer, inDoubtTracker, intents);
@@ -148,6 +149,13 @@ final class PaymentShardLeader implements ShardLeader {
         acquirers.stream().mapToLong(AcquirerProfile::getCallTimeoutMs).max().orElse(0);
     return Operations.SEND_DEADLINE_NANOS
         + TimeUnit.MILLISECONDS.toNanos(callTimeoutMs + REPORT_MARGIN_MS);
+  }
+
+  /** A capture must not be resubmitted while a report that may decline it awaits its commit. */
+  private void resolveOperation(OpenOperation open) {
+    if (!outcomes.hasProposedReport(open.getIntent().getReference())) {
+      settlement.resolveOperation(open);
+    }
   }
 
   private void registerQueries(QueryService queries) {

@@ -135,10 +135,16 @@ final class SimulatedShards {
   }
 
   CompletableFuture<SubmissionResult> startOperation(Operation request) {
+    return startOperation(request, world.getNowNanos());
+  }
+
+  /** Starts a request that reached Lantern at {@code arrivalNanos} on the world's clock. */
+  CompletableFuture<SubmissionResult> startOperation(Operation request, long arrivalNanos) {
     CompletableFuture<SubmissionResult> answer = new CompletableFuture<>();
     client.submitOperation(
         request,
         AuthorizeCall.getDefaultInstance(),
+        world.getNowNanos() - arrivalNanos,
         () -> reportedIntentCount++,
         value -> assertThat(answer.complete(value)).as("first answer").isTrue());
     return answer;
