@@ -1,5 +1,6 @@
 package dev.lantern.acquirer;
 
+import java.util.concurrent.atomic.LongAdder;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lantern.acquirer.json.EnumLabels;
@@ -22,6 +23,8 @@ public final class AcquirerMetrics {
   private final Gauge connectedLoops;
   private final Gauge openCircuits;
   private final Gauge inFlightPayments;
+  private final LongAdder decidedCount = new LongAdder();
+  private final LongAdder undecidedCount = new LongAdder();
 
   public AcquirerMetrics(PrometheusRegistry registry) {
     authorizations =
@@ -41,6 +44,16 @@ public final class AcquirerMetrics {
     connectedLoops = createGauge(registry, "connected_loops", "Loops that reach the acquirer");
     openCircuits = createGauge(registry, "open_circuits", "Loops whose circuit breaker is open");
     inFlightPayments = createGauge(registry, "in_flight_payments", "Routed and not yet answered");
+  }
+
+  /** Returns the number of authorizations that an acquirer approved or declined. */
+  public long getDecidedCount() {
+    return decidedCount.sum();
+  }
+
+  /** Returns the number of authorizations that failed or went in doubt. */
+  public long getUndecidedCount() {
+    return undecidedCount.sum();
   }
 
   private static Gauge createGauge(PrometheusRegistry registry, String name, String help) {
@@ -68,6 +81,8 @@ public final class AcquirerMetrics {
 
     void recordAuthorization(AcquirerResult result) {
       countersByStatus.computeIfAbsent(result.getStatus(), this::getCounter).inc();
+      boolean isDecided = result.getStatus() == Status.APPROVED || result.getStatus() == Status.DECLINED;
+      (isDecided ? decidedCount : undecidedCount).increment();
       responseTime.inc(result.getDurationMicros() / (double) SECONDS.toMicros(1));
     }
 

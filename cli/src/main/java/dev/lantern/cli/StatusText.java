@@ -137,7 +137,7 @@ final class StatusText {
               ? "served"
               : "served, but "
                   + payments.unservedPercent()
-                  + "% of requests are refused or pending";
+                  + "% of requests are refused or pending, or fail";
       case ClusterStatus.Payments.PARTLY_SERVED -> "NOT fully served: " + causes;
       default -> "NOT served: " + causes;
     };

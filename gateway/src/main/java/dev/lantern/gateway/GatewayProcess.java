@@ -228,7 +228,10 @@ public final class GatewayProcess {
 
     @Override
     public ResponseCounts getResponseCounts() {
-      return responseCounter.getCounts();
+      return responseCounter.getCounts().toBuilder()
+          .setDecidedAuthorizationCount(acquirerMetrics.getDecidedCount())
+          .setUndecidedAuthorizationCount(acquirerMetrics.getUndecidedCount())
+          .build();
     }
 
     @Override

@@ -68,7 +68,7 @@ public record ClusterStatus(
    * Whether new payments are served.
    *
    * @param causes empty only if the state is {@code served}
-   * @param unservedPercent the active site's recent responses that were refusals or pending
+   * @param unservedPercent the active site's recent requests that were refused, pending or failed
    */
   public record Payments(String state, List<String> causes, int unservedPercent) {
     public static final String SERVED = "served";

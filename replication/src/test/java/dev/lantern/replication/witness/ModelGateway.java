@@ -25,6 +25,8 @@ final class ModelGateway implements GatewayHost {
   int inFlightCount;
   int servedPerReport;
   int unservedPerReport;
+  int decidedAuthorizationCount;
+  int undecidedAuthorizationCount;
   long workerDelayNanos;
   private final WitnessCluster cluster;
   private final ResponseCounts.Builder responses = ResponseCounts.newBuilder();
@@ -72,6 +74,8 @@ final class ModelGateway implements GatewayHost {
     return responses
         .setServedCount(responses.getServedCount() + servedPerReport)
         .setUnservedCount(responses.getUnservedCount() + unservedPerReport)
+        .setDecidedAuthorizationCount(decidedAuthorizationCount)
+        .setUndecidedAuthorizationCount(undecidedAuthorizationCount)
         .build();
   }
 

@@ -60,6 +60,21 @@ class ServiceDiagnosisTest {
   }
 
   @Test
+  void reportsAFewPaymentsASecondThatAllFailOrHang() {
+    ModelGateway gateway = cluster.getGateway("a-gateway-1");
+    gateway.servedPerReport = 9;
+    for (int second = 0; second < 10; second++) {
+      gateway.undecidedAuthorizationCount++;
+      cluster.runFor(1_000);
+    }
+    assertPayments(Payments.PARTLY_SERVED, "most requests are refused");
+    assertThat(cluster.getStatus().payments().unservedPercent()).isEqualTo(100);
+
+    gateway.decidedAuthorizationCount += 20;
+    assertPayments(Payments.SERVED);
+  }
+
+  @Test
   void reportsAnOutageWhenTheLastEdgeStops() {
     cluster = WitnessCluster.startCluster(4, 2);
     cluster.killNodes("edge-1");

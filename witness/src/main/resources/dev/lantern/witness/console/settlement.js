@@ -14,7 +14,7 @@ import {
  */
 /**
  * @typedef {{acquirer: string, in_doubt_count: number, resolution_estimate_ms: number,
- *     void_count: number, watched_void_count: number, oldest_void_age_ms: number,
+ *     deferred_count: number, void_count: number, watched_void_count: number, oldest_void_age_ms: number,
  *     open_exception_count: number, next_cutoff: string, cutoff_at_risk: boolean,
  *     batch: {id: number, stage: string, totals: Total[]}}} AcquirerStatus
  */
@@ -59,11 +59,12 @@ function describeInquiryTime({ acquirer, in_doubt_count, resolution_estimate_ms 
 /** @type {(body: {acquirers: AcquirerStatus[]}, cluster: Status | undefined) => void} */
 export function showAcquirers({ acquirers }, cluster) {
   showContent("backlog", createTable(
-    ["Acquirer", "In doubt", "Time to resolve", "Voids queued", "Oldest void", "Voids repeating"],
+    ["Acquirer", "In doubt", "Time to resolve", "Deferred", "Voids queued", "Oldest void", "Voids repeating"],
     acquirers.map((status) => [
       status.acquirer,
       createBacklogCount(status.in_doubt_count),
       describeInquiryTime(status, cluster),
+      createBacklogCount(status.deferred_count),
       createBacklogCount(status.void_count),
       status.void_count > 0 ? formatDuration(status.oldest_void_age_ms) : "–",
       createBacklogCount(status.watched_void_count),

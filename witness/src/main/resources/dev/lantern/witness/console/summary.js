@@ -57,7 +57,7 @@ function describePayments({ payments: { state, causes, unserved_percent } }) {
   }
   return unserved_percent < WARNING_UNSERVED_PERCENT
     ? createBadge("good", "Payments are served")
-    : createBadge("warning", `Payments are served, but ${unserved_percent}% of requests are refused or pending`);
+    : createBadge("warning", `Payments are served, but ${unserved_percent}% of requests are refused or pending, or fail`);
 }
 
 /** @type {(status: Status) => Content} */
