@@ -1,6 +1,5 @@
 package dev.lantern.acquirer;
 
-import java.util.concurrent.atomic.LongAdder;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lantern.acquirer.json.EnumLabels;
@@ -12,6 +11,7 @@ import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 
 /** The Prometheus metrics of one gateway's acquirer traffic, summed over its worker loops. */
 public final class AcquirerMetrics {
@@ -81,7 +81,8 @@ public final class AcquirerMetrics {
 
     void recordAuthorization(AcquirerResult result) {
       countersByStatus.computeIfAbsent(result.getStatus(), this::getCounter).inc();
-      boolean isDecided = result.getStatus() == Status.APPROVED || result.getStatus() == Status.DECLINED;
+      boolean isDecided =
+          result.getStatus() == Status.APPROVED || result.getStatus() == Status.DECLINED;
       (isDecided ? decidedCount : undecidedCount).increment();
       responseTime.inc(result.getDurationMicros() / (double) SECONDS.toMicros(1));
     }

@@ -24,8 +24,12 @@ final class RecentResponses {
    */
   static int computeUnservedPercent(List<RecentResponses> gateways, long nowMillis) {
     return Math.max(
-        computePercent(gateways.stream().map(it -> it.responses).toList(), MIN_RESPONSE_COUNT, nowMillis),
-        computePercent(gateways.stream().map(it -> it.authorizations).toList(), MIN_AUTHORIZATION_COUNT, nowMillis));
+        computePercent(
+            gateways.stream().map(it -> it.responses).toList(), MIN_RESPONSE_COUNT, nowMillis),
+        computePercent(
+            gateways.stream().map(it -> it.authorizations).toList(),
+            MIN_AUTHORIZATION_COUNT,
+            nowMillis));
   }
 
   /** Takes two successive reports of one process. */
@@ -65,7 +69,8 @@ final class RecentResponses {
     }
 
     void addCounts(long newServedCount, long newUnservedCount, long nowMillis) {
-      double weight = getWeight(nowMillis) * StrictMath.exp(-(newServedCount + newUnservedCount) / decayCount);
+      double weight =
+          getWeight(nowMillis) * StrictMath.exp(-(newServedCount + newUnservedCount) / decayCount);
       servedCount = weight * servedCount + (double) newServedCount;
       unservedCount = weight * unservedCount + (double) newUnservedCount;
       updateMillis = nowMillis;

@@ -6,17 +6,21 @@ import dev.lantern.sandbox.history.proto.Cause;
 import dev.lantern.sandbox.history.proto.Exchange;
 import dev.lantern.sandbox.history.proto.Operation;
 import dev.lantern.sandbox.history.proto.Result;
+import dev.lantern.sandbox.load.Tally;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
  * Checks how long new payments were turned away, in one pass over the history in any order. An
- * outage is a run of seconds in which over 1% of them got a 503 or no response. It is timed from
- * the fault that preceded it, so detection counts.
+ * outage is a run of seconds in which over 1% of them were refused, held or unanswered. It is timed
+ * from the fault that preceded it, so detection counts.
  */
 final class OutageChecker {
   private static final long MAX_OUTAGE_MS = 30_000;
+
+  /** A request that waits longer for anything but its acquirer was held in place of a refusal. */
+  private static final long MAX_ADDED_LATENCY_US = 3_000_000;
 
   private static final class Submissions {
     long count;
@@ -47,12 +51,21 @@ final class OutageChecker {
     Submissions submissions =
         submissionsBySecond.computeIfAbsent(submittedAtMs / 1000, _ -> new Submissions());
     submissions.count++;
-    if (exchange.getResult() == Result.NO_RESPONSE || exchange.getHttpStatus() == 503) {
+    if (isTurnedAway(exchange)) {
       submissions.refusedCount++;
     }
     if (submittedAtMs >= faults.getFirstFaultMs()) {
       countAfterFault++;
     }
+  }
+
+  /** Only a response with the acquirer's time is known not to have waited for a resolution. */
+  private static boolean isTurnedAway(Exchange exchange) {
+    return exchange.getResult() == Result.NO_RESPONSE
+        || exchange.getHttpStatus() == 503
+        || exchange.getHttpStatus() == 429
+        || (exchange.getAcquirerTimeUs() > 0
+            && Tally.getAddedLatencyUs(exchange) > MAX_ADDED_LATENCY_US);
   }
 
   void finish() {
@@ -69,11 +82,13 @@ final class OutageChecker {
       long takeoverStartMs = faults.getLatestTakeoverStartMs(secondStartMs + 999);
       boolean followsFault = takeoverStartMs >= outageStartMs - MAX_OUTAGE_MS;
       long elapsedMs = secondStartMs - (followsFault ? takeoverStartMs : outageStartMs);
-      longestOutageMs = Math.max(longestOutageMs, elapsedMs + 1000);
+      // A later fault or repair restarts the limit, but not the outage that merchants see.
+      longestOutageMs =
+          Math.max(longestOutageMs, Math.max(elapsedMs, secondStartMs - outageStartMs) + 1000);
       if (elapsedMs >= MAX_OUTAGE_MS) {
         findings.addViolation(
             REFUSED_AT_MOST_30_SECONDS,
-            "%d of %d new payments were refused or unanswered %d ms into an outage"
+            "%d of %d new payments were refused, held or unanswered %d ms into an outage"
                 .formatted(entry.getValue().refusedCount, entry.getValue().count, elapsedMs));
       }
     }

@@ -327,6 +327,27 @@ class VerifierTest {
   }
 
   @Test
+  void countsStatus429AsARefusal() throws Exception {
+    for (long timeMs = 25_000; timeMs <= 50_000; timeMs += 1000) {
+      records.addExchange("refused" + timeMs, timeMs, Result.REFUSED, "b", 2).setHttpStatus(429);
+    }
+
+    assertFailures(REFUSED_AT_MOST_30_SECONDS);
+  }
+
+  @Test
+  void countsAHeldRequestAsARefusal() throws Exception {
+    for (long timeMs = 25_000; timeMs <= 50_000; timeMs += 1000) {
+      records
+          .addApprovedPayment("held" + timeMs, timeMs, "b", 2)
+          .setAcquirerTimeUs(500_000)
+          .setReceivedAtUs(55_000_000);
+    }
+
+    assertFailures(REFUSED_AT_MOST_30_SECONDS);
+  }
+
+  @Test
   void detectsDecisionAfter10Minutes() throws Exception {
     records.findLedgerPayment("voided").setCreatedAtMs(9_900).setDecidedAtMs(609_901);
     assertFailures(PENDING_AT_MOST_10_MINUTES);
