@@ -89,10 +89,16 @@ final class CardEndpoints {
           submission, payment, new CardParameters(testCard, testCard.createSummary().build()));
       return;
     }
-    store.findOriginal(
+    // A restore can lose the payment method of a payment that the ledger has.
+    store.findOriginalLazily(
         submission.call(),
         new ObjectId(ObjectType.PAYMENT_METHOD, methodId, PAYMENT_METHOD),
-        view -> submitPayment(submission, payment, loadStoredCard(view.getOperation())));
+        method ->
+            submissions.runOrReplay(
+                submission,
+                () ->
+                    submitPayment(
+                        submission, payment, loadStoredCard(method.get().getOperation()))));
   }
 
   private CardParameters loadStoredCard(Operation method) {

@@ -3,6 +3,7 @@ package dev.lantern.gateway.api;
 import com.google.protobuf.ByteString;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
+import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.objects.EventIds;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.payments.client.PaymentQueries;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -86,6 +88,14 @@ final class OperationStore {
   void findOriginal(ApiCall call, ObjectId id, Consumer<OperationView> onFound) {
     FindOperation.Builder query = FindOperation.newBuilder().setAsEvent(true);
     findObject(call, id, query, found -> onFound.accept(found.getView()));
+  }
+
+  /** As {@link #findOriginal}, but it is the supplier that throws {@code resource_missing}. */
+  void findOriginalLazily(ApiCall call, ObjectId id, Consumer<Supplier<OperationView>> onResult) {
+    findOperation(
+        call,
+        FindOperation.newBuilder().setAsEvent(true).setReference(parseReference(id)),
+        response -> onResult.accept(() -> requireObject(id, response).getView()));
   }
 
   /** Finds an event, which is one of those of its operation. */
@@ -162,19 +172,27 @@ final class OperationStore {
     findOperation(
         call,
         query.setReference(parseReference(id)),
-        response -> {
-          if (!response.hasView() || !id.type().existsFor(response.getView().getOperation())) {
-            throw id.createMissingError();
-          }
-          onFound.accept(response);
-        });
+        response -> onFound.accept(requireObject(id, response)));
+  }
+
+  private static FindOperationResponse requireObject(ObjectId id, FindOperationResponse response) {
+    if (!response.hasView() || !id.type().existsFor(response.getView().getOperation())) {
+      throw id.createMissingError();
+    }
+    return response;
   }
 
   private void findOperation(
       ApiCall call, FindOperation.Builder query, Consumer<FindOperationResponse> onResponse) {
     queries.findOperation(
         query.setMerchant(call.getMerchant().number()).build(),
-        call.guardCallback(onResponse),
+        call.guardCallback(response -> {
+          if (response.getMayBeLost()) {
+            call.respond(RefusalReason.RECOVERY_HOLD.createResponse());
+          } else {
+            onResponse.accept(response);
+          }
+        }),
         call::respondUnavailable);
   }
 }

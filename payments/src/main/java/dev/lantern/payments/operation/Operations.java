@@ -62,6 +62,15 @@ public final class Operations {
         && !Attempts.hasParent(operation);
   }
 
+  /** Returns whether {@code operation} reserves a key for the lost one with {@code reference}. */
+  public static boolean isAdoptedClaimOf(Operation operation, long reference) {
+    return isAdoptedClaim(operation) && operation.getPaymentReference() == reference;
+  }
+
+  public static boolean isAdoptedClaim(Operation operation) {
+    return operation.getKind() == OperationKind.KEY_CLAIM && hasAdoptedKey(operation);
+  }
+
   /** Returns whether {@code operation} has ledger postings. */
   public static boolean isPosted(Operation operation) {
     return operation.getOutcome() == Outcome.APPROVED

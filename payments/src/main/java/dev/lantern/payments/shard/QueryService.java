@@ -3,6 +3,7 @@ package dev.lantern.payments.shard;
 import com.google.protobuf.Message;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.KeyHash;
+import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.EventBatch;
 import dev.lantern.payments.proto.FindOperation;
@@ -81,13 +82,39 @@ final class QueryService {
   private @Nullable Operation findOperation(FindOperation query) {
     int merchant = query.getMerchant();
     if (query.getReference() == 0) {
-      long hash = keyHash.hashKey(merchant, query.getIdempotencyKey());
-      return state.getOperations().probeKey(hash, merchant, query.getIdempotencyKey()).operation();
+      Operation holder = findKeyHolder(query);
+      return holder != null && Operations.isAdoptedClaim(holder)
+          ? findAdoptedOperation(holder)
+          : holder;
     }
     Operation operation = state.findOperation(query.getReference());
     return operation != null && (merchant == 0 || isVisibleTo(merchant, operation))
         ? operation
         : null;
+  }
+
+  private @Nullable Operation findKeyHolder(FindOperation query) {
+    long hash = keyHash.hashKey(query.getMerchant(), query.getIdempotencyKey());
+    return state
+        .getOperations()
+        .probeKey(hash, query.getMerchant(), query.getIdempotencyKey())
+        .operation();
+  }
+
+  /** Returns the operation of {@code claim} with its key, or null while its adoption is pending. */
+  private @Nullable Operation findAdoptedOperation(Operation claim) {
+    Operation operation = state.findOperation(claim.getPaymentReference());
+    return operation != null && isVisibleTo(claim.getMerchant(), operation)
+        ? operation.toBuilder().setIdempotencyKey(claim.getIdempotencyKey()).build()
+        : null;
+  }
+
+  /** An operator can adopt any key, so during a hold none is known to be unused (S5). */
+  private boolean mayBeLost(FindOperation query) {
+    boolean isHeld = leadership.getClusterView().getRecoveryHold();
+    return query.getReference() == 0
+        ? isHeld || findKeyHolder(query) != null
+        : state.getSettlement().mayBeLost(query.getReference(), isHeld);
   }
 
   /** A further attempt of a capture or refund is no object of the merchant API. */
@@ -106,7 +133,7 @@ final class QueryService {
   private FindOperationResponse describeOperation(
       FindOperation query, @Nullable Operation operation) {
     if (operation == null) {
-      return FindOperationResponse.getDefaultInstance();
+      return FindOperationResponse.newBuilder().setMayBeLost(mayBeLost(query)).build();
     }
     OperationView view = createView(operation, query.getAsEvent());
     FindOperationResponse.Builder response =

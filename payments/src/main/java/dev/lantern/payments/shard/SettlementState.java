@@ -3,6 +3,7 @@ package dev.lantern.payments.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.Outcome;
 import java.util.Collection;
 import java.util.List;
 
@@ -41,6 +42,9 @@ public interface SettlementState {
    */
   void recordDecision(Operation operation);
 
+  /** Observes the end of a merchant's {@code refund}, which is given in its last pending state. */
+  default void recordRefundOutcome(Operation refund, Outcome outcome) {}
+
   /** Observes the rejection of {@code attempt} of a capture whose earlier attempt has no result. */
   void recordUnresolvedCapture(Operation attempt);
 
@@ -68,6 +72,22 @@ public interface SettlementState {
   /** Returns whether a lost history captured {@code payment}, or may have (S5). */
   default LostCapture findLostCapture(Operation payment) {
     return LostCapture.NONE;
+  }
+
+  /**
+   * Returns whether the ledger lacks {@code reference}, and an operator may still adopt it (S5).
+   * The result depends on the configured acquirers, so only a leader may use it.
+   */
+  default boolean mayBeLost(long reference, boolean isHeld) {
+    return false;
+  }
+
+  /**
+   * Returns whether the search may still find a lost capture or refund of the payment, because
+   * another acquirer can extend the gap. Only a leader may use it, as {@link #mayBeLost}.
+   */
+  default boolean maySearchResume(long paymentReference) {
+    return false;
   }
 
   /** Returns whether the acquirer has yet to settle {@code approval}, which its batch lacked. */
