@@ -79,7 +79,9 @@ final class AcquirerConnection implements AcquirerLink.Listener {
         switch (profile.connection().protocol()) {
           case ISO_8583 ->
               new IsoLink(channel, this, this::decryptCard, scheduler::getWallClockMillis);
-          case HTTP_JSON -> new HttpLink(profile.connection().serverName(), this, requestLimit);
+          case HTTP_JSON ->
+              new HttpLink(
+                  profile.connection().serverName(), this, requestLimit, this::decryptCard);
         };
   }
 

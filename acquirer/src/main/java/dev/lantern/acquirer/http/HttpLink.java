@@ -1,5 +1,6 @@
 package dev.lantern.acquirer.http;
 
+import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.json.JsonCodec;
 import dev.lantern.acquirer.link.AcquirerLink;
 import dev.lantern.common.http2.Http2Client;
@@ -17,6 +18,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.function.Function;
 
 /** JSON over one HTTP/2 connection. A call's id is its stream id. */
 public final class HttpLink extends Http2Client implements AcquirerLink {
@@ -25,9 +27,15 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
   private final Map<KindCase, Http2Headers> headersByKind = new EnumMap<>(KindCase.class);
 
   private final RequestLimit lifetimeLimit;
+  private final Function<ByteString, String> cardDecryptor;
   private int requestCount;
 
-  public HttpLink(String serverName, Listener listener, RequestLimit lifetimeLimit) {
+  public HttpLink(
+      String serverName,
+      Listener listener,
+      RequestLimit lifetimeLimit,
+      Function<ByteString, String> cardDecryptor) {
+    this.cardDecryptor = cardDecryptor;
     this.lifetimeLimit = lifetimeLimit;
     this.authority = AsciiString.cached(serverName);
     this.listener = listener;
@@ -50,7 +58,7 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
 
   @Override
   public long writeCall(AcquirerCall call) {
-    byte[] body = JsonCodec.encodeCall(call);
+    byte[] body = JsonCodec.encodeCall(call, cardDecryptor);
     Http2Headers headers = headersByKind.computeIfAbsent(call.getKindCase(), this::createHeaders);
     requestCount++;
     return writeRequest(headers, body);

@@ -50,7 +50,7 @@ public enum IsoField {
   ECHO_DATA(59, 3, 18, true),
   PRIVATE_60(60, 3, 999, false),
   PRIVATE_61(61, 3, 999, false),
-  TRANSACTION_ID(62, 3, 18, true),
+  TRANSACTION_ID(62, 3, 20, true),
   PRIVATE_63(63, 3, 999, false),
   NETWORK_CODE(70, 0, 3, true),
   /** The original's type (4), STAN (6) and transmission time (10), then 22 zeros. */

@@ -94,6 +94,9 @@ public final class IsoMessage {
 
   /** Sets a numeric field, with leading zeros if its length is fixed. */
   public IsoMessage setNumber(IsoField field, long value) {
+    if (field == IsoField.TRANSACTION_ID) {
+      return setField(field, Long.toUnsignedString(value));
+    }
     return setField(field, formatDigits(value, field.prefixLength == 0 ? field.maxLength : 1));
   }
 
@@ -110,7 +113,7 @@ public final class IsoMessage {
   }
 
   public long getNumber(IsoField field) {
-    return Long.parseLong(getField(field));
+    return Long.parseUnsignedLong(getField(field));
   }
 
   /** Pads {@code value} with leading zeros to at least {@code length} digits. */

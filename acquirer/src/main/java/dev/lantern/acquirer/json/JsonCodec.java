@@ -1,5 +1,6 @@
 package dev.lantern.acquirer.json;
 
+import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.link.AcquirerLink;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
@@ -9,6 +10,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.acquirer.proto.CloseBatchCall;
 import dev.lantern.payments.acquirer.proto.DeclineReason;
+import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 
@@ -22,6 +24,19 @@ public final class JsonCodec {
   /** Returns the request body for {@code call}. */
   public static byte[] encodeCall(AcquirerCall call) {
     return JsonText.writeDocument(json -> writeCall(json, call));
+  }
+
+  /** Like {@link #encodeCall(AcquirerCall)}, and a reversal that needs the card gets its number. */
+  public static byte[] encodeCall(AcquirerCall call, Function<ByteString, String> cardDecryptor) {
+    ByteString encryptedCard = call.getReverse().getEncryptedCard();
+    if (encryptedCard.isEmpty()) {
+      return encodeCall(call);
+    }
+    String cardNumber = cardDecryptor.apply(encryptedCard);
+    return JsonText.writeDocument(json -> {
+      writeCall(json, call);
+      json.writeStringProperty("card_number", cardNumber);
+    });
   }
 
   /** Parses a response body. Unknown properties are ignored. */
@@ -49,7 +64,7 @@ public final class JsonCodec {
       String name, JsonParser json, AcquirerResult.Builder result) {
     switch (name) {
       case "status" -> result.setStatus(EnumLabels.STATUSES.parseLabel(json.getString()));
-      case "transaction_id" -> result.setTransactionId(json.getLongValue());
+      case "transaction_id" -> result.setTransactionId(JsonText.readTransactionId(json));
       case "approval_code" ->
           result.setApprovalCode(AcquirerReferences.parseApprovalCode(json.getString()));
       case "decline_reason" ->
@@ -70,18 +85,17 @@ public final class JsonCodec {
       case AUTHORIZE -> writeAuthorization(json, call.getAuthorize());
       case CAPTURE -> {
         writeOperation(json, call.getCapture().getOperation());
-        json.writeNumberProperty(
-            "transaction_id", call.getCapture().getAuthorizationTransactionId());
+        JsonText.writeTransactionId(json, call.getCapture().getAuthorizationTransactionId());
       }
       case REFUND -> {
         writeOperation(json, call.getRefund().getOperation());
-        json.writeNumberProperty("transaction_id", call.getRefund().getChargeTransactionId());
+        JsonText.writeTransactionId(json, call.getRefund().getChargeTransactionId());
       }
       case INQUIRE -> writeReference(json, call.getInquire().getReference());
       case REVERSE -> {
         writeReference(json, call.getReverse().getOperation().getReference());
         if (call.getReverse().getTransactionId() != 0) {
-          json.writeNumberProperty("transaction_id", call.getReverse().getTransactionId());
+          JsonText.writeTransactionId(json, call.getReverse().getTransactionId());
         }
       }
       case LIST_TRANSACTIONS -> {

@@ -22,7 +22,7 @@ public final class JsonRows {
       json.writeStartObject();
       json.writeStringProperty("kind", EnumLabels.TRANSACTION_KINDS.getLabel(row.getKind()));
       json.writeStringProperty("reference", AcquirerReferences.formatReference(row.getReference()));
-      json.writeNumberProperty("transaction_id", row.getTransactionId());
+      JsonText.writeTransactionId(json, row.getTransactionId());
       json.writeNumberProperty("amount", row.getAmount());
       json.writeStringProperty("currency", row.getCurrency());
       if (row.getIsSettled()) {
@@ -75,7 +75,7 @@ public final class JsonRows {
             case "kind" -> row.setKind(EnumLabels.TRANSACTION_KINDS.parseLabel(json.getString()));
             case "reference" ->
                 row.setReference(AcquirerReferences.parseReference(json.getString()));
-            case "transaction_id" -> row.setTransactionId(json.getLongValue());
+            case "transaction_id" -> row.setTransactionId(JsonText.readTransactionId(json));
             case "amount" -> row.setAmount(json.getLongValue());
             case "currency" -> row.setCurrency(json.getString());
             case "settled" -> row.setIsSettled(json.getBooleanValue());

@@ -56,6 +56,16 @@ public final class JsonText {
     }
   }
 
+  /** Writes the property {@code transaction_id}, which has 64 bits without a sign. */
+  static void writeTransactionId(JsonGenerator json, long transactionId) {
+    json.writeName("transaction_id").writeNumber(Long.toUnsignedString(transactionId));
+  }
+
+  static long readTransactionId(JsonParser json) {
+    requireToken(json, JsonToken.VALUE_NUMBER_INT);
+    return Long.parseUnsignedLong(json.getString());
+  }
+
   private static void requireToken(JsonParser json, JsonToken expected) {
     if (json.currentToken() != expected) {
       throw new IllegalArgumentException(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.link.RecordingListener;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
@@ -33,7 +34,8 @@ final class HttpLinkFuzzTest {
   @FuzzTest(maxDuration = "3m")
   void endsEachCallAtMostOnce(FuzzedDataProvider data) {
     RecordingListener listener = new RecordingListener();
-    HttpLink link = new HttpLink("acquirer", listener, new RequestLimit());
+    HttpLink link =
+        new HttpLink("acquirer", listener, new RequestLimit(), ByteString::toStringUtf8);
     EmbeddedChannel channel = new EmbeddedChannel();
     link.installHandlers(channel.pipeline());
     ErrorRecorder errorRecorder = new ErrorRecorder();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.json.JsonCodec;
 import dev.lantern.acquirer.link.RecordingListener;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
@@ -38,7 +39,8 @@ final class HttpLinkTest {
   private final EmbeddedChannel serverChannel = new EmbeddedChannel();
   private final RecordingListener listener = new RecordingListener();
   private final RequestLimit requestLimit = new RequestLimit();
-  private final HttpLink link = new HttpLink("acquirer.test", listener, requestLimit);
+  private final HttpLink link =
+      new HttpLink("acquirer.test", listener, requestLimit, ByteString::toStringUtf8);
   private final Server server = new Server();
   private int streamId;
 
@@ -126,13 +128,27 @@ final class HttpLinkTest {
     requestLimit.recordGoAway(1, 1);
     link.writeCall(SALE);
     sendGoAway();
-    HttpLink nextLink = new HttpLink("acquirer.test", listener, requestLimit);
+    HttpLink nextLink =
+        new HttpLink("acquirer.test", listener, requestLimit, ByteString::toStringUtf8);
     assertThat(nextLink.hasCapacity()).isTrue();
 
     nextLink.writeCall(SALE);
 
     assertThat(nextLink.hasCapacity()).isFalse();
     assertThat(nextLink.isExpiring()).isTrue();
+  }
+
+  @Test
+  void namesTheCardInAReversalThatNeedsIt() {
+    AcquirerCall.Builder reversal = AcquirerCall.newBuilder();
+    reversal.getReverseBuilder().setEncryptedCard(ByteString.copyFromUtf8("4242424242424242"));
+
+    link.writeCall(reversal.build());
+    exchangeBytes();
+
+    assertThat(server.bodies.toByteArray())
+        .asString()
+        .endsWith("\"card_number\":\"4242424242424242\"}");
   }
 
   @Test

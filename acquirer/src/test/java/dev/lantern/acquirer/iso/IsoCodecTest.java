@@ -208,4 +208,21 @@ final class IsoCodecTest {
                 .setNumber(IsoField.TRANSACTION_ID, 7))
         .build();
   }
+
+  @Test
+  void carriesATransactionIdOf64Bits() {
+    String digits = "18446744073709551615";
+    IsoMessage approval =
+        new IsoMessage(210)
+            .setField(IsoField.RESPONSE_CODE, "00")
+            .setField(IsoField.TRANSACTION_ID, digits);
+    AcquirerCall.Builder refund = AcquirerCall.newBuilder();
+
+    refund
+        .getRefundBuilder()
+        .setChargeTransactionId(IsoCodec.decodeResult(approval).getTransactionId());
+
+    IsoMessage request = IsoCodec.encodeCall(refund.build(), ByteString::toStringUtf8, () -> 0);
+    assertThat(request.getField(IsoField.TRANSACTION_ID)).isEqualTo(digits);
+  }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -60,5 +61,18 @@ final class JsonCodecTest {
       }
     }
     assertThat(rejectedCount).isBetween(5_000, 49_000);
+  }
+
+  @Test
+  void carriesATransactionIdOf64Bits() {
+    String property = "\"transaction_id\":18446744073709551615";
+    byte[] body = ("{\"status\":\"approved\"," + property + "}").getBytes(UTF_8);
+    AcquirerCall.Builder refund = AcquirerCall.newBuilder();
+
+    refund
+        .getRefundBuilder()
+        .setChargeTransactionId(JsonCodec.decodeResponse(body).result().getTransactionId());
+
+    assertThat(JsonCodec.encodeCall(refund.build())).asString().contains(property);
   }
 }

@@ -71,7 +71,7 @@ public final class LedgerExport {
   static @Nullable String formatTransactionId(Operation operation) {
     long transactionId = operation.getDecision().getTransactionId();
     return operation.getOutcome() == Outcome.APPROVED && transactionId != 0
-        ? Long.toString(transactionId)
+        ? Long.toUnsignedString(transactionId)
         : null;
   }
 
