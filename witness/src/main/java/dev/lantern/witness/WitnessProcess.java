@@ -29,6 +29,10 @@ public final class WitnessProcess {
                 new WitnessStateFile(runtime.getNode(), loop),
                 WitnessTimings.DEFAULT,
                 LOG::info));
+    DiskProbe diskProbe = DiskProbe.startProbe(runtime.getNode().dataDirectory());
+    loop.runAndWait(() ->
+        loop.schedulePeriodically(
+            DiskProbe.PERIOD_NANOS, () -> node.setDiskFailing(diskProbe.isFailing())));
     InDoubtPoller poller =
         loop.callAndWait(
             () -> new InDoubtPoller(loop, loop.getRpc(), runtime.getTopology(), node::getView));

@@ -80,6 +80,9 @@ public final class Journal {
   /** A disk that writes 10 MB a second is slow, but has not stalled. */
   private static final long MAX_WRITE_NANOS_PER_BYTE = 100;
 
+  /** The witnesses take a node for failed after a stall of this length. */
+  public static final long FAILED_STALL_MILLIS = 800;
+
   private static final long CACHE_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Environment environment;
@@ -96,6 +99,11 @@ public final class Journal {
   private List<Runnable> openFrameCallbacks = new ArrayList<>();
   private boolean isWriting;
   private long writeDueNanos;
+  private long lastStallNanos;
+
+  /** The shorter stall of the last two writes, if both were failures, and otherwise 0. */
+  private long persistentStallNanos;
+
   private OptionalLong lastReadNanos = OptionalLong.empty();
   private long removedBeforeSequence;
   private long spareRequestSequence;
@@ -165,8 +173,15 @@ public final class Journal {
     }
   }
 
-  /** Returns how much longer the write in progress has taken than its size explains, or 0. */
+  /**
+   * Returns how much longer the write in progress has taken than its size explains, or 0. A disk
+   * that stalls at every write stays stalled between them, until one write is prompt.
+   */
   public synchronized long getStallNanos() {
+    return Math.max(getWriteStallNanos(), persistentStallNanos);
+  }
+
+  private long getWriteStallNanos() {
     return isWriting ? Math.max(0, environment.clock().getAsLong() - writeDueNanos) : 0;
   }
 
@@ -299,6 +314,11 @@ public final class Journal {
       prepareSpareFile();
     }
     synchronized (this) {
+      long stallNanos = getWriteStallNanos();
+      long repeatedNanos = Math.min(stallNanos, lastStallNanos);
+      persistentStallNanos =
+          TimeUnit.NANOSECONDS.toMillis(repeatedNanos) >= FAILED_STALL_MILLIS ? repeatedNanos : 0;
+      lastStallNanos = stallNanos;
       isWriting = false;
       if (!openFrameCallbacks.isEmpty()) {
         startWrite();

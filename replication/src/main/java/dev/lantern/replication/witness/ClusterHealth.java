@@ -201,6 +201,17 @@ final class ClusterHealth {
     return observation != null && isFresh(observation);
   }
 
+  /** Describes why {@code witness} cannot take part in a decision, if it cannot. */
+  Optional<String> findWitnessFault(String witness) {
+    Observation observation = observationsByWitness.get(witness);
+    if (observation == null || !isFresh(observation)) {
+      return Optional.of("is down, cut off or recovering");
+    }
+    return observation.message().getIsDiskFailing()
+        ? Optional.of("cannot write to its disk")
+        : Optional.empty();
+  }
+
   /** Returns the newest format that {@code node} supports, unless the node is down. */
   OptionalInt findFormatVersion(String node) {
     Observation observation = observationsByWitness.get(node);

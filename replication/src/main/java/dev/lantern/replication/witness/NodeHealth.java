@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.ReplicaReport;
@@ -15,7 +16,7 @@ final class NodeHealth {
   private static final long SUSPECT_SILENCE_MILLIS = 300;
   private static final long FAILED_SILENCE_MILLIS = 600;
   private static final long SUSPECT_DISK_STALL_MILLIS = 300;
-  private static final long FAILED_DISK_STALL_MILLIS = 800;
+  private static final long FAILED_DISK_STALL_MILLIS = Journal.FAILED_STALL_MILLIS;
   private static final double REQUEST_DECAY_MILLIS = 500;
 
   /** An index of {@link #report}, filled on first use. */

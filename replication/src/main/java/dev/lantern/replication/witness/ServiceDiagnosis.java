@@ -61,7 +61,7 @@ record ServiceDiagnosis(
     }
     // Overload, and acquirers that answer only heartbeats, show nowhere else.
     if (causes.isEmpty() && unservedPercent > MAX_UNSERVED_PERCENT) {
-      causes.add("most requests are refused or pending");
+      causes.add("most requests are refused or pending, or fail");
     }
     return new Payments(
         causes.isEmpty() ? Payments.SERVED : Payments.PARTLY_SERVED, causes, unservedPercent);

@@ -96,7 +96,7 @@ record StatusReporter(Topology topology, ClusterHealth health, ClusterController
   private ClusterStatus.Node describeNode(WitnessState state, Topology.Node node) {
     String name = node.name();
     List<ShardConfiguration> shards = state.getView().getShardsList();
-    String witnessFault = health.isWitnessVoting(name) ? null : "is down, cut off or recovering";
+    String witnessFault = health.findWitnessFault(name).orElse(null);
     String fault = node.role() == Role.WITNESS ? witnessFault : health.findFault(name).orElse(null);
     List<ReplicaReport> replicas = health.getNode(name).getReport().getStore().getReplicasList();
     return new ClusterStatus.Node(

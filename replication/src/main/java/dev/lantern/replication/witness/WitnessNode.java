@@ -65,6 +65,7 @@ public final class WitnessNode {
   private final Set<String> unreachableSites = new TreeSet<>();
   private WitnessState state = WitnessState.getDefaultInstance();
   private long lastTickNanos;
+  private boolean isDiskFailing;
   private long ledTerm;
   private long warmUpEndMillis;
   private boolean isAwaitingFirstReports = true;
@@ -174,6 +175,11 @@ public final class WitnessNode {
     }
   }
 
+  /** Takes the result of this witness's probe of its own disk. */
+  public void setDiskFailing(boolean isDiskFailing) {
+    this.isDiskFailing = isDiskFailing;
+  }
+
   private boolean isHealthy(Topology.Node node) {
     return node.role() == Role.WITNESS
         ? health.isWitnessVoting(node.name())
@@ -204,6 +210,7 @@ public final class WitnessNode {
         WitnessObservation.newBuilder()
             .setEndedEpoch(grantor.findEndedEpoch(state.getView()))
             .addAllUnreachableSites(unreachableSites)
+            .setIsDiskFailing(isDiskFailing)
             .setFormatVersion(ClusterFormat.CURRENT)
             .build();
     health.recordObservation(network.getLocalAddress().node(), observation);

@@ -103,6 +103,14 @@ class ServiceDiagnosisTest {
   }
 
   @Test
+  void reportsAWitnessThatCannotWrite() {
+    cluster.getWitness("witness-3").setDiskFailing(true);
+
+    assertPayments(Payments.SERVED);
+    assertThat(cluster.findFault("witness-3")).isEqualTo("cannot write to its disk");
+  }
+
+  @Test
   void reportsShardsWithoutALeader() {
     List.of("b-", "a-store-1", "a-store-2").forEach(cluster::killNodes);
 
