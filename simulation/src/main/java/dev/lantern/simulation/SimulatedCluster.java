@@ -8,6 +8,7 @@ import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.settlement.ShardSettlement;
 import dev.lantern.payments.shard.BulkReadQueue;
+import dev.lantern.payments.shard.MerchantReadQueue;
 import dev.lantern.payments.shard.PaymentShard;
 import dev.lantern.replication.cluster.LocalSettings;
 import dev.lantern.replication.gateway.Lease;
@@ -307,6 +308,7 @@ final class SimulatedCluster {
                     loop.scheduler(),
                     loop.rpc(),
                     new BulkReadQueue(loop.scheduler()),
+new MerchantReadQueue(loop.scheduler()),
                     topology,
                     storeProfiles,
                     ShardSettlement.createLoader(loop.scheduler(), storeProfiles),

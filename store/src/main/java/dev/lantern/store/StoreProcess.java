@@ -9,6 +9,7 @@ import dev.lantern.common.warmup.WarmUpRunner;
 import dev.lantern.payments.merchants.SystemShard;
 import dev.lantern.payments.settlement.ShardSettlement;
 import dev.lantern.payments.shard.BulkReadQueue;
+import dev.lantern.payments.shard.MerchantReadQueue;
 import dev.lantern.payments.shard.PaymentShard;
 import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.shard.ReplicaNode;
@@ -31,6 +32,7 @@ public final class StoreProcess {
   private final NodeRuntime runtime;
   private final StorageEngine storageEngine;
   private final Map<Scheduler, BulkReadQueue> bulkReadsByLoop = new ConcurrentHashMap<>();
+  private final Map<Scheduler, MerchantReadQueue> merchantReadsByLoop = new ConcurrentHashMap<>();
   private final Map<Integer, AcquirerUsage> usageByShard = new ConcurrentHashMap<>();
 
   private StoreProcess(NodeRuntime runtime, StorageEngine storageEngine) {
@@ -69,6 +71,7 @@ public final class StoreProcess {
             loop.scheduler(),
             loop.rpc(),
             bulkReadsByLoop.computeIfAbsent(loop.scheduler(), BulkReadQueue::new),
+ merchantReadsByLoop.computeIfAbsent(loop.scheduler(), MerchantReadQueue::new),
             runtime.getTopology(),
             acquirers,
             ShardSettlement.createLoader(loop.scheduler(), acquirers),

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -116,6 +117,16 @@ public final class Rpc {
     return call;
   }
 
+  /**
+   * Returns {@code responder} without the caller's {@link Call#limitResponse}, for a response that a
+   * retransmission would not get again.
+   */
+  public static Consumer<Message> removeResponseLimit(Consumer<Message> responder) {
+    return responder instanceof Responder limited
+        ? new Responder(limited.network(), limited.caller(), limited.id(), 0)
+        : responder;
+  }
+
   private static long getHandlerKey(int scope, int typeId) {
     return (long) scope << Integer.SIZE | Integer.toUnsignedLong(typeId);
   }
@@ -129,18 +140,19 @@ public final class Rpc {
       }
       return;
     }
-    long id = request.getId();
     handler.accept(
         request.getPayload(),
-        response ->
-            network.send(
-                source,
-                RpcResponse.newBuilder().setId(id).setPayload(response.toByteString()).build()));
+        new Responder(network, source, request.getId(), request.getMaxResponseBytes()));
   }
 
   private void handleResponse(Address unusedSource, RpcResponse response) {
     Call<?> call = openCalls.get(response.getId());
-    if (call != null) {
+    if (call == null) {
+      return;
+    }
+    if (response.getWithheldBytes() > 0) {
+      call.onWithheld.accept(response.getWithheldBytes());
+    } else {
       call.complete(response.getPayload());
     }
   }
@@ -155,17 +167,41 @@ public final class Rpc {
     }
   }
 
+  private record Responder(Network network, Address caller, long id, int maxBytes)
+      implements Consumer<Message> {
+    @Override
+    public void accept(Message message) {
+      RpcResponse.Builder response = RpcResponse.newBuilder().setId(id);
+      if (maxBytes > 0 && message.getSerializedSize() > maxBytes) {
+        response.setWithheldBytes(message.getSerializedSize());
+      } else {
+        response.setPayload(message.toByteString());
+      }
+      network.send(caller, response.build());
+    }
+  }
+
   /** A request that accepts the first response to any of its transmissions. */
   public final class Call<R extends Message> implements Cancellable {
-    private final RpcRequest envelope;
     private final R responsePrototype;
     private final Consumer<R> onResponse;
+    private RpcRequest envelope;
+    private IntConsumer onWithheld = _ -> {};
     private Cancellable timeout = () -> {};
 
     private Call(RpcRequest envelope, R responsePrototype, Consumer<R> onResponse) {
       this.envelope = envelope;
       this.responsePrototype = responsePrototype;
       this.onResponse = onResponse;
+    }
+
+    /**
+     * Makes the server answer later transmissions with only the size of a response above {@code
+     * maxBytes}. That size goes to {@code onWithheld}, and the call stays open.
+     */
+    public void limitResponse(int maxBytes, IntConsumer onWithheld) {
+      this.envelope = envelope.toBuilder().setMaxResponseBytes(maxBytes).build();
+      this.onWithheld = onWithheld;
     }
 
     /** Transmits the request. A loop that has no handler for it does not respond. */

@@ -123,6 +123,7 @@ record OperationRequest(
       case NO_LEASE -> RefusalReason.NOT_ACTIVE;
       case NO_ACQUIRER -> RefusalReason.NO_ACQUIRER;
       case AT_CAPACITY -> RefusalReason.JOURNAL_QUOTA;
+      case DETAIL_QUOTA -> RefusalReason.MEMORY_BUDGET;
       case PAYMENT_BUSY -> RefusalReason.PAYMENT_BUSY;
       case PRECEDES_REJECTION -> RefusalReason.PRECEDES_REJECTION;
       case SHARD_TIMEOUT -> RefusalReason.SHARD_TIMEOUT;

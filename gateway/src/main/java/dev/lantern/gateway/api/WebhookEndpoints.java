@@ -214,7 +214,7 @@ public final class WebhookEndpoints {
 
   private void callSystemShard(
       ApiCall call, Message request, Consumer<MerchantWebhooks> onResponse) {
-    shardClient.call(
+    shardClient.callForMerchant(call.getMerchant().number(),
         Topology.SYSTEM_SHARD,
         request,
         MerchantWebhooks.getDefaultInstance(),

@@ -143,6 +143,12 @@ final class OpenSubmission
     return true;
   }
 
+  /** An outcome is small, and must never wait. */
+  @Override
+  public int getMerchant() {
+    return state == State.AWAITING_INTENT ? operation.getMerchant() : ShardClient.NO_MERCHANT;
+  }
+
   @Override
   public void handleResponse(Message response) {
     if (state == State.AWAITING_INTENT) {
@@ -217,6 +223,7 @@ final class OpenSubmission
       case ACQUIRER_DRAINING -> reroutePayment();
       case PAYMENT_BUSY -> waitForCapture();
       case AT_CAPACITY -> refuseSubmission(Reason.AT_CAPACITY);
+      case DETAIL_QUOTA -> refuseSubmission(Reason.DETAIL_QUOTA);
       case RECOVERY_HOLD -> refuseSubmission(Reason.RECOVERY_HOLD);
       case WRONG_EPOCH -> refuseSubmission(Reason.NO_LEASE);
       case UNRECOGNIZED -> abandonAttempt();

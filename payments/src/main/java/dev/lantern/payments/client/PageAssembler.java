@@ -20,6 +20,7 @@ final class PageAssembler {
   /** A page of 100 is full if its stored objects have at most 5 KiB each. */
   private static final int MAX_PAGE_BYTES = 512 * 1024;
 
+  private final int merchant;
   private final boolean isEventListing;
   private final int entryCount;
 
@@ -31,6 +32,7 @@ final class PageAssembler {
   PageAssembler(ListOperations query, List<ListCursor> entries) {
     List<ListCursor> matches =
         entries.stream().filter(entry -> MerchantListings.isWithinBounds(query, entry)).toList();
+    this.merchant = query.getMerchant();
     this.isEventListing = Operations.isEventListing(query.getListings(0));
     this.entryCount = matches.size();
     this.pageEntries =
@@ -52,7 +54,7 @@ final class PageAssembler {
             reads.put(
                 shard,
                 ReadOperations.newBuilder()
-                    .addAllReferences(shardReferences)
+                    .setMerchant(merchant).addAllReferences(shardReferences)
                     .setAsEvents(isEventListing)
                     .setMaxBytes(MAX_PAGE_BYTES / references.size() * shardReferences.size())
                     .build()));

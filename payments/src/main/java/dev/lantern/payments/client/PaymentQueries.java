@@ -94,11 +94,11 @@ public final class PaymentQueries {
    */
   public void listOperations(
       ListOperations query, Consumer<OperationPage> onPage, Runnable onTimeout) {
-    callShards(
+    callShards(query.getMerchant(),
         addressAllShards(query),
         ListEntries.getDefaultInstance(),
         lists ->
-            callShards(
+            callShards(query.getMerchant(),
                 createFinalQueries(query, lists),
                 ListEntries.getDefaultInstance(),
                 finalLists ->
@@ -121,7 +121,7 @@ public final class PaymentQueries {
       Consumer<OperationPage> onPage,
       Runnable onTimeout) {
     PageAssembler assembler = new PageAssembler(query, entries);
-    callShards(
+    callShards(query.getMerchant(),
         assembler.createReads(),
         OperationPage.getDefaultInstance(),
         parts -> onPage.accept(assembler.mergeParts(parts)),
@@ -129,7 +129,7 @@ public final class PaymentQueries {
   }
 
   public void getBalance(int merchant, Consumer<Balance> onBalance, Runnable onTimeout) {
-    callShards(
+    callShards(merchant,
         addressAllShards(GetBalance.newBuilder().setMerchant(merchant).build()),
         Balance.getDefaultInstance(),
         balances -> {
@@ -176,7 +176,7 @@ public final class PaymentQueries {
     if (shard < 1 || shard > paymentShardCount) {
       onResponse.accept(notFound);
     } else {
-      shardClient.call(shard, query, notFound, TIMEOUT_NANOS, onResponse, onTimeout);
+      shardClient.callForMerchant(query.getMerchant(), shard, query, notFound, TIMEOUT_NANOS, onResponse, onTimeout);
     }
   }
 
@@ -189,7 +189,7 @@ public final class PaymentQueries {
   }
 
   /** Passes the responses on in the order of their shards. */
-  private <R extends Message> void callShards(
+  private <R extends Message> void callShards(int merchant,
       Map<Integer, ? extends Message> requestsByShard,
       R prototype,
       Consumer<List<R>> onResponses,
@@ -215,7 +215,7 @@ public final class PaymentQueries {
       finishIfComplete.run();
     }
     requestsByShard.forEach((shard, request) ->
-        shardClient.call(
+        shardClient.callForMerchant(merchant,
             shard,
             request,
             prototype,

@@ -28,6 +28,7 @@ public sealed interface SubmissionResult {
     SHARD_TIMEOUT,
     NO_ACQUIRER,
     AT_CAPACITY,
+    DETAIL_QUOTA,
     RECOVERY_HOLD,
     PAYMENT_BUSY,
     /** The request may have arrived before another with its key was rejected (P9). */

@@ -7,6 +7,7 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.merchants.proto.MerchantCommand;
 import dev.lantern.payments.merchants.proto.MerchantCounters;
 import dev.lantern.payments.merchants.proto.ReadMerchantChanges;
+import dev.lantern.payments.shard.MerchantReadQueue;
 import dev.lantern.payments.webhook.WebhookRegistry;
 import dev.lantern.payments.webhook.proto.GetWebhooks;
 import dev.lantern.payments.webhook.proto.ReadWebhookChanges;
@@ -40,16 +41,19 @@ public final class SystemShard implements CheckpointedStateMachine.State {
   private final Scheduler scheduler;
   private final MerchantRegistry registry;
   private final WebhookRegistry webhooks;
+  private final MerchantReadQueue reads;
 
   /** The uncommitted proposals of this term, in order. */
   private final Queue<Proposal> proposals = new ArrayDeque<>();
 
   private int uncommittedBytes;
+  private boolean isLeading;
 
   private record Proposal(Consumer<Message> responder, int byteCount) {}
 
   private SystemShard(Scheduler scheduler, ShardStorage storage, ByteString image) {
     this.scheduler = scheduler;
+    this.reads = new MerchantReadQueue(scheduler);
     this.webhooks = new WebhookRegistry(storage);
     this.registry =
         new MerchantRegistry(
@@ -82,6 +86,7 @@ public final class SystemShard implements CheckpointedStateMachine.State {
 
   @Override
   public void startLeading(Leadership leadership) {
+    isLeading = true;
     ClusterView view = leadership.getClusterView();
     if (Recoveries.hasUnrecordedRecovery(view, registry.getCounters().getRecoveryId())) {
       // Payment shards may hold the payments of merchants whose creation was lost. A new merchant
@@ -97,8 +102,10 @@ public final class SystemShard implements CheckpointedStateMachine.State {
     leadership.registerHandler(
         MerchantCommand.getDefaultInstance(),
         (command, responder) -> proposeCommand(leadership, command, responder));
-    leadership.registerConfirmedRead(
-        GetWebhooks.getDefaultInstance(), query -> webhooks.getWebhooks(query.getMerchant()));
+    leadership.registerHandler(
+        GetWebhooks.getDefaultInstance(),
+        (query, responder) ->
+            leadership.confirmLeadership(() -> submitWebhookRead(query.getMerchant(), responder)));
     leadership.registerConfirmedRead(
         ReadWebhookChanges.getDefaultInstance(),
         query -> webhooks.readChanges(query.getAfterChangeNumber()));
@@ -111,8 +118,14 @@ public final class SystemShard implements CheckpointedStateMachine.State {
 
   @Override
   public void stopLeading() {
+    isLeading = false;
     proposals.clear();
     uncommittedBytes = 0;
+  }
+
+  @Override
+  public void close() {
+    stopLeading();
   }
 
   @Override
@@ -126,6 +139,19 @@ public final class SystemShard implements CheckpointedStateMachine.State {
     int rangeSize = unusedCount / RANDOM_SKIP_DIVISOR;
     return Math.min(MIN_SKIPPED_NUMBER_COUNT, rangeSize)
         + scheduler.getRandom().nextInt(rangeSize + 1);
+  }
+
+  private void submitWebhookRead(int merchant, Consumer<Message> responder) {
+    reads.submitRead(
+        merchant,
+        () -> {
+          if (!isLeading) {
+            return 0;
+          }
+          Message stored = webhooks.getWebhooks(merchant);
+          responder.accept(stored);
+          return stored.getSerializedSize();
+        });
   }
 
   private void proposeCommand(

@@ -15,26 +15,10 @@ public final class DeferredOperations {
   /** For each acquirer: about 40,000 operations without metadata. */
   private static final long MAX_BYTES = 16 << 20;
 
-  /**
-   * A merchant may hold this multiple of the free bytes, so the heaviest ones are refused first.
-   */
-  private static final int MERCHANT_BYTES_PER_FREE_BYTE = 3;
-
-  /** The share of a merchant that is alone. */
-  private static final long MAX_MERCHANT_BYTES =
-      MAX_BYTES * MERCHANT_BYTES_PER_FREE_BYTE / (MERCHANT_BYTES_PER_FREE_BYTE + 1);
-
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-  private record Share(String acquirer, int merchant) {
-    Share(Operation operation) {
-      this(operation.getAcquirer(), operation.getMerchant());
-    }
-  }
-
   private final Map<Long, Operation> operationsByReference = new TreeMap<>();
-  private final Map<String, Long> byteCountsByAcquirer = new HashMap<>();
-  private final Map<Share, Long> byteCountsByShare = new HashMap<>();
+  private final Map<String, FairQuota> quotasByAcquirer = new HashMap<>();
   private Consumer<Operation> listener = _ -> {};
 
   /** Returns a live view, in ascending order of reference. */
@@ -62,14 +46,12 @@ public final class DeferredOperations {
   }
 
   boolean containsAcquirer(String acquirer) {
-    return byteCountsByAcquirer.getOrDefault(acquirer, 0L) > 0;
+    return quotasByAcquirer.get(acquirer) instanceof FairQuota quota && !quota.isEmpty();
   }
 
   /** Only a leader asks this, before it proposes {@code request}, so replicas need not agree. */
   boolean hasCapacityFor(Operation request) {
-    long freeBytes = MAX_BYTES - byteCountsByAcquirer.getOrDefault(request.getAcquirer(), 0L);
-    return byteCountsByShare.getOrDefault(new Share(request), 0L)
-        < MERCHANT_BYTES_PER_FREE_BYTE * freeBytes;
+    return getQuota(request).hasCapacityFor(request.getMerchant(), countBytes(request));
   }
 
   void putOperation(Operation operation) {
@@ -87,14 +69,14 @@ public final class DeferredOperations {
   }
 
   private void addBytes(Operation operation, long sign) {
-    Share share = new Share(operation);
-    long previousBytes = byteCountsByShare.getOrDefault(share, 0L);
-    long bytes = previousBytes + sign * (operation.getSerializedSize() + ENTRY_OVERHEAD_BYTES);
-    byteCountsByShare.compute(share, (_, _) -> bytes == 0 ? null : bytes);
-    // Operations that were in flight can exceed a share. That excess costs other merchants nothing.
-    byteCountsByAcquirer.merge(
-        operation.getAcquirer(),
-        Math.min(bytes, MAX_MERCHANT_BYTES) - Math.min(previousBytes, MAX_MERCHANT_BYTES),
-        Long::sum);
+    getQuota(operation).addBytes(operation.getMerchant(), sign * countBytes(operation));
+  }
+
+  private FairQuota getQuota(Operation operation) {
+    return quotasByAcquirer.computeIfAbsent(operation.getAcquirer(), _ -> new FairQuota(MAX_BYTES));
+  }
+
+  private static int countBytes(Operation operation) {
+    return operation.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
   }
 }

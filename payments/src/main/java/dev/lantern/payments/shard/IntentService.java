@@ -2,6 +2,7 @@ package dev.lantern.payments.shard;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.lantern.common.rpc.Rpc;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.KeyHash;
@@ -44,6 +45,8 @@ final class IntentService {
   private final InDoubtTracker inDoubtTracker;
   private final SettlementLeader settlement;
   private final RejectionFences fences;
+  private final MerchantReads reads;
+  private final DetailQuota detailQuota;
   private final int paymentShardCount;
   private final Long2ObjectHashMap<List<Runnable>> waitersByProposedSlot =
       new Long2ObjectHashMap<>();
@@ -55,6 +58,7 @@ final class IntentService {
       Proposer proposer,
       InDoubtTracker inDoubtTracker,
       SettlementLeader settlement,
+      MerchantReads reads,
       RejectionFences fences,
       int paymentShardCount) {
     this.state = state;
@@ -62,6 +66,8 @@ final class IntentService {
     this.proposer = proposer;
     this.inDoubtTracker = inDoubtTracker;
     this.settlement = settlement;
+    this.reads = reads;
+    this.detailQuota = new DetailQuota(state.getOperations(), paymentShardCount);
     this.fences = fences;
     this.paymentShardCount = paymentShardCount;
   }
@@ -81,6 +87,10 @@ final class IntentService {
     fullCurrencies = state.getLedger().findFullCurrencies((1L << 62) / paymentShardCount);
   }
 
+  void sweepDetailQuota() {
+    detailQuota.sweepCharges();
+  }
+
   /** Returns false, unless {@code task} will run after the uncommitted command for {@code slot}. */
   boolean deferWhileProposed(long slot, Runnable task) {
     List<Runnable> waiters = waitersByProposedSlot.get(slot);
@@ -92,6 +102,10 @@ final class IntentService {
 
   /** {@code isConfirmed} says that a round has confirmed leadership since the request arrived. */
   private void serveRequest(BeginIntent begin, Consumer<Message> responder, boolean isConfirmed) {
+    reads.submitIntent(begin.getOperation(), () -> serveKey(begin, responder, isConfirmed));
+  }
+
+  private void serveKey(BeginIntent begin, Consumer<Message> responder, boolean isConfirmed) {
     Operation request = begin.getOperation();
     KeySlot keySlot =
         state
@@ -146,8 +160,7 @@ final class IntentService {
         if (fences.findArrivalCheck(begin) instanceof BeginIntentResponse check) {
           responder.accept(check);
         } else if (refusal == null) {
-          proposeIntent(
-              begin, slot, isDeferrable(admitted) && !settlement.isAccepting(admitted), responder);
+          proposeIntent(begin, slot, mustDefer(admitted), Rpc.removeResponseLimit(responder));
         } else {
           responder.accept(createRefusal(refusal));
         }
@@ -236,6 +249,12 @@ final class IntentService {
             && SettingsRules.isBeingAdded(view, request.getAcquirer()));
   }
 
+  /** The queue of deferred operations has a quota, and the acquirer's limits pace it. */
+  private boolean mustDefer(Operation request) {
+    return isDeferrable(request)
+        && (!settlement.isAccepting(request) || exceedsRecoveryCapacity(request.getAcquirer()));
+  }
+
   private boolean isDeferrable(Operation request) {
     return Attempts.isDeferrable(request.getKind())
         && !Attempts.hasParent(request)
@@ -268,6 +287,11 @@ final class IntentService {
 
   private void proposeIntent(
       BeginIntent begin, long slot, boolean isDeferred, Consumer<Message> responder) {
+    DetailQuota.Charge charge = detailQuota.computeCharge(begin.getOperation());
+    if (!detailQuota.tryReserve(charge)) {
+      responder.accept(createRefusal(Status.DETAIL_QUOTA));
+      return;
+    }
     List<Runnable> waiters = new ArrayList<>(0);
     waitersByProposedSlot.put(slot, waiters);
     proposer.proposeCommand(
@@ -279,6 +303,7 @@ final class IntentService {
                     .setIsDeferred(isDeferred)),
         operation -> {
           waitersByProposedSlot.remove(slot);
+          detailQuota.recordApplied(charge, operation);
           if (operation == null) {
             // It lost to an earlier proposal. The commit itself confirmed leadership.
             serveRequest(begin, responder, true);

@@ -19,23 +19,25 @@ final class ListingService {
   private final AppliedState state;
   private final Leadership leadership;
   private final Proposer proposer;
+  private final MerchantReads reads;
 
   /** Not empty exactly while one command that advances the journal time is uncommitted. */
   private final List<WaitingQuery> waitingQueries = new ArrayList<>();
 
-  ListingService(AppliedState state, Leadership leadership, Proposer proposer) {
+  ListingService(AppliedState state, Leadership leadership, Proposer proposer, MerchantReads reads) {
     this.state = state;
     this.leadership = leadership;
     this.proposer = proposer;
+    this.reads = reads;
   }
 
   void handleListOperations(ListOperations query, Consumer<Message> responder) {
     long minTimeMs = query.getMinJournalTimeMs();
     if (minTimeMs == 0) {
-      leadership.confirmLeadership(() -> responder.accept(findEntries(query)));
+      leadership.confirmLeadership(() -> submitRead(query, responder));
     } else if (state.getJournalTimeMs() >= minTimeMs) {
       // These entries are final, so even a deposed leader has all of them (R7).
-      responder.accept(findEntries(query));
+      submitRead(query, responder);
     } else {
       proposer.advanceJournalClock(minTimeMs);
       waitingQueries.add(new WaitingQuery(query, responder));
@@ -51,6 +53,10 @@ final class ListingService {
     List<WaitingQuery> queries = List.copyOf(waitingQueries);
     waitingQueries.clear();
     queries.forEach(waiting -> handleListOperations(waiting.query(), waiting.responder()));
+  }
+
+  private void submitRead(ListOperations query, Consumer<Message> responder) {
+    reads.submitRead(query.getMerchant(), () -> responder.accept(findEntries(query)));
   }
 
   private ListEntries findEntries(ListOperations query) {

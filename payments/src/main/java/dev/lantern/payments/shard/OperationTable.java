@@ -34,6 +34,8 @@ final class OperationTable {
   private final NavigableSet<Long> reservedSequences;
   private long lastSequence;
   private long operationCount;
+  private long readCount;
+  private long excessReadBytes;
 
   OperationTable(int shard, Scheduler scheduler, ShardStorage storage, ShardImage image) {
     this.shard = shard;
@@ -52,6 +54,16 @@ final class OperationTable {
   /** Returns the number of pending and final operations, without tombstones. */
   long getOperationCount() {
     return operationCount;
+  }
+
+  /** Returns the size of the operations that this instance has found, with a minimum for each. */
+  long getReadBytes() {
+    return readCount * MerchantReadQueue.MIN_READ_BYTES + excessReadBytes;
+  }
+
+  /** Returns the part of {@link #getReadBytes} that exceeded the minimum. */
+  long getExcessReadBytes() {
+    return excessReadBytes;
   }
 
   Collection<OpenOperation> getOpenOperations() {
@@ -73,6 +85,16 @@ final class OperationTable {
   }
 
   @Nullable Operation findOperation(long reference) {
+    Operation operation = readOperation(reference);
+    readCount++;
+    if (operation != null) {
+      excessReadBytes +=
+          Math.max(0, operation.getDetails().size() - MerchantReadQueue.MIN_READ_BYTES);
+    }
+    return operation;
+  }
+
+  private @Nullable Operation readOperation(long reference) {
     OpenOperation open = findOpenOperation(reference);
     if (open != null) {
       return open.getIntent();

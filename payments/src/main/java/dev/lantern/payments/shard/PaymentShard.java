@@ -36,6 +36,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
       Scheduler scheduler,
       Rpc rpc,
       BulkReadQueue bulkReads,
+      MerchantReadQueue merchantReads,
       Topology topology,
       List<AcquirerProfile> acquirers,
       SettlementState.Loader settlementLoader,
@@ -48,7 +49,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
         Topology topology,
         List<AcquirerProfile> acquirers,
         SettlementState.Loader settlementLoader) {
-      this(scheduler, rpc, bulkReads, topology, acquirers, settlementLoader, new HashMap<>());
+      this(scheduler, rpc, bulkReads, new MerchantReadQueue(scheduler), topology, acquirers, settlementLoader, new HashMap<>());
     }
   }
 

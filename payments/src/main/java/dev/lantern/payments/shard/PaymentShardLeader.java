@@ -42,6 +42,7 @@ final class PaymentShardLeader implements ShardLeader {
   private final Scheduler scheduler;
   private final Topology topology;
   private final BulkReadQueue bulkReads;
+  private final MerchantReads reads;
   private final AppliedState state;
   private final Leadership leadership;
   private final Proposer proposer;
@@ -61,6 +62,7 @@ final class PaymentShardLeader implements ShardLeader {
     this.scheduler = environment.scheduler();
     this.topology = environment.topology();
     this.bulkReads = environment.bulkReads();
+    this.reads = new MerchantReads(environment.merchantReads(), state.getOperations());
     this.state = state;
     this.leadership = gapRecorder.getLeadership();
     this.gapRecorder = gapRecorder;
@@ -79,6 +81,7 @@ final class PaymentShardLeader implements ShardLeader {
             proposer,
             inDoubtTracker,
             settlement,
+            reads,
             new RejectionFences(scheduler, state.getStorage(), leadership.getTerm()),
             topology.getPaymentShardCount());
     this.outcomes =
@@ -93,7 +96,7 @@ final class PaymentShardLeader implements ShardLeader {
     leadership.registerHandler(WatchOperation.getDefaultInstance(), watchers::handleWatch);
     leadership.registerHandler(StartAudit.getDefaultInstance(), this::handleStartAudit);
     leadership.registerHandler(PollWebhookWork.getDefaultInstance(), this::handleWebhookPoll);
-    registerQueries(new QueryService(state, leadership, inDoubtTracker));
+    registerQueries(new QueryService(state, leadership, inDoubtTracker, reads));
   }
 
   @Override
@@ -138,6 +141,7 @@ final class PaymentShardLeader implements ShardLeader {
 
   void stop() {
     isStopped = true;
+    reads.stop();
     sweepTimer.cancel();
     expirer.stop();
     usageTracker.stop();
@@ -164,14 +168,11 @@ final class PaymentShardLeader implements ShardLeader {
         ReadEvents.getDefaultInstance(),
         (query, responder) -> responder.accept(queries.readEvents(query)));
     leadership.registerHandler(
-        ReadOperations.getDefaultInstance(),
-        (query, responder) -> responder.accept(queries.readOperations(query)));
+        ReadOperations.getDefaultInstance(), queries::handleReadOperations);
     leadership.registerHandler(
         ListOperations.getDefaultInstance(),
-        new ListingService(state, leadership, proposer)::handleListOperations);
-    leadership.registerConfirmedRead(
-        GetBalance.getDefaultInstance(),
-        query -> state.getLedger().getBalance(query.getMerchant()));
+        new ListingService(state, leadership, proposer, reads)::handleListOperations);
+    leadership.registerHandler(GetBalance.getDefaultInstance(), queries::handleGetBalance);
     leadership.registerConfirmedRead(
         GetShardStatistics.getDefaultInstance(), query -> inDoubtTracker.getStatistics());
     leadership.registerHandler(ExportOperations.getDefaultInstance(), this::handleExport);
@@ -222,6 +223,7 @@ final class PaymentShardLeader implements ShardLeader {
     inDoubtTracker.sweepOperations(scheduler.getMonotonicNanos());
     watchers.sweepWatchers();
     intents.updateFullCurrencies();
+    intents.sweepDetailQuota();
     usageTracker.publishUsage(leadership.getClusterView());
   }
 }

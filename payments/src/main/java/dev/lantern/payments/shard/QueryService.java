@@ -8,6 +8,7 @@ import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.EventBatch;
 import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.FindOperationResponse;
+import dev.lantern.payments.proto.GetBalance;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
@@ -26,26 +27,45 @@ final class QueryService {
   private final AppliedState state;
   private final Leadership leadership;
   private final InDoubtTracker inDoubtTracker;
+  private final MerchantReads reads;
   private final KeyHash keyHash = new KeyHash();
 
-  QueryService(AppliedState state, Leadership leadership, InDoubtTracker inDoubtTracker) {
+  QueryService(AppliedState state, Leadership leadership, InDoubtTracker inDoubtTracker, MerchantReads reads) {
+    this.reads = reads;
     this.state = state;
     this.leadership = leadership;
     this.inDoubtTracker = inDoubtTracker;
   }
 
   void handleFindOperation(FindOperation query, Consumer<Message> responder) {
+    reads.submitRead(query.getMerchant(), () -> serveUnconfirmed(query, responder));
+  }
+
+  void handleReadOperations(ReadOperations query, Consumer<Message> responder) {
+    reads.submitRead(query.getMerchant(), () -> responder.accept(readOperations(query)));
+  }
+
+  void handleGetBalance(GetBalance query, Consumer<Message> responder) {
+    int merchant = query.getMerchant();
+    readConfirmed(merchant, () -> responder.accept(state.getLedger().getBalance(merchant)));
+  }
+
+  private void readConfirmed(int merchant, Runnable read) {
+    leadership.confirmLeadership(() -> reads.submitRead(merchant, read));
+  }
+
+  private void serveUnconfirmed(FindOperation query, Consumer<Message> responder) {
     Operation operation = findOperation(query);
     if (operation != null && isImmutable(query, operation)) {
       responder.accept(describeOperation(query, operation));
     } else {
-      leadership.confirmLeadership(
+      readConfirmed(query.getMerchant(),
           () -> responder.accept(describeOperation(query, findOperation(query))));
     }
   }
 
   /** Needs no confirmation of its own: it follows a confirmed listing, on no older a leader. */
-  OperationPage readOperations(ReadOperations query) {
+  private OperationPage readOperations(ReadOperations query) {
     OperationPage.Builder page = OperationPage.newBuilder();
     int byteCount = 0;
     for (long reference : query.getReferencesList()) {

@@ -19,6 +19,7 @@ final class DeferredQuotaTest {
   private static final ByteString DETAILS = ByteString.copyFrom(new byte[(64 << 10) - 256]);
 
   private final SimulatedShards cluster = new SimulatedShards(1);
+  private ByteString details = DETAILS;
   private int keyCount;
 
   @Test
@@ -48,6 +49,18 @@ final class DeferredQuotaTest {
     assertThat(deferredCount).isEqualTo(256);
   }
 
+  @Test
+  void severalMerchantsThatFillTheQuotaLeaveRoomForOrdinaryRefunds() {
+    for (int merchant = 1; merchant <= 8; merchant++) {
+      deferRefundsUntilRefused(merchant);
+    }
+    details = ByteString.EMPTY;
+
+    for (int merchant = 9; merchant <= 20; merchant++) {
+      assertThat(deferConcurrentRefunds(merchant, 50)).isEqualTo(50);
+    }
+  }
+
   private int deferRefundsUntilRefused(int merchant) {
     int deferredCount = 0;
     while (deferredCount < 1_000 && deferConcurrentRefunds(merchant, 1) == 1) {
@@ -66,7 +79,7 @@ final class DeferredQuotaTest {
             .filter(sale -> sale.getAcquirer().equals("a"))
             .limit(refundCount)
             .map(sale -> createFollowUp(OperationKind.REFUND, "refund" + keyCount++, sale, 0))
-            .map(refund -> refund.toBuilder().setDetails(DETAILS).build())
+            .map(refund -> refund.toBuilder().setDetails(details).build())
             .toList();
     cluster.acquirers.nextStatus = () -> Status.NOT_SENT;
     var results = refunds.stream().map(cluster::startOperation).toList();

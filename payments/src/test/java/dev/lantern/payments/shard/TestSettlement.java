@@ -24,6 +24,8 @@ final class TestSettlement implements SettlementState, SettlementLeader {
   private final ShardState shard;
   private ShardLeader leader;
 
+  double maxOpenCount = Double.POSITIVE_INFINITY;
+
   TestSettlement(ShardState shard) {
     this.shard = shard;
   }
@@ -118,7 +120,7 @@ final class TestSettlement implements SettlementState, SettlementLeader {
 
   @Override
   public double computeMaxOpenCount(String acquirer) {
-    return Double.POSITIVE_INFINITY;
+    return maxOpenCount;
   }
 
   @Override

@@ -4,12 +4,16 @@ import com.google.protobuf.Message;
 import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Address;
+import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.ShardConfiguration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +23,23 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request is retransmitted when the leader changes and, with backoff, while there is no
  * response, so its handler must be idempotent.
+ *
+ * <p>A merchant's large request or response waits for its turn in a {@link TransferQueue}. The
+ * leader first reports only the size of a large response, and is then asked again.
  */
 public final class ShardClient {
   private static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long FIRST_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** Stands for the merchant of a request whose sender bounds its own traffic. */
+  public static final int NO_MERCHANT = 0;
+
+  /** Any ordinary payment's messages. The limit on a loop's open requests bounds these. */
+  private static final int MAX_SMALL_MESSAGE_BYTES = 4 << 10;
+
+  /** A quarter of the buffer of a store loop's connection, which a gateway's loops share. */
+  private static final int MAX_GATEWAY_TRANSFER_BYTES = 4 << 20;
 
   /** The sender of a request. At most one of its handlers runs, once. */
   public interface Caller {
@@ -32,6 +48,11 @@ public final class ShardClient {
 
     /** The timeout has a resolution of 50 ms, and leaves the result unknown. */
     void handleTimeout();
+
+    /** Returns the merchant whose share the request's and the response's bytes count against. */
+    default int getMerchant() {
+      return NO_MERCHANT;
+    }
 
     /**
      * Called before the request is retransmitted to a new leader. Returns true if the caller has
@@ -50,6 +71,7 @@ public final class ShardClient {
   private final long[] leaderTerms;
   private final long[] lastResponseNanosByShard;
   private final long[] highestAnsweredNumbersByShard;
+  private final Map<Optional<Address>, TransferQueue> transfersByLeader = new HashMap<>();
   private long requestCount;
 
   public ShardClient(Scheduler scheduler, Rpc rpc, Topology topology) {
@@ -99,6 +121,19 @@ public final class ShardClient {
       long timeoutNanos,
       Consumer<R> onResponse,
       Runnable onTimeout) {
+    callForMerchant(
+        NO_MERCHANT, shard, request, responsePrototype, timeoutNanos, onResponse, onTimeout);
+  }
+
+  /** The same, for a request whose size or response's size {@code merchant} determines. */
+  public <R extends Message> void callForMerchant(
+      int merchant,
+      int shard,
+      Message request,
+      R responsePrototype,
+      long timeoutNanos,
+      Consumer<R> onResponse,
+      Runnable onTimeout) {
     call(
         shard,
         request,
@@ -115,6 +150,11 @@ public final class ShardClient {
           public void handleTimeout() {
             onTimeout.run();
           }
+
+          @Override
+          public int getMerchant() {
+            return merchant;
+          }
         });
   }
 
@@ -125,7 +165,14 @@ public final class ShardClient {
     OpenRequest openRequest =
         new OpenRequest(shard, request, responsePrototype, nowNanos + timeoutNanos, caller);
     openRequests.add(openRequest.number, openRequest);
-    openRequest.transmitRequest(nowNanos);
+    if (caller.getMerchant() == NO_MERCHANT) {
+      openRequest.transmitRequest(nowNanos);
+    } else if (request.getSerializedSize() <= MAX_SMALL_MESSAGE_BYTES) {
+      openRequest.startTransfer(0, nowNanos);
+    } else {
+      // It goes first, because it occupies the heap. An intent that starts late would be voided.
+      openRequest.awaitTransfer(request.getSerializedSize(), true, nowNanos + timeoutNanos / 2);
+    }
   }
 
   /** Times out the open requests of {@code type} now, oldest first. Their results are unknown. */
@@ -142,7 +189,7 @@ public final class ShardClient {
     long nowNanos = scheduler.getMonotonicNanos();
     List<OpenRequest> expiredRequests = new ArrayList<>();
     for (OpenRequest request : openRequests.values()) {
-      if (nowNanos - request.deadlineNanos >= 0) {
+      if (request.isExpired(nowNanos)) {
         expiredRequests.add(request);
       } else if (nowNanos - request.sentNanos >= request.retryDelayNanos
           && !isQueuedAtLeader(request, nowNanos)) {
@@ -164,7 +211,22 @@ public final class ShardClient {
         && nowNanos - lastResponseNanosByShard[request.shard] < FIRST_RETRY_DELAY_NANOS;
   }
 
+  private TransferQueue getTransferQueue(int shard) {
+    return transfersByLeader.computeIfAbsent(
+        Optional.ofNullable(leaderAddresses[shard]),
+        _ -> {
+          int workerCount =
+              topology.getNodes().stream()
+                  .filter(node -> node.role() == Role.GATEWAY)
+                  .mapToInt(Topology.Node::workerCount)
+                  .reduce(1, Math::max);
+          return new TransferQueue(MAX_GATEWAY_TRANSFER_BYTES / workerCount);
+        });
+  }
+
   private void timeOutRequests(List<OpenRequest> requests) {
+    // The bytes that one of them frees must not start the transfer of another.
+    requests.stream().filter(request -> request.isWaiting).forEach(OpenRequest::releaseTransfer);
     for (OpenRequest request : requests) {
       request.cancelRequest();
       request.caller.handleTimeout();
@@ -181,6 +243,13 @@ public final class ShardClient {
     private long retryDelayNanos = FIRST_RETRY_DELAY_NANOS;
     private long sentNanos;
     private long sentTerm;
+    private TransferQueue.@Nullable Transfer transfer;
+    private int maxResponseBytes;
+
+    /** The request is not transmitted until its transfer starts. */
+    private boolean isWaiting;
+
+    private long waitDeadlineNanos;
 
     private OpenRequest(
         int shard, Message request, Message responsePrototype, long deadlineNanos, Caller caller) {
@@ -197,18 +266,58 @@ public final class ShardClient {
       lastResponseNanosByShard[shard] = scheduler.getMonotonicNanos();
       highestAnsweredNumbersByShard[shard] = Math.max(highestAnsweredNumbersByShard[shard], number);
       caller.handleResponse(response);
+      releaseTransfer();
+    }
+
+    private boolean isExpired(long nowNanos) {
+      return nowNanos - (isWaiting ? waitDeadlineNanos : deadlineNanos) >= 0;
+    }
+
+    /** An earlier transmission, with a lower limit, can report a size that now fits. */
+    private void handleWithheldResponse(int byteCount) {
+      if (!isWaiting && byteCount > maxResponseBytes) {
+        awaitTransfer(byteCount, false, deadlineNanos);
+      }
+    }
+
+    private void awaitTransfer(int byteCount, boolean isUrgent, long startDeadlineNanos) {
+      releaseTransfer();
+      isWaiting = true;
+      waitDeadlineNanos = startDeadlineNanos;
+      transfer =
+          getTransferQueue(shard)
+              .addTransfer(
+                  caller.getMerchant(),
+                  byteCount,
+                  isUrgent,
+                  () -> startTransfer(byteCount, scheduler.getMonotonicNanos()));
+    }
+
+    private void startTransfer(int byteCount, long nowNanos) {
+      isWaiting = false;
+      maxResponseBytes = byteCount + MAX_SMALL_MESSAGE_BYTES;
+      call.limitResponse(maxResponseBytes, this::handleWithheldResponse);
+      transmitRequest(nowNanos);
+    }
+
+    private void releaseTransfer() {
+      if (transfer instanceof TransferQueue.Transfer released) {
+        transfer = null;
+        released.release();
+      }
     }
 
     private void cancelRequest() {
       openRequests.remove(number);
       call.cancel();
+      releaseTransfer();
     }
 
     private void transmitRequest(long nowNanos) {
       sentNanos = nowNanos;
       sentTerm = leaderTerms[shard];
       Address leaderAddress = leaderAddresses[shard];
-      if (leaderAddress != null) {
+      if (leaderAddress != null && !isWaiting) {
         call.sendTo(leaderAddress);
       }
     }

@@ -1,0 +1,42 @@
+package dev.lantern.payments.shard;
+
+import dev.lantern.payments.proto.Operation;
+import java.util.function.LongSupplier;
+
+/** One term's use of its loop's {@link MerchantReadQueue}. It measures what each request reads. */
+final class MerchantReads {
+  private final MerchantReadQueue queue;
+  private final OperationTable operations;
+  private boolean isStopped;
+
+  MerchantReads(MerchantReadQueue queue, OperationTable operations) {
+    this.queue = queue;
+    this.operations = operations;
+  }
+
+  void submitRead(int merchant, Runnable read) {
+    queue.submitRead(
+        merchant,
+        () -> measureTask(read, operations::getReadBytes));
+  }
+
+  /** Only large records count, so that ordinary payments never wait for each other. */
+  void submitIntent(Operation request, Runnable task) {
+    queue.submitIntent(
+        request.getMerchant(),
+        request.getDetails().size(),
+        () -> measureTask(task, operations::getExcessReadBytes));
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  private long measureTask(Runnable task, LongSupplier byteCounter) {
+    long startBytes = byteCounter.getAsLong();
+    if (!isStopped) {
+      task.run();
+    }
+    return byteCounter.getAsLong() - startBytes;
+  }
+}
