@@ -2,6 +2,7 @@ package dev.lantern.gateway.edge;
 
 import dev.lantern.gateway.admission.RequestBudget;
 import dev.lantern.gateway.http.MerchantRequest;
+import dev.lantern.gateway.proto.ForwardResponse;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -22,11 +23,18 @@ final class CallBudget {
   /** A heavier request would displace many others, and is refused if there is no room. */
   private static final int MAX_DISPLACING_WEIGHT = 2;
 
+  /** The heap that the count of calls allows for each includes a response of this size. */
+  private static final int UNCOUNTED_RESPONSE_BYTES = 2_048;
+
+  /** For each permitted call, the larger responses may take this much on top. */
+  private static final int AVERAGE_RESPONSE_BYTES = 1_024;
+
   /** The open calls of one connection. */
   private static final class Share {
     final long firstCallNumber;
     final SequencedSet<MerchantCall> calls = LinkedHashSet.newLinkedHashSet(1);
     long weight;
+    long responseBytes;
 
     Share(long firstCallNumber) {
       this.firstCallNumber = firstCallNumber;
@@ -42,7 +50,10 @@ final class CallBudget {
           Comparator.<Share>comparingLong(share -> share.weight)
               .thenComparingLong(share -> share.firstCallNumber));
 
+  private long freeResponseBytes;
+
   CallBudget(int maxCallCount) {
+    freeResponseBytes = (long) maxCallCount * AVERAGE_RESPONSE_BYTES;
     budget = new RequestBudget(maxCallCount);
   }
 
@@ -65,9 +76,25 @@ final class CallBudget {
         call.request.getConnectionKey(),
         (_, share) -> {
           share.calls.remove(call);
+          addResponseBytes(share, -countResponseBytes(call.pendingResponse));
           addWeight(share, -getWeight(call.request));
           return share.calls.isEmpty() ? null : share;
         });
+  }
+
+  /**
+   * Makes {@code response} the call's {@code pendingResponse}, or returns false if it does not fit.
+   * A connection may hold as many bytes as it leaves free.
+   */
+  boolean tryRetainResponse(MerchantCall call, ForwardResponse response) {
+    Share share = Objects.requireNonNull(sharesByConnection.get(call.request.getConnectionKey()));
+    long addedBytes = countResponseBytes(response) - countResponseBytes(call.pendingResponse);
+    if (addedBytes > 0 && share.responseBytes + addedBytes > freeResponseBytes - addedBytes) {
+      return false;
+    }
+    addResponseBytes(share, addedBytes);
+    call.pendingResponse = response;
+    return true;
   }
 
   static boolean mayDisplaceCalls(MerchantRequest request) {
@@ -107,6 +134,17 @@ final class CallBudget {
     if (share.weight > 1) {
       heavyShares.add(share);
     }
+  }
+
+  private void addResponseBytes(Share share, long byteCount) {
+    share.responseBytes += byteCount;
+    freeResponseBytes -= byteCount;
+  }
+
+  private static long countResponseBytes(@Nullable ForwardResponse response) {
+    return response == null
+        ? 0
+        : Math.max(0, response.getSerializedSize() - UNCOUNTED_RESPONSE_BYTES);
   }
 
   private static int getWeight(MerchantRequest request) {

@@ -301,6 +301,30 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
   }
 
   @Test
+  void passesOnTheLargePendingResponsesThatExceedAConnectionsShare() {
+    active.script =
+        _ ->
+            new MerchantResponse(202, new byte[100_000])
+                .setPendingOperation(new MerchantResponse.PendingOperation(7, 0));
+    for (int round = 0; round < 2; round++) {
+      responses.clear();
+      connectionKey = "first";
+      for (int count = 0; count < 200; count++) {
+        sendRequest("/v1/refunds", "wait=60");
+        runFor(10);
+      }
+      connectionKey = "second";
+      sendRequest("/v1/refunds", "wait=60");
+      runFor(1_000);
+      // Half of the 10 MB holds 52 responses, and the second connection's call waits too.
+      assertThat(getStatuses()).hasSize(200 - 52).containsOnly(202);
+
+      runFor(60_000);
+      assertThat(getStatuses()).hasSize(201).containsOnly(202);
+    }
+  }
+
+  @Test
   void boundsTheWatchesThatOutliveTheirCalls() {
     answerPending(false);
     for (int count = 0; count < 20_000; count++) {
