@@ -60,6 +60,7 @@ public final class GatewayWorker {
   private final GatewayPorts ports;
   private final GatewaySettlement settlement;
   private final @Nullable WebhookService webhooks;
+  private final WebhookEndpoints webhookEndpoints;
   private final MerchantApi api;
   private final RequestDispatcher dispatcher;
   private final EdgeService edges;
@@ -96,8 +97,8 @@ public final class GatewayWorker {
     PaymentQueries queries = new PaymentQueries(shardClient, topology);
     api = new MerchantApi(loop, process.getApiSettings(), paymentClient, queries, admission);
     WebhookSigner signer = new WebhookSigner(runtime.getSecrets().deriveKey("webhook secret"));
-    new WebhookEndpoints(loop, shardClient, process.getApiSettings(), signer)
-        .addRoutes(api.getRouter());
+    webhookEndpoints = new WebhookEndpoints(loop, shardClient, process.getApiSettings(), signer);
+    webhookEndpoints.addRoutes(api.getRouter());
     webhooks =
         loop.equals(runtime.getWorkerLoops().getLast())
             ? new WebhookService(
@@ -158,6 +159,7 @@ public final class GatewayWorker {
   void updateView(ClusterView view) {
     shardClient.updateView(view);
     api.updateView(view);
+    webhookEndpoints.updateView(view);
     settlement.updateView(view);
     if (webhooks != null) {
       webhooks.updateView(view);

@@ -308,7 +308,7 @@ final class SimulatedCluster {
                     loop.scheduler(),
                     loop.rpc(),
                     new BulkReadQueue(loop.scheduler()),
-new MerchantReadQueue(loop.scheduler()),
+                    new MerchantReadQueue(loop.scheduler()),
                     topology,
                     storeProfiles,
                     ShardSettlement.createLoader(loop.scheduler(), storeProfiles),

@@ -71,7 +71,7 @@ public final class StoreProcess {
             loop.scheduler(),
             loop.rpc(),
             bulkReadsByLoop.computeIfAbsent(loop.scheduler(), BulkReadQueue::new),
- merchantReadsByLoop.computeIfAbsent(loop.scheduler(), MerchantReadQueue::new),
+            merchantReadsByLoop.computeIfAbsent(loop.scheduler(), MerchantReadQueue::new),
             runtime.getTopology(),
             acquirers,
             ShardSettlement.createLoader(loop.scheduler(), acquirers),

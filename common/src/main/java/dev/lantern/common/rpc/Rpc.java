@@ -118,8 +118,8 @@ public final class Rpc {
   }
 
   /**
-   * Returns {@code responder} without the caller's {@link Call#limitResponse}, for a response that a
-   * retransmission would not get again.
+   * Returns {@code responder} without the caller's {@link Call#limitResponse}, for a response that
+   * a retransmission would not get again.
    */
   public static Consumer<Message> removeResponseLimit(Consumer<Message> responder) {
     return responder instanceof Responder limited

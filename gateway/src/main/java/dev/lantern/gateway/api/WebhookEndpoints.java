@@ -17,18 +17,26 @@ import dev.lantern.payments.merchants.proto.MerchantCommand;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.webhook.proto.GetWebhooks;
 import dev.lantern.payments.webhook.proto.MerchantWebhooks;
+import dev.lantern.payments.webhook.proto.MerchantWebhooksOrBuilder;
+import dev.lantern.payments.webhook.proto.WebhookEdit;
 import dev.lantern.payments.webhook.proto.WebhookEndpoint;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.gateway.ShardClient;
+import dev.lantern.replication.proto.ClusterView;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The routes of WebhookEndpoints. A change reads all of the merchant's endpoints and replaces them
- * by compare-and-set, and starts again if another change came between.
+ * by compare-and-set, and starts again if another change came between. From format 3 the same
+ * command stores a {@link WebhookEdit}, from which every later attempt is answered.
  */
 public final class WebhookEndpoints {
   private static final String PATH = "/v1/webhook_endpoints";
@@ -39,12 +47,23 @@ public final class WebhookEndpoints {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final int MAX_CONFLICT_COUNT = 3;
 
-  /** Computes the endpoints that replace {@code stored}, and the answer once they have. */
-  private interface Edit {
-    Change computeChange(MerchantWebhooks stored);
+  /** Changes {@code webhooks}, and sets what the response shows in {@code edit}. */
+  private interface Change {
+    void applyChange(MerchantWebhooks.Builder webhooks, WebhookEdit.Builder edit);
   }
 
-  private record Change(MerchantWebhooks.Builder webhooks, Runnable respond) {}
+  /**
+   * A request for a change.
+   *
+   * @param edit the request's key hash, fingerprint and call tag
+   * @param isRecorded whether the command stores the edit
+   */
+  private record EditRequest(
+      ApiCall call,
+      WebhookEdit edit,
+      boolean isRecorded,
+      Change change,
+      Function<WebhookEndpoint, MerchantResponse> renderer) {}
 
   private final Scheduler scheduler;
   private final ShardClient shardClient;
@@ -54,6 +73,7 @@ public final class WebhookEndpoints {
   private final RequestFingerprinter fingerprinter;
   private final KeyHash keyHash = new KeyHash();
   private final SecureRandom random = new SecureRandom();
+  private boolean hasFormat3;
 
   public WebhookEndpoints(
       Scheduler scheduler, ShardClient shardClient, ApiSettings settings, WebhookSigner signer) {
@@ -63,6 +83,10 @@ public final class WebhookEndpoints {
     this.policy = AddressPolicy.ofMode(settings.isLiveMode());
     this.writer = new WebhookEndpointWriter(settings.isLiveMode());
     this.fingerprinter = new RequestFingerprinter(settings.fingerprintKey());
+  }
+
+  public void updateView(ClusterView view) {
+    hasFormat3 = ClusterFormat.hasFormat3(view);
   }
 
   public void addRoutes(Router router) {
@@ -87,30 +111,37 @@ public final class WebhookEndpoints {
                 fingerprinter.computeFingerprint(
                     call.getMerchant().id(), key, PATH, call.getParameterTree()))
             .build();
-    editEndpoints(call, stored -> addEndpoint(call, stored, endpoint), 0);
+    startEdit(
+        call,
+        findCallKey(call),
+        (webhooks, edit) -> addEndpoint(webhooks, edit, endpoint),
+        this::createResponse);
   }
 
-  private Change addEndpoint(ApiCall call, MerchantWebhooks stored, WebhookEndpoint endpoint) {
-    for (WebhookEndpoint existing : stored.getEndpointsList()) {
+  private static void addEndpoint(
+      MerchantWebhooks.Builder webhooks, WebhookEdit.Builder edit, WebhookEndpoint endpoint) {
+    for (WebhookEndpoint existing : webhooks.getEndpointsList()) {
       if (existing.getId() == endpoint.getId()) {
         if (!existing.getFingerprint().equals(endpoint.getFingerprint())) {
           throw new ApiException(ApiError.KEY_REUSED);
         }
-        MerchantResponse replay =
-            createResponse(existing).addHeader(MerchantResponse.IDEMPOTENT_REPLAYED, "true");
-        return new Change(stored.toBuilder(), () -> call.respond(replay));
+        edit.setEndpoint(existing).setIsReplay(true);
+        return;
       }
     }
-    if (stored.getEndpointsCount() >= MAX_ENDPOINT_COUNT) {
+    if (webhooks.getEndpointsCount() >= MAX_ENDPOINT_COUNT) {
       throw ApiException.ofInvalidRequest(
           "A merchant can have at most " + MAX_ENDPOINT_COUNT + " webhook endpoints.");
     }
-    return new Change(
-        stored.toBuilder().addEndpoints(endpoint), () -> call.respond(createResponse(endpoint)));
+    webhooks.addEndpoints(endpoint);
+    edit.setEndpoint(endpoint);
   }
 
   private MerchantResponse createResponse(WebhookEndpoint endpoint) {
-    String secret = signer.deriveSecret(endpoint);
+    return renderEndpoint(endpoint, signer.deriveSecret(endpoint));
+  }
+
+  private MerchantResponse renderEndpoint(WebhookEndpoint endpoint, @Nullable String secret) {
     return new MerchantResponse(
         200, JsonDocuments.renderDocument(json -> writer.writeEndpoint(json, endpoint, secret)));
   }
@@ -119,35 +150,38 @@ public final class WebhookEndpoints {
     call.getParameters().requireKnownKeys(Set.of());
     readEndpoints(
         call,
-        stored -> respondWithEndpoint(call, stored.getEndpoints(findPathIndex(call, stored))));
+        stored ->
+            call.respond(renderEndpoint(stored.getEndpoints(findPathIndex(call, stored)), null)));
   }
 
   private void updateEndpoint(ApiCall call) {
-    editEndpoints(
+    startEdit(
         call,
-        stored -> {
-          int index = findPathIndex(call, stored);
+        call.getHead().idempotencyKey() == null
+            ? findCallKey(call)
+            : IdempotencyKeys.requireKey(call.getHead()),
+        (webhooks, edit) -> {
+          int index = findPathIndex(call, webhooks);
           WebhookEndpoint updated =
               WebhookParameters.applyUpdate(
-                  stored.getEndpoints(index), call.getParameters(), policy);
-          return new Change(
-              stored.toBuilder().setEndpoints(index, updated),
-              () -> respondWithEndpoint(call, updated));
+                  webhooks.getEndpoints(index), call.getParameters(), policy);
+          webhooks.setEndpoints(index, updated);
+          edit.setEndpoint(updated);
         },
-        0);
+        endpoint -> renderEndpoint(endpoint, null));
   }
 
   private void deleteEndpoint(ApiCall call) {
     call.getParameters().requireKnownKeys(Set.of());
-    Runnable respond =
-        () ->
-            call.respondWithObject(
-                json -> WebhookEndpointWriter.writeDeletion(json, call.getPathId()));
-    editEndpoints(
+    startEdit(
         call,
-        stored ->
-            new Change(stored.toBuilder().removeEndpoints(findPathIndex(call, stored)), respond),
-        0);
+        findCallKey(call),
+        (webhooks, _) -> webhooks.removeEndpoints(findPathIndex(call, webhooks)),
+        _ ->
+            new MerchantResponse(
+                200,
+                JsonDocuments.renderDocument(
+                    json -> WebhookEndpointWriter.writeDeletion(json, call.getPathId()))));
   }
 
   private void listEndpoints(ApiCall call) {
@@ -178,33 +212,75 @@ public final class WebhookEndpoints {
         });
   }
 
-  private void respondWithEndpoint(ApiCall call, WebhookEndpoint endpoint) {
-    call.respondWithObject(json -> writer.writeEndpoint(json, endpoint, null));
+  /** Returns the key that the attempts of one call through an edge share (I2). */
+  private static @Nullable String findCallKey(ApiCall call) {
+    return call.getHead().callId() instanceof UUID callId ? callId.toString() : null;
   }
 
-  private void editEndpoints(ApiCall call, Edit edit, int conflictCount) {
-    readEndpoints(
-        call,
-        stored -> {
-          Change change = edit.computeChange(stored);
-          if (change.webhooks().build().equals(stored)) {
-            change.respond().run();
-            return;
+  /** Executes {@code change} once for each {@code key}, or for each request if that is null. */
+  private void startEdit(
+      ApiCall call,
+      @Nullable String key,
+      Change change,
+      Function<WebhookEndpoint, MerchantResponse> renderer) {
+    int merchant = call.getMerchant().number();
+    UUID callId = Objects.requireNonNullElseGet(call.getHead().callId(), UUID::randomUUID);
+    WebhookEdit.Builder edit =
+        WebhookEdit.newBuilder().setCallTag(callId.getLeastSignificantBits());
+    GetWebhooks.Builder query = GetWebhooks.newBuilder().setMerchant(merchant);
+    if (key != null && hasFormat3) {
+      edit.setKeyHash(keyHash.hashKey(merchant, IdempotencyKeys.encodeKey(key)))
+          .setFingerprint(
+              fingerprinter.computeFingerprint(
+                  call.getMerchant().id(), key, call.getHead().getPath(), call.getParameterTree()));
+      query.setEditKeyHash(edit.getKeyHash());
+    }
+    EditRequest request =
+        new EditRequest(call, edit.build(), query.hasEditKeyHash(), change, renderer);
+    callSystemShard(call, query.build(), stored -> editEndpoints(request, stored, 0));
+  }
+
+  private void editEndpoints(EditRequest request, MerchantWebhooks stored, int conflictCount) {
+    if (stored.hasEdit()) {
+      respondWithEdit(request, stored.getEdit());
+      return;
+    }
+    if (conflictCount > MAX_CONFLICT_COUNT) {
+      request.call().respondUnavailable();
+      return;
+    }
+    MerchantWebhooks.Builder webhooks = stored.toBuilder();
+    WebhookEdit.Builder edit = request.edit().toBuilder();
+    request.change().applyChange(webhooks, edit);
+    if (request.isRecorded()) {
+      // Also if it changes nothing: its repetition could undo a later change.
+      webhooks.setEdit(edit);
+    } else if (webhooks.build().equals(stored)) {
+      respondWithEdit(request, edit.build());
+      return;
+    }
+    MerchantWebhooks proposed = webhooks.setVersion(stored.getVersion() + 1).build();
+    callSystemShard(
+        request.call(),
+        MerchantCommand.newBuilder().setWebhooks(proposed).build(),
+        result -> {
+          if (result.equals(proposed)) {
+            respondWithEdit(request, edit.build());
+          } else {
+            editEndpoints(request, result, conflictCount + 1);
           }
-          MerchantWebhooks proposed = change.webhooks().setVersion(stored.getVersion() + 1).build();
-          callSystemShard(
-              call,
-              MerchantCommand.newBuilder().setWebhooks(proposed).build(),
-              result -> {
-                if (result.equals(proposed)) {
-                  change.respond().run();
-                } else if (conflictCount < MAX_CONFLICT_COUNT) {
-                  editEndpoints(call, edit, conflictCount + 1);
-                } else {
-                  call.respondUnavailable();
-                }
-              });
         });
+  }
+
+  private static void respondWithEdit(EditRequest request, WebhookEdit edit) {
+    if (!edit.getFingerprint().equals(request.edit().getFingerprint())) {
+      throw new ApiException(ApiError.KEY_REUSED);
+    }
+    MerchantResponse response = request.renderer().apply(edit.getEndpoint());
+    if (edit.getIsReplay() || edit.getCallTag() != request.edit().getCallTag()) {
+      response.addHeader(MerchantResponse.IDEMPOTENT_REPLAYED, "true");
+    }
+    request.call().respond(response);
   }
 
   private void readEndpoints(ApiCall call, Consumer<MerchantWebhooks> onRead) {
@@ -214,7 +290,8 @@ public final class WebhookEndpoints {
 
   private void callSystemShard(
       ApiCall call, Message request, Consumer<MerchantWebhooks> onResponse) {
-    shardClient.callForMerchant(call.getMerchant().number(),
+    shardClient.callForMerchant(
+        call.getMerchant().number(),
         Topology.SYSTEM_SHARD,
         request,
         MerchantWebhooks.getDefaultInstance(),
@@ -223,7 +300,7 @@ public final class WebhookEndpoints {
         call::respondUnavailable);
   }
 
-  private static int findPathIndex(ApiCall call, MerchantWebhooks stored) {
+  private static int findPathIndex(ApiCall call, MerchantWebhooksOrBuilder stored) {
     int index = findIndex(stored, call.getPathId());
     if (index < 0) {
       throw ApiException.ofMissingResource(WebhookEndpointWriter.OBJECT_TYPE, call.getPathId());
@@ -244,7 +321,7 @@ public final class WebhookEndpoints {
     return index;
   }
 
-  private static int findIndex(MerchantWebhooks stored, String id) {
+  private static int findIndex(MerchantWebhooksOrBuilder stored, String id) {
     return stored.getEndpointsList().stream()
         .map(WebhookEndpointWriter::formatId)
         .toList()

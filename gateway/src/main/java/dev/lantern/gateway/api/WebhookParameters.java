@@ -42,6 +42,8 @@ final class WebhookParameters {
     parameters.requireKnownKeys(Set.of(URL, ENABLED_EVENTS, DESCRIPTION, METADATA, DISABLED));
     WebhookEndpoint.Builder updated = endpoint.toBuilder();
     if (parameters.getKeys().contains(DISABLED)) {
+      // An empty value would read as false, and enable the endpoint.
+      parameters.requireText(DISABLED);
       updated.setIsDisabled(parameters.getFlag(DISABLED));
     }
     return applyCommonParameters(updated, parameters, policy).build();

@@ -234,7 +234,8 @@ public final class EdgeDispatcher implements MerchantHandler {
 
   private void handlePending(MerchantCall call, ForwardResponse response) {
     call.hasUnknownResult = true;
-    if (getAgeNanos(call) >= call.getWaitNanos(response) || !budget.tryRetainResponse(call, response)) {
+    if (getAgeNanos(call) >= call.getWaitNanos(response)
+        || !budget.tryRetainResponse(call, response)) {
       finishCall(call, ForwardingCodec.decodeResponse(response));
     } else if (gateways.selectSession() instanceof GatewaySession session) {
       session.sendWatch(call, response.getPendingReference());

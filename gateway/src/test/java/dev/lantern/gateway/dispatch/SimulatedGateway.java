@@ -48,12 +48,14 @@ import javax.crypto.spec.SecretKeySpec;
 final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitter {
   static final int MAX_REQUEST_COUNT = 1_000;
 
-  private static final String API_KEY = "sk_test_key";
+  static final String API_KEY = "sk_test_key";
   static final CardKeyRing CARD_KEYS =
       new CardKeyRing(1, Map.of(1, new SecretKeySpec(new byte[32], "AES")));
 
   final SimulatedProcess process;
   final Lease lease;
+  final ShardClient shardClient;
+  final ApiSettings settings;
   final MerchantApi api;
   final RequestDispatcher dispatcher;
   final List<Operation> submissions = new ArrayList<>();
@@ -83,7 +85,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
     Rpc rpc = new Rpc(process, network);
     rpc.registerHandler(
         1, FindOperation.getDefaultInstance(), (_, responder) -> responder.accept(findResponse));
-    ShardClient shardClient = new ShardClient(process, rpc, topology);
+    shardClient = new ShardClient(process, rpc, topology);
     ClusterView.Builder view = ClusterView.newBuilder().setFormatVersion(ClusterFormat.CURRENT);
     view.addShardsBuilder()
         .setShard(1)
@@ -91,7 +93,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
         .setInstalledTerm(1)
         .setLeader(Member.newBuilder().setNode(node));
     shardClient.updateView(view.build());
-    ApiSettings settings =
+    settings =
         new ApiSettings(
             merchants,
             () -> CARD_KEYS,

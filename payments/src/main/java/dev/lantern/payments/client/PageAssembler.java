@@ -54,7 +54,8 @@ final class PageAssembler {
             reads.put(
                 shard,
                 ReadOperations.newBuilder()
-                    .setMerchant(merchant).addAllReferences(shardReferences)
+                    .setMerchant(merchant)
+                    .addAllReferences(shardReferences)
                     .setAsEvents(isEventListing)
                     .setMaxBytes(MAX_PAGE_BYTES / references.size() * shardReferences.size())
                     .build()));

@@ -94,11 +94,13 @@ public final class PaymentQueries {
    */
   public void listOperations(
       ListOperations query, Consumer<OperationPage> onPage, Runnable onTimeout) {
-    callShards(query.getMerchant(),
+    callShards(
+        query.getMerchant(),
         addressAllShards(query),
         ListEntries.getDefaultInstance(),
         lists ->
-            callShards(query.getMerchant(),
+            callShards(
+                query.getMerchant(),
                 createFinalQueries(query, lists),
                 ListEntries.getDefaultInstance(),
                 finalLists ->
@@ -121,7 +123,8 @@ public final class PaymentQueries {
       Consumer<OperationPage> onPage,
       Runnable onTimeout) {
     PageAssembler assembler = new PageAssembler(query, entries);
-    callShards(query.getMerchant(),
+    callShards(
+        query.getMerchant(),
         assembler.createReads(),
         OperationPage.getDefaultInstance(),
         parts -> onPage.accept(assembler.mergeParts(parts)),
@@ -129,7 +132,8 @@ public final class PaymentQueries {
   }
 
   public void getBalance(int merchant, Consumer<Balance> onBalance, Runnable onTimeout) {
-    callShards(merchant,
+    callShards(
+        merchant,
         addressAllShards(GetBalance.newBuilder().setMerchant(merchant).build()),
         Balance.getDefaultInstance(),
         balances -> {
@@ -176,7 +180,8 @@ public final class PaymentQueries {
     if (shard < 1 || shard > paymentShardCount) {
       onResponse.accept(notFound);
     } else {
-      shardClient.callForMerchant(query.getMerchant(), shard, query, notFound, TIMEOUT_NANOS, onResponse, onTimeout);
+      shardClient.callForMerchant(
+          query.getMerchant(), shard, query, notFound, TIMEOUT_NANOS, onResponse, onTimeout);
     }
   }
 
@@ -189,7 +194,8 @@ public final class PaymentQueries {
   }
 
   /** Passes the responses on in the order of their shards. */
-  private <R extends Message> void callShards(int merchant,
+  private <R extends Message> void callShards(
+      int merchant,
       Map<Integer, ? extends Message> requestsByShard,
       R prototype,
       Consumer<List<R>> onResponses,
@@ -215,7 +221,8 @@ public final class PaymentQueries {
       finishIfComplete.run();
     }
     requestsByShard.forEach((shard, request) ->
-        shardClient.callForMerchant(merchant,
+        shardClient.callForMerchant(
+            merchant,
             shard,
             request,
             prototype,

@@ -105,7 +105,7 @@ public final class SystemShard implements CheckpointedStateMachine.State {
     leadership.registerHandler(
         GetWebhooks.getDefaultInstance(),
         (query, responder) ->
-            leadership.confirmLeadership(() -> submitWebhookRead(query.getMerchant(), responder)));
+            leadership.confirmLeadership(() -> submitWebhookRead(query, responder)));
     leadership.registerConfirmedRead(
         ReadWebhookChanges.getDefaultInstance(),
         query -> webhooks.readChanges(query.getAfterChangeNumber()));
@@ -141,14 +141,14 @@ public final class SystemShard implements CheckpointedStateMachine.State {
         + scheduler.getRandom().nextInt(rangeSize + 1);
   }
 
-  private void submitWebhookRead(int merchant, Consumer<Message> responder) {
+  private void submitWebhookRead(GetWebhooks query, Consumer<Message> responder) {
     reads.submitRead(
-        merchant,
+        query.getMerchant(),
         () -> {
           if (!isLeading) {
             return 0;
           }
-          Message stored = webhooks.getWebhooks(merchant);
+          Message stored = webhooks.getWebhooks(query);
           responder.accept(stored);
           return stored.getSerializedSize();
         });

@@ -25,6 +25,8 @@ public enum TableKeys {
   WEBHOOKS(9),
   /** In the system shard: a merchant number, by change number. */
   WEBHOOK_CHANGE(10),
+  /** In the system shard, by merchant number and key hash. */
+  WEBHOOK_EDIT(31),
   /** Empty, by the hash of an idempotency key whose request was rejected. */
   REJECTED_KEY(20);
 

@@ -24,7 +24,8 @@ final class ListingService {
   /** Not empty exactly while one command that advances the journal time is uncommitted. */
   private final List<WaitingQuery> waitingQueries = new ArrayList<>();
 
-  ListingService(AppliedState state, Leadership leadership, Proposer proposer, MerchantReads reads) {
+  ListingService(
+      AppliedState state, Leadership leadership, Proposer proposer, MerchantReads reads) {
     this.state = state;
     this.leadership = leadership;
     this.proposer = proposer;

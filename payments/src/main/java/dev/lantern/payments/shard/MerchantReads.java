@@ -15,9 +15,7 @@ final class MerchantReads {
   }
 
   void submitRead(int merchant, Runnable read) {
-    queue.submitRead(
-        merchant,
-        () -> measureTask(read, operations::getReadBytes));
+    queue.submitRead(merchant, () -> measureTask(read, operations::getReadBytes));
   }
 
   /** Only large records count, so that ordinary payments never wait for each other. */

@@ -49,7 +49,15 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
         Topology topology,
         List<AcquirerProfile> acquirers,
         SettlementState.Loader settlementLoader) {
-      this(scheduler, rpc, bulkReads, new MerchantReadQueue(scheduler), topology, acquirers, settlementLoader, new HashMap<>());
+      this(
+          scheduler,
+          rpc,
+          bulkReads,
+          new MerchantReadQueue(scheduler),
+          topology,
+          acquirers,
+          settlementLoader,
+          new HashMap<>());
     }
   }
 

@@ -25,6 +25,7 @@ import dev.lantern.payments.proto.RecordOutcome;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.proto.StartAudit;
 import dev.lantern.payments.proto.WatchOperation;
+import dev.lantern.payments.webhook.WebhookOutbox;
 import dev.lantern.payments.webhook.proto.PollWebhookWork;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.shard.Leadership;
@@ -167,8 +168,7 @@ final class PaymentShardLeader implements ShardLeader {
     leadership.registerHandler(
         ReadEvents.getDefaultInstance(),
         (query, responder) -> responder.accept(queries.readEvents(query)));
-    leadership.registerHandler(
-        ReadOperations.getDefaultInstance(), queries::handleReadOperations);
+    leadership.registerHandler(ReadOperations.getDefaultInstance(), queries::handleReadOperations);
     leadership.registerHandler(
         ListOperations.getDefaultInstance(),
         new ListingService(state, leadership, proposer, reads)::handleListOperations);
@@ -185,6 +185,10 @@ final class PaymentShardLeader implements ShardLeader {
 
   /** Needs no confirmation: work from a stale leader is late or repeated, but never wrong. */
   private void handleWebhookPoll(PollWebhookWork poll, Consumer<Message> responder) {
+    if (WebhookOutbox.mayPredateRecovery(
+        poll, leadership.getClusterView(), state.getEventLog().getEventCount())) {
+      return;
+    }
     Runnable respond =
         () ->
             responder.accept(
@@ -198,7 +202,9 @@ final class PaymentShardLeader implements ShardLeader {
       respond.run();
     } else if (!leadership.isAtCapacity()) {
       proposer.proposeCommand(
-          ShardCommand.newBuilder().setWebhookProgress(poll.getProgress()),
+          ShardCommand.newBuilder()
+              .setWebhookProgress(
+                  WebhookOutbox.raiseDueTimes(poll.getProgress(), proposer.readJournalClock())),
           unused -> respond.run());
     }
   }

@@ -30,7 +30,11 @@ final class QueryService {
   private final MerchantReads reads;
   private final KeyHash keyHash = new KeyHash();
 
-  QueryService(AppliedState state, Leadership leadership, InDoubtTracker inDoubtTracker, MerchantReads reads) {
+  QueryService(
+      AppliedState state,
+      Leadership leadership,
+      InDoubtTracker inDoubtTracker,
+      MerchantReads reads) {
     this.reads = reads;
     this.state = state;
     this.leadership = leadership;
@@ -59,7 +63,8 @@ final class QueryService {
     if (operation != null && isImmutable(query, operation)) {
       responder.accept(describeOperation(query, operation));
     } else {
-      readConfirmed(query.getMerchant(),
+      readConfirmed(
+          query.getMerchant(),
           () -> responder.accept(describeOperation(query, findOperation(query))));
     }
   }

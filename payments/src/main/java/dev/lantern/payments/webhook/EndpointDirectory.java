@@ -1,5 +1,6 @@
 package dev.lantern.payments.webhook;
 
+import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.webhook.proto.MerchantWebhooks;
 import dev.lantern.payments.webhook.proto.ReadWebhookChanges;
@@ -16,13 +17,20 @@ import java.util.concurrent.TimeUnit;
 final class EndpointDirectory {
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  /** An older copy does not suffice to send an event that has waited. */
+  private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Scheduler scheduler;
   private final ShardClient shardClient;
   private final Map<Integer, List<WebhookEndpoint>> endpointsByMerchant = new HashMap<>();
   private final List<Runnable> waiters = new ArrayList<>();
   private long lastChangeNumber;
+  private long expiryNanos;
   private boolean isReading;
 
-  EndpointDirectory(ShardClient shardClient) {
+  EndpointDirectory(Scheduler scheduler, ShardClient shardClient) {
+    this.scheduler = scheduler;
+    this.expiryNanos = scheduler.getMonotonicNanos();
     this.shardClient = shardClient;
   }
 
@@ -32,6 +40,22 @@ final class EndpointDirectory {
 
   List<WebhookEndpoint> getEndpoints(int merchant) {
     return endpointsByMerchant.getOrDefault(merchant, List.of());
+  }
+
+  /** Returns whether a recent copy has {@code endpoint} enabled, with the same URL. */
+  boolean isCurrent(int merchant, WebhookEndpoint endpoint) {
+    return scheduler.getMonotonicNanos() - expiryNanos < 0
+        && getEndpoints(merchant).stream()
+            .anyMatch(current ->
+                current.getId() == endpoint.getId()
+                    && current.getCreatedAtMs() == endpoint.getCreatedAtMs()
+                    && current.getUrl().equals(endpoint.getUrl()));
+  }
+
+  void refreshUnlessReading() {
+    if (!isReading) {
+      refreshEndpoints(() -> {});
+    }
   }
 
   /** Runs {@code onCurrent} once the copy has every change that committed before this call. */
@@ -49,6 +73,7 @@ final class EndpointDirectory {
   }
 
   private void readChanges(List<Runnable> servedWaiters) {
+    long startNanos = scheduler.getMonotonicNanos();
     shardClient.call(
         Topology.SYSTEM_SHARD,
         ReadWebhookChanges.newBuilder().setAfterChangeNumber(lastChangeNumber).build(),
@@ -60,6 +85,7 @@ final class EndpointDirectory {
           if (changes.getHasMore()) {
             readChanges(servedWaiters);
           } else {
+            expiryNanos = startNanos + MAX_AGE_NANOS;
             servedWaiters.forEach(Runnable::run);
             isReading = false;
             serveWaiters();

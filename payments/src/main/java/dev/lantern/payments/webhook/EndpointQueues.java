@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -44,13 +45,23 @@ final class EndpointQueues {
 
   private final WebhookSender sender;
   private final BooleanSupplier hasLease;
+  private final BiPredicate<Integer, WebhookEndpoint> isEndpointCurrent;
   private final Map<Integer, MerchantQueues> queuesByMerchant = new HashMap<>();
   private final SharedBudget queuedBytes = new SharedBudget(MAX_QUEUED_BYTES);
   private final SharedBudget connections = new SharedBudget(MAX_OPEN_COUNT);
 
-  EndpointQueues(WebhookSender sender, BooleanSupplier hasLease) {
+  /** An event that has waited is handed back unless {@code isEndpointCurrent} for its merchant. */
+  EndpointQueues(
+      WebhookSender sender,
+      BooleanSupplier hasLease,
+      BiPredicate<Integer, WebhookEndpoint> isEndpointCurrent) {
+    this.isEndpointCurrent = isEndpointCurrent;
     this.sender = sender;
     this.hasLease = hasLease;
+  }
+
+  boolean hasQueuedEvents() {
+    return queuedBytes.getUsedAmount() > 0;
   }
 
   /** Returns false if events for the endpoint would be handed back, and so need not be read. */
@@ -101,15 +112,19 @@ final class EndpointQueues {
       }
       requests.add(request);
       queuedBytes.addUsage(owner.byteUsage, byteUsage, request.event().view().getSerializedSize());
-      sendQueuedEvents();
+      sendQueuedEvents(requests.size() > 1);
     }
 
-    private void sendQueuedEvents() {
+    private void sendQueuedEvents(boolean hasWaited) {
       while (!requests.isEmpty() && canOpenRequest()) {
         Request request = removeRequest();
-        addOpenCount(1);
-        sender.sendEvent(
-            request.endpoint(), request.event(), result -> handleResult(request, result));
+        if (hasWaited && !isEndpointCurrent.test(merchant, request.endpoint())) {
+          request.onDone().accept(Status.NOT_SENT);
+        } else {
+          addOpenCount(1);
+          sender.sendEvent(
+              request.endpoint(), request.event(), result -> handleResult(request, result));
+        }
       }
       if (openCount == 0) {
         // No result would restart this queue.
@@ -140,7 +155,7 @@ final class EndpointQueues {
       if (isUnreachable) {
         returnQueuedEvents();
       }
-      sendQueuedEvents();
+      sendQueuedEvents(true);
     }
 
     private void addOpenCount(int count) {

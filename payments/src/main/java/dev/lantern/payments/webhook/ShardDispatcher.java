@@ -39,12 +39,16 @@ final class ShardDispatcher {
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final int EVENTS_PER_READ = 256;
 
+  /** A slow commit of another gateway can store a delivery before {@code lastDueKey}. */
+  private static final long RESCAN_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   /** Bounds the size of a progress command. */
   private static final int MAX_UNCOMMITTED_COUNT = 4_096;
 
   private record Recipient(int merchant, WebhookEndpoint endpoint, int eventIndex) {}
 
   private final int shard;
+  private final long recoveryId;
   private final Scheduler scheduler;
   private final ShardClient shardClient;
   private final EndpointDirectory directory;
@@ -55,6 +59,7 @@ final class ShardDispatcher {
   private long position = -1;
   private long shardTimeMs;
   private long commitNanos;
+  private long rescanNanos;
   private int uncommittedCount;
   private boolean hasMoved;
   private boolean isReadingRetry;
@@ -62,16 +67,19 @@ final class ShardDispatcher {
 
   ShardDispatcher(
       int shard,
+      long recoveryId,
       Scheduler scheduler,
       ShardClient shardClient,
       EndpointDirectory directory,
       EndpointQueues queues) {
     this.shard = shard;
+    this.recoveryId = recoveryId;
     this.scheduler = scheduler;
     this.shardClient = shardClient;
     this.directory = directory;
     this.queues = queues;
     this.commitNanos = scheduler.getMonotonicNanos();
+    this.rescanNanos = commitNanos;
     scheduler.execute(this::pollLeader);
   }
 
@@ -80,8 +88,13 @@ final class ShardDispatcher {
   }
 
   private void pollLeader() {
-    PollWebhookWork.Builder poll = PollWebhookWork.newBuilder().setAfter(lastDueKey);
     long nowNanos = scheduler.getMonotonicNanos();
+    if (nowNanos - rescanNanos >= RESCAN_INTERVAL_NANOS) {
+      rescanNanos = nowNanos;
+      lastDueKey = DeliveryKey.getDefaultInstance();
+    }
+    PollWebhookWork.Builder poll =
+        PollWebhookWork.newBuilder().setAfter(lastDueKey).setRecoveryId(recoveryId);
     if (uncommittedCount >= MAX_UNCOMMITTED_COUNT
         || nowNanos - commitNanos >= COMMIT_INTERVAL_NANOS) {
       WebhookProgress.Builder progress = WebhookProgress.newBuilder().setPosition(position);
@@ -164,6 +177,7 @@ final class ShardDispatcher {
             .setKey(DeliveryKey.newBuilder().setId(scheduler.getRandom().nextLong(Long.MAX_VALUE)))
             .setMerchant(recipient.merchant())
             .setEndpointId(recipient.endpoint().getId())
+            .setEndpointCreatedAtMs(recipient.endpoint().getCreatedAtMs())
             .setEventIndex(recipient.eventIndex());
     events.forEach(event -> record.addReferences(event.getOperation().getReference()));
     trackDelivery(record.build()).sendEvents(queues, recipient.endpoint(), events);
@@ -191,6 +205,9 @@ final class ShardDispatcher {
     WebhookEndpoint endpoint =
         directory.getEndpoints(record.getMerchant()).stream()
             .filter(candidate -> candidate.getId() == record.getEndpointId())
+            .filter(candidate ->
+                record.getEndpointCreatedAtMs() == 0
+                    || record.getEndpointCreatedAtMs() == candidate.getCreatedAtMs())
             .findFirst()
             .orElse(null);
     if (endpoint == null) {

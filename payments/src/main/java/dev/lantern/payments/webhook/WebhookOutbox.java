@@ -4,8 +4,10 @@ import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.TableKeys;
 import dev.lantern.payments.webhook.proto.DeliveryKey;
 import dev.lantern.payments.webhook.proto.PendingDelivery;
+import dev.lantern.payments.webhook.proto.PollWebhookWork;
 import dev.lantern.payments.webhook.proto.WebhookProgress;
 import dev.lantern.payments.webhook.proto.WebhookWork;
+import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.storage.ShardStorage;
 import java.nio.ByteBuffer;
 
@@ -13,10 +15,37 @@ import java.nio.ByteBuffer;
 public final class WebhookOutbox {
   private static final int MAX_DUE_COUNT = 200;
 
+  /** Longer than a usual commit, and shorter than the delay of any retry. */
+  private static final long MIN_DUE_DELAY_MS = 2_000;
+
   private final ShardStorage storage;
 
   public WebhookOutbox(ShardStorage storage) {
     this.storage = storage;
+  }
+
+  /**
+   * Returns whether the position of {@code poll} may count events that were lost. Committing it
+   * would skip the new events that take their positions, so a leader ignores such a poll.
+   */
+  public static boolean mayPredateRecovery(
+      PollWebhookWork poll, ClusterView view, long eventCount) {
+    return view.getRecoveryHold()
+        || (poll.hasRecoveryId() && poll.getRecoveryId() != view.getRecoveryId())
+        || poll.getProgress().getPosition() > eventCount;
+  }
+
+  /**
+   * Returns {@code progress} with every added delivery due in the future. A paused gateway proposes
+   * times that its successor's scan has already passed.
+   */
+  public static WebhookProgress raiseDueTimes(WebhookProgress progress, long nowMs) {
+    WebhookProgress.Builder raised = progress.toBuilder();
+    for (PendingDelivery.Builder delivery : raised.getAddedBuilderList()) {
+      DeliveryKey.Builder key = delivery.getKeyBuilder();
+      key.setDueAtMs(Math.max(key.getDueAtMs(), nowMs + MIN_DUE_DELAY_MS));
+    }
+    return raised.build();
   }
 
   public void applyProgress(WebhookProgress progress) {

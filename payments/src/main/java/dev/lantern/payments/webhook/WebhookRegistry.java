@@ -2,9 +2,11 @@ package dev.lantern.payments.webhook;
 
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.TableKeys;
+import dev.lantern.payments.webhook.proto.GetWebhooks;
 import dev.lantern.payments.webhook.proto.MerchantWebhooks;
 import dev.lantern.payments.webhook.proto.StoredWebhooks;
 import dev.lantern.payments.webhook.proto.WebhookChanges;
+import dev.lantern.payments.webhook.proto.WebhookEdit;
 import dev.lantern.replication.storage.ShardStorage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,16 +23,27 @@ public final class WebhookRegistry {
     this.storage = storage;
   }
 
-  public MerchantWebhooks getWebhooks(int merchant) {
-    return getStored(merchant).getWebhooks();
+  public MerchantWebhooks getWebhooks(GetWebhooks query) {
+    MerchantWebhooks webhooks = getStored(query.getMerchant()).getWebhooks();
+    return query.hasEditKeyHash() ? addStoredEdit(webhooks, query.getEditKeyHash()) : webhooks;
   }
 
-  /** Stores {@code webhooks} if it is the next version, and returns what is stored afterwards. */
-  public MerchantWebhooks replaceWebhooks(MerchantWebhooks webhooks) {
-    int merchant = webhooks.getMerchant();
+  /**
+   * Stores {@code command} if it is the next version, and returns what is stored afterwards. Its
+   * sender found no edit with its key at the previous version, so it replaces none.
+   */
+  public MerchantWebhooks replaceWebhooks(MerchantWebhooks command) {
+    int merchant = command.getMerchant();
+    long keyHash = command.getEdit().getKeyHash();
     StoredWebhooks previous = getStored(merchant);
-    if (webhooks.getVersion() != previous.getWebhooks().getVersion() + 1) {
-      return previous.getWebhooks();
+    if (command.getVersion() != previous.getWebhooks().getVersion() + 1) {
+      return command.hasEdit()
+          ? addStoredEdit(previous.getWebhooks(), keyHash)
+          : previous.getWebhooks();
+    }
+    if (command.hasEdit()) {
+      storage.putEntry(
+          TableKeys.WEBHOOK_EDIT.createKey(merchant, keyHash), command.getEdit().toByteArray());
     }
     long changeNumber = findLastChangeNumber() + 1;
     storage.deleteEntry(TableKeys.WEBHOOK_CHANGE.createKey(previous.getChangeNumber()));
@@ -40,11 +53,11 @@ public final class WebhookRegistry {
     storage.putEntry(
         TableKeys.WEBHOOKS.createKey(merchant),
         StoredWebhooks.newBuilder()
-            .setWebhooks(webhooks)
+            .setWebhooks(command.toBuilder().clearEdit())
             .setChangeNumber(changeNumber)
             .build()
             .toByteArray());
-    return webhooks;
+    return command;
   }
 
   public WebhookChanges readChanges(long afterChangeNumber) {
@@ -69,6 +82,16 @@ public final class WebhookRegistry {
       byteCount += stored.getSerializedSize();
     }
     return changes.build();
+  }
+
+  private MerchantWebhooks addStoredEdit(MerchantWebhooks webhooks, long keyHash) {
+    byte[] value =
+        storage.findEntry(TableKeys.WEBHOOK_EDIT.createKey(webhooks.getMerchant(), keyHash));
+    return value == null
+        ? webhooks
+        : webhooks.toBuilder()
+            .setEdit(Records.parseValue(WebhookEdit.getDefaultInstance(), value))
+            .build();
   }
 
   private StoredWebhooks getStored(int merchant) {

@@ -4,20 +4,26 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.replication.gateway.Lease;
 import dev.lantern.replication.gateway.ShardClient;
 import dev.lantern.replication.proto.ClusterView;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Delivers webhooks from one loop of a gateway, for the shards that the witness's view assigns to
  * it. Only a gateway with a lease sends.
  */
 public final class WebhookService {
+  private static final long REFRESH_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   private final String node;
   private final Scheduler scheduler;
   private final ShardClient shardClient;
   private final EndpointQueues queues;
   private final Map<Integer, ShardDispatcher> dispatchersByShard = new HashMap<>();
   private EndpointDirectory directory;
+  private long recoveryId;
 
   public WebhookService(
       String node,
@@ -28,22 +34,27 @@ public final class WebhookService {
     this.node = node;
     this.scheduler = scheduler;
     this.shardClient = shardClient;
-    this.directory = new EndpointDirectory(shardClient);
-    this.queues = new EndpointQueues(sender, () -> lease.getValidEpoch() != Lease.NO_EPOCH);
+    this.directory = new EndpointDirectory(scheduler, shardClient);
+    this.queues =
+        new EndpointQueues(
+            sender,
+            () -> lease.getValidEpoch() != Lease.NO_EPOCH,
+            (merchant, endpoint) -> directory.isCurrent(merchant, endpoint));
+    scheduler.schedulePeriodically(REFRESH_PERIOD_NANOS, this::refreshQueuedEndpoints);
   }
 
   /** Starts and stops work as {@code view} requires. */
   public void updateView(ClusterView view) {
-    if (view.getRecoveryHold()) {
-      // The copy may have changes that the system shard lost, and whose numbers it will use again.
-      directory = new EndpointDirectory(shardClient);
+    if (view.getRecoveryHold() || view.getRecoveryId() != recoveryId) {
+      // The copy and the positions may count changes and events whose numbers will be used again.
+      recoveryId = view.getRecoveryId();
+      directory = new EndpointDirectory(scheduler, shardClient);
+      dispatchersByShard.values().forEach(ShardDispatcher::stop);
+      dispatchersByShard.clear();
     }
-    int gatewayCount = view.getLiveGatewaysCount();
     for (int shard = 1; shard < view.getShardsCount(); shard++) {
-      boolean isAssigned =
-          gatewayCount > 0 && view.getLiveGateways(shard % gatewayCount).equals(node);
       ShardDispatcher dispatcher = dispatchersByShard.get(shard);
-      if (isAssigned && !view.getRecoveryHold()) {
+      if (isAssigned(view, shard) && !view.getRecoveryHold()) {
         dispatchersByShard.computeIfAbsent(shard, this::startDispatcher);
       } else if (dispatcher != null) {
         dispatcher.stop();
@@ -52,7 +63,28 @@ public final class WebhookService {
     }
   }
 
+  /** Only an isolated gateway's shards move, so gateways of release 0.2.0 agree on the others. */
+  private boolean isAssigned(ClusterView view, int shard) {
+    List<String> gateways = view.getLiveGatewaysList();
+    if (gateways.isEmpty()) {
+      return false;
+    }
+    List<String> candidates = new ArrayList<>(gateways);
+    candidates.removeAll(view.getIsolatedGatewaysList());
+    String gateway = gateways.get(shard % gateways.size());
+    if (!candidates.isEmpty() && !candidates.contains(gateway)) {
+      gateway = candidates.get(shard / gateways.size() % candidates.size());
+    }
+    return gateway.equals(node);
+  }
+
+  private void refreshQueuedEndpoints() {
+    if (queues.hasQueuedEvents()) {
+      directory.refreshUnlessReading();
+    }
+  }
+
   private ShardDispatcher startDispatcher(int shard) {
-    return new ShardDispatcher(shard, scheduler, shardClient, directory, queues);
+    return new ShardDispatcher(shard, recoveryId, scheduler, shardClient, directory, queues);
   }
 }

@@ -325,7 +325,7 @@ final class SimulatedShards {
         getProcess(store),
         getRpc(store),
         new BulkReadQueue(getProcess(store)),
-new MerchantReadQueue(getProcess(store)),
+        new MerchantReadQueue(getProcess(store)),
         topology,
         List.of(),
         loader,

@@ -12,13 +12,19 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.merchants.proto.MerchantCommand;
 import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.webhook.WebhookOutbox;
 import dev.lantern.payments.webhook.WebhookSender;
 import dev.lantern.payments.webhook.WebhookSender.Result;
 import dev.lantern.payments.webhook.WebhookService;
+import dev.lantern.payments.webhook.proto.DeliveryKey;
 import dev.lantern.payments.webhook.proto.MerchantWebhooks;
+import dev.lantern.payments.webhook.proto.PollWebhookWork;
 import dev.lantern.payments.webhook.proto.WebhookEndpoint;
+import dev.lantern.payments.webhook.proto.WebhookProgress;
+import dev.lantern.payments.webhook.proto.WebhookWork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -29,6 +35,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The webhook service against real shards, with merchants' servers simulated. */
 final class WebhookDeliveryTest {
@@ -44,6 +51,8 @@ final class WebhookDeliveryTest {
           endpointId == HEALTHY_ID ? Result.ACKNOWLEDGED : Result.UNREACHABLE;
   private List<String> enabledEvents = List.of("payment_intent.succeeded");
   private long version;
+  private long endpointCreatedAtMs = 1;
+  private long responseDelayMs = 50;
 
   @Test
   void sendsEachMatchingEventOnceFromRightAfterRegistration() {
@@ -175,6 +184,104 @@ final class WebhookDeliveryTest {
     assertThat(requests).hasSize(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletedEndpointGetsNoQueuedEventEvenIfItIsCreatedAgain(boolean isCreatedAgain) {
+    server = (_, _) -> Result.REJECTED;
+    responseDelayMs = 2_000;
+    startService();
+    registerEndpoints(HEALTHY_ID);
+    submitSales(50, 0);
+    cluster.runForSeconds(2);
+
+    registerEndpoints();
+    if (isCreatedAgain) {
+      endpointCreatedAtMs++;
+      registerEndpoints(HEALTHY_ID);
+    }
+    cluster.runForSeconds(0.5);
+    assertThat(requests).isNotEmpty();
+    requests.clear();
+    cluster.runForSeconds(300);
+
+    assertThat(requests).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retryThatAFormerGatewayStoresLateIsSent(boolean isCommitSlow) {
+    startService();
+    registerEndpoints(HEALTHY_ID);
+    Operation sale = cluster.completeOperation(createSale("late", 1)).getOperation();
+    int shard = References.getShard(sale.getReference());
+    long nowMs = getGateway().getWallClockMillis();
+    // This retry moves the dispatcher's scan past the due time of the next one.
+    commitProgress(shard, createRetry(sale, 1, nowMs + 5_000));
+    cluster.runForSeconds(10);
+    requests.clear();
+
+    WebhookProgress lateRetry = createRetry(sale, 2, nowMs);
+    if (isCommitSlow) {
+      new WebhookOutbox(cluster.getShardOf(sale.getReference()).getStorage("a-store"))
+          .applyProgress(lateRetry);
+    } else {
+      commitProgress(shard, lateRetry);
+    }
+    cluster.runForSeconds(isCommitSlow ? 60 : 3);
+
+    assertThat(requests).map(Request::operation).containsExactly(sale);
+  }
+
+  @Test
+  void positionFromALostHistorySkipsNoEvent() {
+    registerEndpoints(HEALTHY_ID);
+    submitSales(10, 0.1);
+    for (int shard = 1; shard <= 2; shard++) {
+      commitProgress(shard, WebhookProgress.newBuilder().setPosition(1_000).build());
+      PollWebhookWork.Builder poll = PollWebhookWork.newBuilder().setRecoveryId(42);
+      poll.getProgressBuilder().setPosition(1);
+      sendPoll(shard, poll);
+    }
+
+    startService();
+    cluster.runForSeconds(5);
+
+    assertThat(requests).hasSize(10);
+  }
+
+  @Test
+  void gatewayThatMissedTheRecoveryHoldForgetsTheLostEndpoints() {
+    WebhookService service = startService();
+    registerEndpoints(DEAD_ID);
+    submitSales(1, 2);
+
+    cluster.recoveryId++;
+    cluster.loseSystemShard();
+    cluster.isRecoveryHold = false;
+    requests.clear();
+    version = 0;
+    registerEndpoints(HEALTHY_ID);
+    updateView(service);
+    submitSales(2, 5);
+
+    assertThat(requests).map(Request::endpointId).containsOnly(HEALTHY_ID);
+  }
+
+  @Test
+  void takesOverTheShardsOfAnIsolatedGateway() {
+    startService()
+        .updateView(
+            cluster.getView().toBuilder()
+                .addAllLiveGateways(List.of("a-gateway", "isolated"))
+                .addIsolatedGateways("isolated")
+                .build());
+    registerEndpoints(HEALTHY_ID);
+    submitSales(20, 0.1);
+    cluster.runForSeconds(5);
+
+    assertThat(requests).hasSize(20);
+  }
+
   @Test
   void gatewayWithoutLeaseSendsNothingUntilItHasOne() {
     registerEndpoints(HEALTHY_ID);
@@ -260,7 +367,7 @@ final class WebhookDeliveryTest {
     requests.add(
         new Request(
             endpoint.getId(), event.getOperation(), getGateway().getWallClockMillis(), result));
-    long delayMs = result == Result.UNREACHABLE ? WebhookSender.TIMEOUT_MS : 50;
+    long delayMs = result == Result.UNREACHABLE ? WebhookSender.TIMEOUT_MS : responseDelayMs;
     getGateway().schedule(TimeUnit.MILLISECONDS.toNanos(delayMs), () -> onResult.accept(result));
   }
 
@@ -268,12 +375,37 @@ final class WebhookDeliveryTest {
     MerchantWebhooks.Builder webhooks =
         MerchantWebhooks.newBuilder().setMerchant(MERCHANT).setVersion(++version);
     for (long id : ids) {
-      webhooks.addEndpointsBuilder().setId(id).addAllEnabledEvents(enabledEvents);
+      webhooks
+          .addEndpointsBuilder()
+          .setId(id)
+          .setCreatedAtMs(endpointCreatedAtMs)
+          .addAllEnabledEvents(enabledEvents);
     }
     return cluster.callLeader(
         Topology.SYSTEM_SHARD,
         MerchantCommand.newBuilder().setWebhooks(webhooks).build(),
         MerchantWebhooks.getDefaultInstance());
+  }
+
+  private static WebhookProgress createRetry(Operation sale, long id, long dueAtMs) {
+    WebhookProgress.Builder progress = WebhookProgress.newBuilder();
+    progress
+        .addAddedBuilder()
+        .setKey(DeliveryKey.newBuilder().setId(id).setDueAtMs(dueAtMs))
+        .setMerchant(MERCHANT)
+        .setEndpointId(HEALTHY_ID)
+        .addReferences(sale.getReference());
+    return progress.build();
+  }
+
+  private void commitProgress(int shard, WebhookProgress progress) {
+    sendPoll(shard, PollWebhookWork.newBuilder().setProgress(progress));
+  }
+
+  private void sendPoll(int shard, PollWebhookWork.Builder poll) {
+    cluster.shardClient.call(
+        shard, poll.build(), WebhookWork.getDefaultInstance(), 100_000_000, _ -> {}, () -> {});
+    cluster.runForSeconds(0.2);
   }
 
   private void submitSales(int count, double intervalSeconds) {

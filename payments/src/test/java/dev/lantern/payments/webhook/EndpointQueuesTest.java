@@ -22,7 +22,8 @@ final class EndpointQueuesTest {
 
   private final List<Consumer<Result>> openRequests = new ArrayList<>();
   private final EndpointQueues queues =
-      new EndpointQueues((_, _, onResult) -> openRequests.add(onResult), () -> true);
+      new EndpointQueues(
+          (_, _, onResult) -> openRequests.add(onResult), () -> true, (_, _) -> true);
 
   @ParameterizedTest
   @CsvSource({"1, 0", "20, 0", "1, 1"})
