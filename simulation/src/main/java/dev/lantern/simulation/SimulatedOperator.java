@@ -109,6 +109,26 @@ final class SimulatedOperator {
     }
   }
 
+  /** Fails each suspended refund that its merchant saw fail, and resumes the others. */
+  void decideSuspendedRefunds() {
+    for (SettlementException exception : readExceptions()) {
+      if (exception.getKey().getKind() == ExceptionKind.REFUND_SUSPENDED
+          && !exception.getIsClosed()) {
+        long reference = exception.getKey().getSubject();
+        boolean hasFailed =
+            cluster.getPaymentChecker().getFinalOperations().stream()
+                .anyMatch(answer ->
+                    answer.getReference() == reference && answer.getOutcome() != Outcome.APPROVED);
+        Action action = hasFailed ? Action.MARK_FAILED : Action.RESUBMIT;
+        cluster.addTrace(action + " REFUND_SUSPENDED reference=" + reference);
+        callShard(
+            References.getShard(reference),
+            ResolveException.newBuilder().setKey(exception.getKey()).setAction(action).build(),
+            ExceptionResolution.getDefaultInstance());
+      }
+    }
+  }
+
   private void resolveException(int shard, SettlementException exception) {
     ModelAcquirer acquirer =
         cluster.getAcquirerLinks().getAcquirer(exception.getKey().getAcquirer());
@@ -178,9 +198,9 @@ final class SimulatedOperator {
     };
   }
 
-  /** A key can be adopted only during the hold, and merchants retry no payment after a restore. */
+  /** Merchants retry no payment after a restore. */
   private ByteString findAdoptableKey(Operation approval) {
-    return approval.getKind() == OperationKind.REFUND && cluster.getView().getRecoveryHold()
+    return approval.getKind() == OperationKind.REFUND
         ? approval.getIdempotencyKey()
         : ByteString.EMPTY;
   }

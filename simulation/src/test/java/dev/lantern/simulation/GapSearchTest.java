@@ -13,16 +13,21 @@ import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
+import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.ListEntries;
 import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.ExceptionResolution;
 import dev.lantern.payments.settlement.proto.RecordDifferences;
 import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
+import dev.lantern.payments.settlement.proto.SearchReference;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.simulation.acquirer.CallFault;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
@@ -33,6 +38,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The search for lost transactions. */
 class GapSearchTest {
@@ -76,6 +82,73 @@ class GapSearchTest {
         .filteredOn(item -> item.getKey().getAcquirer().equals(ACQUIRER_NAME))
         .extracting(item -> item.getKey().getSubject())
         .containsExactlyInAnyOrderElementsOf(saleIds);
+  }
+
+  @Test
+  void searchesFromAReferenceThatOnlyAMerchantHas() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    long reference = References.createReference(1, 1L << 30);
+    long saleId = sendUnrecordedSale(fixture, reference);
+    assertThat(searchGap(fixture)).isEmpty();
+
+    var request = SearchReference.newBuilder().setReference(reference).build();
+    assertThat(fixture.callShard(1, request, ExceptionResolution.getDefaultInstance()).getRefusal())
+        .isEmpty();
+
+    assertThat(searchGap(fixture))
+        .extracting(item -> item.getKey().getSubject())
+        .containsExactly(saleId);
+  }
+
+  @ExpectedToFail("1.2: the search ends after 128 references of which no acquirer reports any")
+  @Test
+  void findsASaleThatFollowsALongRunOfUnreportedReferences() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    sendUnrecordedSale(fixture, References.createReference(1, 700));
+
+    assertThat(searchGap(fixture)).hasSize(1);
+  }
+
+  @ExpectedToFail("1.3: the leader admits a capture before the search resumes")
+  @Test
+  void refusesACaptureWhileAnotherAcquirerCanStillExtendTheGap() {
+    SettlementFixture fixture =
+        new SettlementFixture(
+            1,
+            Duration.ofHours(12),
+            cutoffTime -> {
+              AcquirerProfile first =
+                  AcquirerContract.A.createProfile(cutoffTime, AcquirerContract.A.recovery);
+              AcquirerProfile other =
+                  AcquirerContract.B.createProfile(cutoffTime, AcquirerContract.B.recovery);
+              return List.of(
+                  first,
+                  new AcquirerProfile(
+                      "y", 1, 2_000, 0, other.connection(), other.recovery(), other.settlement()));
+            });
+    Operation payment =
+        fixture.createAuthorizations(20).stream()
+            .filter(authorization -> authorization.getAcquirer().equals(ACQUIRER_NAME))
+            .findFirst()
+            .orElseThrow();
+    Runnable acceptLists =
+        fixture
+            .cluster
+            .getAcquirerLinks()
+            .getAcquirer("y")
+            .addCallFault(
+                new CallFault(CallFault.Effect.REJECTION, Set.of(LIST_TRANSACTIONS), 1, true));
+    searchGap(fixture);
+    releaseHold(fixture);
+
+    RecoveryScenarios.submitFollowUps(fixture, OperationKind.CAPTURE, List.of(payment));
+    fixture.runFor(Duration.ofSeconds(6));
+    assertThat(fixture.results.getLast()).isInstanceOf(SubmissionResult.Unavailable.class);
+
+    acceptLists.run();
+    fixture.runFor(Duration.ofMinutes(1));
+    fixture.readOutcomes();
+    assertThat(RecoveryScenarios.findApprovals(fixture, OperationKind.CAPTURE)).hasSize(1);
   }
 
   @Test

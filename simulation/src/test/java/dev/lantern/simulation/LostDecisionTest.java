@@ -204,6 +204,7 @@ class LostDecisionTest {
     fixture.acquirer.addCallFault(
         new CallFault(effect, Set.of(AcquirerCall.KindCase.REFUND), 1, /* isPermanent= */ false));
     LostHistoryTest.setHold(fixture);
+    LostHistoryTest.resumeSuspendedRefunds(fixture);
     releaseHold(fixture);
     fixture.runFor(Duration.ofMinutes(15));
 
@@ -214,6 +215,25 @@ class LostDecisionTest {
     assertThat(
             resolveException(fixture, findOpenExceptions(fixture).getFirst(), Action.MARK_FAILED))
         .isEmpty();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+  }
+
+  /** The exception tells the merchant to refund again, which would pay twice before the failure. */
+  @Test
+  void reportsNoVoidedRefundAsUnresolvedWhileItIsStillRepeated() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    ModelTransaction sale = sendResolvedSale(fixture);
+    rejectInquiries(fixture);
+    sendRefund(fixture, sale);
+    LostHistoryTest.rejectCalls(fixture, AcquirerCall.KindCase.REFUND);
+    LostHistoryTest.setHold(fixture);
+    LostHistoryTest.resumeSuspendedRefunds(fixture);
+    releaseHold(fixture);
+    fixture.waitUntil(
+        "a second repetition is sent",
+        () -> fixture.getSentCalls(AcquirerCall.KindCase.REFUND).size() >= 3,
+        Duration.ofMinutes(15));
+
     assertThat(findOpenExceptions(fixture)).isEmpty();
   }
 

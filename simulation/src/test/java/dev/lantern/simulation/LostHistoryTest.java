@@ -33,6 +33,7 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettledBatch;
@@ -94,7 +95,7 @@ class LostHistoryTest {
           ResolveException.newBuilder()
               .setAction(id == refundedId || id == voidedId ? Action.VOID : Action.ADOPT)
               .setMerchant(1)
-              .setPaymentReference(sale.getReference());
+              .setPaymentReference(id == refundId ? sale.getReference() : 0);
       assertThat(resolveException(fixture, item, command)).isEmpty();
       assertThat(resolveException(fixture, item, command)).as("a repetition").isEmpty();
     }
@@ -171,6 +172,7 @@ class LostHistoryTest {
             .setPaymentReference(sale.getReference())
             .setIdempotencyKey(ByteString.copyFromUtf8(key));
 
+    resumeSuspendedRefunds(fixture);
     assertThat(resolveException(fixture, searchGap(fixture).getFirst(), adoption)).isEmpty();
     releaseHold(fixture);
     fixture.runFor(Duration.ofMinutes(1));
@@ -200,10 +202,13 @@ class LostHistoryTest {
     SettlementException refund = searchGap(fixture).getFirst();
     var command = ResolveException.newBuilder().setPaymentReference(sale.getReference());
 
-    assertThat(resolveException(fixture, refund, command)).contains("in doubt");
+    resumeSuspendedRefunds(fixture);
+    assertThat(resolveException(fixture, refund, command)).isEmpty();
+    assertThat(findOpenExceptions(fixture))
+        .extracting(SettlementException::getRemedy)
+        .containsExactly(Remedy.ADOPTION_PENDING);
     endFault.run();
     fixture.waitUntilResolved(Duration.ofSeconds(20));
-    assertThat(resolveException(fixture, refund, command)).isEmpty();
     releaseHold(fixture);
     fixture.runFor(Duration.ofSeconds(20));
     fixture.closeBatch();
@@ -430,6 +435,7 @@ class LostHistoryTest {
       }
     });
     searchGap(fixture);
+    resumeSuspendedRefunds(fixture);
     releaseHold(fixture);
 
     fixture.waitUntil(
@@ -511,6 +517,15 @@ class LostHistoryTest {
         () -> !fixture.readProgress().hasUnsearchedGap(),
         Duration.ofMinutes(1));
     return findOpenExceptions(fixture);
+  }
+
+  /** States that no merchant has seen the failure of a refund that was pending at the gap. */
+  static void resumeSuspendedRefunds(SettlementFixture fixture) {
+    for (SettlementException exception : findOpenExceptions(fixture)) {
+      if (exception.getKey().getKind() == ExceptionKind.REFUND_SUSPENDED) {
+        assertThat(resolveException(fixture, exception, Action.RESUBMIT)).isEmpty();
+      }
+    }
   }
 
   static void releaseHold(SettlementFixture fixture) {

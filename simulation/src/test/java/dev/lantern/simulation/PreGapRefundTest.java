@@ -75,6 +75,36 @@ class PreGapRefundTest {
     assertThat(findRefundAmounts(fixture)).containsExactly(30L, 30L);
   }
 
+  @Test
+  void sendsNoRefundThatWasPendingAtAGapUntilTheOperatorDecides() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.startPayments(3);
+    fixture.runFor(Duration.ofSeconds(3));
+    Operation sale = findApprovals(fixture, OperationKind.SALE).getFirst();
+    Runnable acceptRefunds = rejectCalls(fixture, AcquirerCall.KindCase.REFUND);
+    fixture.submitOperation(createRefundRequest(sale, 30));
+    fixture.submitOperation(createRefundRequest(sale, 40));
+    fixture.runFor(Duration.ofSeconds(1));
+    setHold(fixture);
+    acceptRefunds.run();
+    releaseHold(fixture);
+    findOpenExceptions(fixture).forEach(item -> SettlementScenarios.closeException(fixture, item));
+    fixture.runFor(Duration.ofMinutes(2));
+    assertThat(findRefundAmounts(fixture)).isEmpty();
+
+    for (var exception : findOpenExceptions(fixture)) {
+      boolean hasFailed = exception.getTransaction().getAmount() == 30;
+      var action =
+          hasFailed ? ResolveException.Action.MARK_FAILED : ResolveException.Action.RESUBMIT;
+      assertThat(resolveException(fixture, exception, action)).isEmpty();
+    }
+    fixture.runFor(Duration.ofMinutes(2));
+
+    assertThat(findRefundAmounts(fixture)).containsExactly(40L);
+    assertThat(fixture.readOutcomes()).contains(Outcome.DECLINED);
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+  }
+
   /** Returns the sale of both refunds, 30 s after the hold's release. */
   private static Operation queueRefundBeforeGap(
       SettlementFixture fixture, long queuedAmount, long lostAmount) {
@@ -95,6 +125,7 @@ class PreGapRefundTest {
     fixture.runFor(Duration.ofSeconds(1));
     setHold(fixture);
     acceptRefunds.run();
+    LostHistoryTest.resumeSuspendedRefunds(fixture);
     assertThat(searchGap(fixture)).hasSize(1);
 
     releaseHold(fixture);

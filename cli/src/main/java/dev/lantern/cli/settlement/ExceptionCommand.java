@@ -54,7 +54,8 @@ abstract class ExceptionCommand implements Callable<Integer> {
         @Nullable String id,
         @Nullable String merchant,
         @Nullable String idempotencyKey,
-        @Nullable String payment) {}
+        @Nullable String payment,
+        @Nullable String refund) {}
 
     @Option(names = "--merchant", paramLabel = "ID", description = "The merchant of the payments.")
     private @Nullable String merchant;
@@ -69,9 +70,16 @@ abstract class ExceptionCommand implements Callable<Integer> {
     private @Nullable String payment;
 
     @Option(
+        names = "--refund",
+        paramLabel = "ID",
+        description = "The id that the merchant holds, if the refund was sent under another one.")
+    private @Nullable String refund;
+
+    @Option(
         names = "--file",
         paramLabel = "FILE",
-        description = "JSON Lines with id and, as needed, merchant, idempotency_key and payment.")
+        description =
+            "JSON Lines with id and, as needed, merchant, idempotency_key, payment and refund.")
     private @Nullable Path file;
 
     Adopt() {
@@ -82,14 +90,14 @@ abstract class ExceptionCommand implements Callable<Integer> {
     @Override
     List<List<Item>> listPhases(List<String> ids) throws IOException {
       List<Line> lines = new ArrayList<>(file == null ? List.of() : readLines(file));
-      ids.forEach(id -> lines.add(new Line(id, merchant, idempotencyKey, payment)));
+      ids.forEach(id -> lines.add(new Line(id, merchant, idempotencyKey, payment, refund)));
       List<List<Item>> phases = List.of(new ArrayList<>(), new ArrayList<>());
       for (Line line : lines) {
         if (line.id() == null) {
           throw new OperationException("Every line of " + file + " needs an id");
         }
         AdoptRequest body =
-            new AdoptRequest(line.merchant(), line.idempotencyKey(), line.payment());
+            new AdoptRequest(line.merchant(), line.idempotencyKey(), line.payment(), line.refund());
         phases.get(line.payment() == null ? 0 : 1).add(new Item(line.id(), body));
       }
       return phases;
@@ -121,7 +129,8 @@ abstract class ExceptionCommand implements Callable<Integer> {
   @Command(
       name = "resubmit",
       description =
-          "Put transactions that are missing_from_report, or a refused batch, into the open batch.")
+          "Put transactions that are missing_from_report, or a refused batch, into the open batch,"
+              + " or resume suspended refunds.")
   static final class Resubmit extends ExceptionCommand {
     Resubmit() {
       super("resubmit");
@@ -143,7 +152,8 @@ abstract class ExceptionCommand implements Callable<Integer> {
   @Command(
       name = "mark-failed",
       description =
-          "End a refused void or an unresolved capture whose transaction the acquirer does not hold.")
+          "End a refused void or an unresolved capture whose transaction the acquirer does not hold,"
+              + " or fail a refund.")
   static final class MarkFailed extends ExceptionCommand {
     MarkFailed() {
       super("mark_failed");

@@ -8,12 +8,14 @@ import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.gateway.settlement.SettlementAdminApi.AcquirerStatus;
 import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionList;
+import dev.lantern.gateway.settlement.SettlementAdminApi.SearchRequest;
 import dev.lantern.gateway.settlement.SettlementAdminApi.SettledBatchList;
 import dev.lantern.gateway.settlement.SettlementAdminApi.Status;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -129,9 +131,19 @@ public final class SettlementCommand {
       name = "reconcile",
       description =
           "Print, as JSON Lines, what acquirers hold and the ledger does not confirm. After a"
-              + " restore that is the gap, closed batches included. It changes nothing.")
-  void reportDifferences(@Mixin Scope scope) throws IOException, InterruptedException {
+              + " restore that is the gap, closed batches included. It changes no payment.")
+  void reportDifferences(
+      @Mixin Scope scope,
+      @Option(
+              names = "--search",
+              paramLabel = "ID",
+              description = "Also search from a payment or refund id that only a merchant has.")
+          @Nullable List<String> objectIds)
+      throws IOException, InterruptedException {
     try (AdminClient client = scope.createClient()) {
+      for (String id : objectIds == null ? List.<String>of() : objectIds) {
+        client.post(PATH + "/search", new SearchRequest(id), SearchRequest.class);
+      }
       new CloseClient(client, GAP_SEARCH_TIMEOUT, System.err::println)
           .awaitGapSearch(scope.createQuery("").toString());
     }

@@ -15,21 +15,26 @@ import dev.lantern.gateway.merchants.MerchantRoutes;
 import dev.lantern.gateway.settlement.SettlementAdminApi.AdoptRequest;
 import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionList;
 import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionView;
+import dev.lantern.gateway.settlement.SettlementAdminApi.SearchRequest;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.settlement.CutoffSchedule;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ExceptionPage;
 import dev.lantern.payments.settlement.proto.ExceptionResolution;
 import dev.lantern.payments.settlement.proto.ListExceptions;
 import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
+import dev.lantern.payments.settlement.proto.SearchReference;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -45,6 +50,7 @@ record ExceptionRoutes(
   void addRoutes(AdminServer server) {
     String path = PATH + "/exceptions";
     server.addRoute("GET", path, this::listExceptions);
+    server.addRoute("POST", PATH + "/search", this::searchObject);
     server.addRoute("POST", path + "/{id}/close", this::closeException);
     server.addRoute("POST", path + "/{id}/adopt", this::adoptTransaction);
     server.addRoute("POST", path + "/{id}/resubmit", this::resubmitTransaction);
@@ -80,6 +86,28 @@ record ExceptionRoutes(
     return new ExceptionList(views, shard > reader.getShardCount() ? null : shard + "-" + position);
   }
 
+  /** The search raises the exception of a transaction that it finds. */
+  private SearchRequest searchObject(AdminRequest request) throws IOException {
+    SearchRequest body = request.readJson(SearchRequest.class);
+    String id = Objects.requireNonNullElse(body.objectId(), "");
+    long reference = parseReference(id.startsWith("re_") ? "re_" : "pi_", id, "payment or refund");
+    int shard = References.getShard(reference);
+    if (shard < 1 || shard > reader.getShardCount()) {
+      throw new AdminException(HTTP_BAD_REQUEST, "'" + id + "' is not an id of this cluster");
+    }
+    String refusal =
+        reader
+            .callShard(
+                shard,
+                SearchReference.newBuilder().setReference(reference).build(),
+                ExceptionResolution.getDefaultInstance())
+            .getRefusal();
+    if (!refusal.isEmpty()) {
+      throw new AdminException(HTTP_CONFLICT, "Cannot search for '" + id + "': " + refusal);
+    }
+    return body;
+  }
+
   private ExceptionView closeException(AdminRequest request) {
     ExceptionKey key = SettlementViews.parseExceptionId(request.getPathParameter("id"));
     int shard = findShard(request, key);
@@ -90,6 +118,12 @@ record ExceptionRoutes(
     ExceptionView view =
         SettlementViews.toView(
             reader.callShard(shard, key, ExceptionPage.getDefaultInstance()).getExceptions(0));
+    if (!view.closed() && !view.actions().contains("close")) {
+      throw new AdminException(
+          HTTP_CONFLICT,
+          "Cannot close '%s': it has remedy=%s, and allows actions=%s"
+              .formatted(view.id(), view.remedy(), view.actions()));
+    }
     if (!view.closed()) {
       throw new AdminException(
           HTTP_CONFLICT,
@@ -111,10 +145,11 @@ record ExceptionRoutes(
     }
     String payment = body.payment();
     if (payment != null) {
-      command.setPaymentReference(
-          References.parseId("pi_", payment)
-              .orElseThrow(() ->
-                  new AdminException(HTTP_BAD_REQUEST, "'" + payment + "' is not a payment id")));
+      command.setPaymentReference(parseReference("pi_", payment, "payment"));
+    }
+    String refund = body.refund();
+    if (refund != null) {
+      command.setRefundReference(parseReference("re_", refund, "refund"));
     }
     String key = body.idempotencyKey();
     if (key != null) {
@@ -132,12 +167,19 @@ record ExceptionRoutes(
     return resolveException(request, command);
   }
 
+  private static long parseReference(String prefix, String id, String objectType) {
+    return References.parseId(prefix, id)
+        .orElseThrow(() ->
+            new AdminException(HTTP_BAD_REQUEST, "'" + id + "' is not a " + objectType + " id"));
+  }
+
   private ExceptionView resubmitTransaction(AdminRequest request) {
     ResolveException.Builder command = createCommand(request, Action.RESUBMIT);
     String acquirer = command.getKey().getAcquirer();
-    if (profiles.stream()
-        .noneMatch(profile ->
-            profile.name().equals(acquirer) && !new CutoffSchedule(profile).isHostCapture())) {
+    if (command.getKey().getKind() != ExceptionKind.REFUND_SUSPENDED
+        && profiles.stream()
+            .noneMatch(profile ->
+                profile.name().equals(acquirer) && !new CutoffSchedule(profile).isHostCapture())) {
       throw new AdminException(
           HTTP_CONFLICT,
           "Acquirer '" + acquirer + "' accepts no uploaded batches: claim the transaction from it");
@@ -188,9 +230,11 @@ record ExceptionRoutes(
   private int findShard(AdminRequest request, ExceptionKey key) {
     List<ExceptionPage> pages =
         reader.callShards(reader.addressAllShards(key), ExceptionPage.getDefaultInstance());
+    // Transactions without an id share a key. Each command then takes the first open one.
     return IntStream.rangeClosed(1, pages.size())
         .filter(shard -> pages.get(shard - 1).getExceptionsCount() > 0)
-        .findFirst()
+        .boxed()
+        .min(Comparator.comparing(shard -> pages.get(shard - 1).getExceptions(0).getIsClosed()))
         .orElseThrow(() ->
             new AdminException(
                 HTTP_NOT_FOUND,

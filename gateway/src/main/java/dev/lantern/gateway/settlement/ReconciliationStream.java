@@ -7,16 +7,22 @@ import dev.lantern.common.admin.AdminException;
 import dev.lantern.common.admin.LoopCalls;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.config.AcquirerProfile.ReportKind;
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.closing.Reconciliation;
 import dev.lantern.payments.closing.Reconciliation.Difference;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.OperationPage;
+import dev.lantern.payments.proto.ReadOperations;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.resolution.GatewayPorts;
+import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.CheckTransactions;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ExceptionPage;
 import dev.lantern.payments.settlement.proto.ListExceptions;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.settlement.proto.Verdict;
 import dev.lantern.payments.settlement.proto.Verdicts;
 import dev.lantern.replication.gateway.Lease;
 import java.io.IOException;
@@ -132,8 +138,25 @@ final class ReconciliationStream {
       throws IOException {
     String acquirer = session.getProfile().name();
     body.write(
-        Json.MAPPER.writeValueAsBytes(SettlementViews.toView(acquirer, difference, batchId)));
+        Json.MAPPER.writeValueAsBytes(
+            SettlementViews.toView(
+                acquirer, difference, batchId, readRefundReference(difference))));
     body.write('\n');
+  }
+
+  /** Returns the merchant's refund of which the transaction is a further attempt, or 0. */
+  private long readRefundReference(Difference difference) {
+    AcquirerTransaction line = difference.transaction();
+    if (!Transactions.isRefund(line) || difference.verdict() == Verdict.UNKNOWN_REFERENCE) {
+      return 0;
+    }
+    OperationPage page =
+        new SettlementReader(ports)
+            .callShard(
+                References.getShard(line.getReference()),
+                ReadOperations.newBuilder().addReferences(line.getReference()).build(),
+                OperationPage.getDefaultInstance());
+    return page.getViewsCount() == 0 ? 0 : page.getViews(0).getOperation().getParentReference();
   }
 
   private void startPass() {

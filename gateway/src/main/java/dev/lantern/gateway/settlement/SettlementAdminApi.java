@@ -107,9 +107,16 @@ public final class SettlementAdminApi {
    *
    * @param merchant the merchant's id, for a payment that the ledger lacks
    * @param payment the refunded payment's id, for a refund
+   * @param refund the id that the merchant holds, for a refund that was sent under another one
    */
   public record AdoptRequest(
-      @Nullable String merchant, @Nullable String idempotencyKey, @Nullable String payment) {}
+      @Nullable String merchant,
+      @Nullable String idempotencyKey,
+      @Nullable String payment,
+      @Nullable String refund) {}
+
+  /** {@code objectId} is a payment or refund that a merchant holds, and that the ledger lacks. */
+  public record SearchRequest(@Nullable String objectId) {}
 
   /** {@code nextCursor} is null on the last page. */
   public record ExceptionList(List<ExceptionView> exceptions, @Nullable String nextCursor) {}

@@ -92,7 +92,7 @@ final class SettlementViews {
     }
     List<String> actions = new ArrayList<>();
     OperatorRemedies.listActions(exception).forEach(action -> actions.add(formatLabel(action)));
-    if (!exception.getIsClosed()) {
+    if (!exception.getIsClosed() && !OperatorRemedies.needsDecision(exception)) {
       actions.add("close");
     }
     return new ExceptionView(
@@ -104,12 +104,13 @@ final class SettlementViews {
         exception.getIsClosed(),
         formatTime(exception.getRaisedAtMs()),
         exception.hasTransaction() ? toView(line) : null,
-        exception.hasTransaction() ? formatObjectId(exception) : null,
+        exception.hasTransaction() ? formatObjectId(line, exception.getRefundReference()) : null,
         amounts,
         actions);
   }
 
-  static DifferenceView toView(String acquirer, Difference difference, long batchId) {
+  static DifferenceView toView(
+      String acquirer, Difference difference, long batchId, long refundReference) {
     AcquirerTransaction line = difference.transaction();
     ExceptionKey key =
         Transactions.createKey(
@@ -118,7 +119,7 @@ final class SettlementViews {
         acquirer,
         formatLabel(difference.verdict()),
         toView(line),
-        formatObjectId(line),
+        formatObjectId(line, refundReference),
         VerdictRules.isUnrecorded(difference.verdict()) ? formatExceptionId(key) : null,
         batchId == 0 ? null : batchId);
   }
@@ -127,10 +128,10 @@ final class SettlementViews {
     return References.formatId(Transactions.isRefund(line) ? "re_" : "pi_", line.getReference());
   }
 
-  private static String formatObjectId(SettlementException exception) {
-    return exception.getRefundReference() == 0
-        ? formatObjectId(exception.getTransaction())
-        : References.formatId("re_", exception.getRefundReference());
+  private static String formatObjectId(AcquirerTransaction line, long refundReference) {
+    return refundReference == 0
+        ? formatObjectId(line)
+        : References.formatId("re_", refundReference);
   }
 
   private static String formatExceptionId(ExceptionKey key) {

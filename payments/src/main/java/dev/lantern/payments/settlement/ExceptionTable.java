@@ -2,6 +2,10 @@ package dev.lantern.payments.settlement;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.MessageTypes;
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.Records;
+import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ExceptionPage;
@@ -11,7 +15,11 @@ import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.SettlementImage;
 import dev.lantern.payments.shard.ShardState;
+import dev.lantern.replication.storage.ShardStorage;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -103,7 +111,7 @@ final class ExceptionTable {
               }
               SettlementException exception = parseException(value);
               if (request.getWithClosed() || !exception.getIsClosed()) {
-                page.addExceptions(exception);
+                page.addExceptions(addRefundReference(exception));
               }
               return true;
             });
@@ -115,7 +123,7 @@ final class ExceptionTable {
     SettlementException exception = findException(key);
     return exception == null
         ? ExceptionPage.getDefaultInstance()
-        : ExceptionPage.newBuilder().addExceptions(exception).build();
+        : ExceptionPage.newBuilder().addExceptions(addRefundReference(exception)).build();
   }
 
   @Nullable SettlementException findException(ExceptionKey key) {
@@ -132,6 +140,9 @@ final class ExceptionTable {
     long change = (exception.getIsClosed() ? 0L : 1L) - (wasOpen ? 1 : 0);
     openCounts.merge(key.getAcquirer(), change, Long::sum);
     countLostRefund(exception, change);
+    if (shard.hasFormat3() && key.getKind() == ExceptionKind.UNRECORDED_TRANSACTION) {
+      indexUnrecordedException(exception, previous);
+    }
     byte[] value = exception.toByteArray();
     shard.getStorage().putEntry(SettlementKeys.createExceptionKey(key), value);
     if (isRefundPending(exception)) {
@@ -139,6 +150,68 @@ final class ExceptionTable {
     } else if (previous != null && isRefundPending(previous)) {
       shard.getStorage().deleteEntry(SettlementKeys.createPendingRefundKey(key));
     }
+  }
+
+  private void indexUnrecordedException(
+      SettlementException exception, @Nullable SettlementException previous) {
+    ShardStorage storage = shard.getStorage();
+    long subject = exception.getKey().getSubject();
+    if (previous != null) {
+      long previousReference = previous.getTransaction().getReference();
+      storage.deleteEntry(SettlementKeys.createUnrecordedKey(previousReference, subject));
+      if (previous.getRemedy() == Remedy.ADOPTION_PENDING) {
+        storage.deleteEntry(SettlementKeys.createPendingAdoptionKey(previousReference, subject));
+      }
+    }
+    if (!exception.getIsClosed()) {
+      long reference = exception.getTransaction().getReference();
+      byte[] value = exception.getKey().toByteArray();
+      storage.putEntry(SettlementKeys.createUnrecordedKey(reference, subject), value);
+      if (exception.getRemedy() == Remedy.ADOPTION_PENDING) {
+        storage.putEntry(SettlementKeys.createPendingAdoptionKey(reference, subject), value);
+      }
+    }
+  }
+
+  /** Returns the open UNRECORDED_TRANSACTIONs under {@code reference} that format 3 has stored. */
+  List<SettlementException> findUnrecordedExceptions(long reference) {
+    return scanIndex(
+        SettlementKeys.createUnrecordedKey(reference, 0),
+        SettlementKeys.createUnrecordedKey(reference + 1, 0),
+        MAX_SCAN_COUNT);
+  }
+
+  /** Returns up to {@code limit} pending adoptions, in ascending order of reference. */
+  List<SettlementException> findPendingAdoptions(long firstReference, int limit) {
+    return scanIndex(
+        SettlementKeys.createPendingAdoptionKey(firstReference, 0),
+        SettlementKeys.createPendingAdoptionKey(-1, -1),
+        limit);
+  }
+
+  private List<SettlementException> scanIndex(byte[] firstKey, byte[] endKey, int limit) {
+    List<ExceptionKey> keys = new ArrayList<>();
+    shard
+        .getStorage()
+        .scanEntries(
+            firstKey,
+            endKey,
+            false,
+            (_, value) -> {
+              keys.add(Records.parseValue(ExceptionKey.getDefaultInstance(), value));
+              return keys.size() < limit;
+            });
+    return keys.stream().map(key -> Objects.requireNonNull(findException(key))).toList();
+  }
+
+  /** A merchant knows a refund by the reference of its first attempt. */
+  private SettlementException addRefundReference(SettlementException exception) {
+    AcquirerTransaction line = exception.getTransaction();
+    Operation attempt =
+        Transactions.isRefund(line) ? shard.findOperation(line.getReference()) : null;
+    return attempt != null && Attempts.hasParent(attempt)
+        ? exception.toBuilder().setRefundReference(attempt.getParentReference()).build()
+        : exception;
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.lantern.payments.settlement;
 import dev.lantern.payments.settlement.proto.GapRange;
 import dev.lantern.payments.settlement.proto.SettlementImage;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -70,7 +71,8 @@ public final class JournalGaps {
       addInferredGap(firstSequence, endSequence);
       return;
     }
-    GapRange highest = nearGaps.getLast();
+    GapRange highest =
+        Collections.max(nearGaps, Comparator.comparingLong(GapRange::getEndSequence));
     if (endSequence > highest.getEndSequence()) {
       gaps.set(highest.getGapIndex(), highest.toBuilder().setEndSequence(endSequence).build());
     }
@@ -81,7 +83,7 @@ public final class JournalGaps {
     }
   }
 
-  private void addInferredGap(long firstSequence, long endSequence) {
+  void addInferredGap(long firstSequence, long endSequence) {
     gaps.add(
         GapRange.newBuilder()
             .setGapIndex(gaps.size())
@@ -98,6 +100,11 @@ public final class JournalGaps {
   /** Unlike {@link #precedesGap}, includes the operations that were adopted from the last gap. */
   boolean precedesEndOfGap(long sequence) {
     return sequence < getLastRecordedGap().getEndSequence();
+  }
+
+  /** Returns whether any lost history can have assigned {@code sequence}. */
+  boolean reachesFirstGap(long sequence) {
+    return !gaps.isEmpty() && sequence >= gaps.getFirst().getFirstSequence();
   }
 
   /** Returns the gap of the last recovery, or an empty range at 0. */

@@ -1,17 +1,10 @@
 package dev.lantern.payments.settlement;
 
-import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
-import dev.lantern.payments.operation.Attempts;
-import dev.lantern.payments.operation.KeyEncodings;
-import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
-import dev.lantern.payments.proto.OperationKind;
-import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.resolution.proto.VoidResult;
-import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
@@ -23,19 +16,13 @@ import dev.lantern.payments.shard.ShardState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 
 /**
  * Applies operators' decisions about exceptions (S5). Each is checked in journal order, and a
  * repeated one succeeds without a further effect.
  */
 public final class OperatorRemedies {
-  private static final String NO_REFUSAL = "";
-  private static final String OTHER_APPROVAL_REFUSAL =
-      "the ledger holds another approval under its reference";
-
-  /** The most that one recovery skips. Format 2 adopts no reference that is further ahead. */
-  private static final long FORMAT_2_MAX_SEQUENCE_LEAD = 1L << 32;
+  static final String NO_REFUSAL = "";
 
   private final ShardSettlement settlement;
   private final ShardState shard;
@@ -58,6 +45,9 @@ public final class OperatorRemedies {
     if (kind == ExceptionKind.REFUND_UNRESOLVED) {
       return List.of(Action.MARK_FAILED);
     }
+    if (kind == ExceptionKind.REFUND_SUSPENDED) {
+      return List.of(Action.RESUBMIT, Action.MARK_FAILED);
+    }
     if (kind == ExceptionKind.MISSING_FROM_REPORT) {
       return List.of(Action.RESUBMIT);
     }
@@ -69,6 +59,9 @@ public final class OperatorRemedies {
     }
     if (kind == ExceptionKind.VOID_WITHHELD) {
       return List.of(Action.ADOPT, Action.VOID);
+    }
+    if (remedy == Remedy.ADOPTION_PENDING) {
+      return List.of(Action.ADOPT);
     }
     if (remedy == Remedy.REFUND_FAILED || remedy == Remedy.REFUND_WITHHELD) {
       return List.of(Action.VOID);
@@ -86,6 +79,12 @@ public final class OperatorRemedies {
         : List.of(Action.ADOPT, Action.VOID, Action.MARK_APPROVED);
   }
 
+  /** Returns whether only an action or its completion can close the open {@code exception}. */
+  public static boolean needsDecision(SettlementException exception) {
+    return exception.getRemedy() == Remedy.ADOPTION_PENDING
+        || exception.getKey().getKind() == ExceptionKind.REFUND_SUSPENDED;
+  }
+
   /** Returns why the last applied decision had no effect, or an empty string. */
   String getLastRefusal() {
     return lastRefusal;
@@ -100,13 +99,17 @@ public final class OperatorRemedies {
         && Transactions.isRefund(exception.getTransaction());
   }
 
-  /** Has no effect on a lost refund whose exception keeps a pending one from being paid again. */
+  /**
+   * Has no effect on an exception that {@link #needsDecision}, or on a lost refund whose exception
+   * keeps a pending one from being paid again.
+   */
   void closeException(ExceptionKey key) {
     SettlementException exception = exceptions.findException(key);
     Operation withheldPayment = settlement.getWithheldVoids().findPayment(key);
     if (withheldPayment != null) {
       settlement.getWithheldVoids().failPayment(withheldPayment, Remedy.NO_REMEDY);
-    } else if (exception == null || !guardsPendingRefund(exception)) {
+    } else if (exception == null
+        || (!needsDecision(exception) && !guardsPendingRefund(exception))) {
       exceptions.closeException(key, Remedy.NO_REMEDY);
     }
   }
@@ -124,15 +127,17 @@ public final class OperatorRemedies {
     if (exception == null) {
       lastRefusal = "it does not exist";
     } else if (isRepetition(command.getAction(), exception.getRemedy())) {
-      lastRefusal = NO_REFUSAL;
+      lastRefusal = shard.hasFormat3() ? checkRepetition(exception, command) : NO_REFUSAL;
     } else if (!listActions(exception).contains(command.getAction())) {
       lastRefusal = describeInvalidAction(exception);
     } else if (command.getKey().getKind() == ExceptionKind.BATCH_REFUSED) {
       lastRefusal = decideRefusedBatch(exception, command.getAction());
+    } else if (command.getKey().getKind() == ExceptionKind.REFUND_SUSPENDED) {
+      lastRefusal = decideSuspendedRefund(command.getKey(), command.getAction());
     } else {
       lastRefusal =
           switch (command.getAction()) {
-            case ADOPT -> adoptTransaction(exception, command);
+            case ADOPT -> settlement.getAdoptions().adoptException(exception, command);
             case VOID -> voidTransaction(exception);
             case RESUBMIT -> resubmitTransaction(exception);
             case MARK_APPROVED -> markResult(exception, true);
@@ -140,6 +145,17 @@ public final class OperatorRemedies {
             case UNRECOGNIZED -> throw new IllegalStateException("The action is of a newer format");
           };
     }
+  }
+
+  private String checkRepetition(SettlementException exception, ResolveException command) {
+    if (command.getAction() == Action.ADOPT
+        && exception.getKey().getKind() != ExceptionKind.UNEXPECTED_IN_REPORT) {
+      return settlement.getAdoptions().adoptException(exception, command);
+    }
+    // Closing the exception has canceled its refund.
+    return exception.getRemedy() == Remedy.REFUND_PENDING && exception.getIsClosed()
+        ? describeInvalidAction(exception)
+        : NO_REFUSAL;
   }
 
   private static boolean isRepetition(Action action, Remedy remedy) {
@@ -160,6 +176,14 @@ public final class OperatorRemedies {
             exception.getRemedy(),
             listActions(exception))
         .toLowerCase(Locale.ROOT);
+  }
+
+  private String decideSuspendedRefund(ExceptionKey key, Action action) {
+    if (action == Action.MARK_FAILED) {
+      return settlement.getSuspendedRefunds().declineRefund(key);
+    }
+    exceptions.closeException(key, Remedy.RESUBMITTED);
+    return NO_REFUSAL;
   }
 
   /** The batch's coordinator acts on the decision, and its submission closes the exception. */
@@ -269,178 +293,5 @@ public final class OperatorRemedies {
     exceptions.putException(
         exception.toBuilder().setRemedy(isSettled ? Remedy.REFUND_PENDING : Remedy.VOID_PENDING));
     return NO_REFUSAL;
-  }
-
-  private String adoptWithheldPayment(SettlementException exception, ResolveException command) {
-    SettlementException listing =
-        exceptions.findException(
-            Transactions.createKey(
-                exception.getKey().getAcquirer(),
-                ExceptionKind.UNRECORDED_TRANSACTION,
-                exception.getListedTransactionId()));
-    if (listing == null) {
-      return "the acquirer has reported no approval of it";
-    }
-    return listActions(listing).contains(Action.ADOPT)
-        ? adoptTransaction(listing, command)
-        : "its transaction has been voided, or that exception closed";
-  }
-
-  private String adoptTransaction(SettlementException exception, ResolveException command) {
-    if (exception.getKey().getKind() == ExceptionKind.VOID_WITHHELD) {
-      return adoptWithheldPayment(exception, command);
-    }
-    String acquirer = exception.getKey().getAcquirer();
-    AcquirerTransaction line = exception.getTransaction();
-    ShardBatches batches = settlement.openBatches(acquirer);
-    // A batch that is closing may already hold the transaction, and its content is fixed (S2).
-    if (exception.getBatchId() == 0
-        ? batches.getStage() != BatchStage.OPEN
-        : exception.getBatchId() >= batches.getOldestBatchId()) {
-      return "batch=" + batches.getOldestBatchId() + " is closing: repeat when it has settled";
-    }
-    Verdict verdict = settlement.checkTransaction(acquirer, line, true);
-    if (!VerdictRules.isUnrecorded(verdict)) {
-      return OTHER_APPROVAL_REFUSAL;
-    }
-    long batchId =
-        exception.getBatchId() == 0 ? batches.getOldestBatchId() : exception.getBatchId();
-    Adoption adoption = new Adoption(batches, acquirer, line, batchId);
-    String refusal =
-        verdict == Verdict.UNKNOWN_REFERENCE ? adoption.adoptOriginal(command) : NO_REFUSAL;
-    if (refusal.isEmpty() && line.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE) {
-      refusal = adoption.adoptCapture();
-    }
-    if (refusal.isEmpty()) {
-      exceptions.closeException(exception.getKey(), Remedy.ADOPTED);
-    }
-    return refusal;
-  }
-
-  /** Rebuilds the records of one listed transaction. Each method returns its refusal. */
-  private final class Adoption {
-    private final ShardBatches batches;
-    private final String acquirer;
-    private final AcquirerTransaction line;
-    private final long batchId;
-
-    private Adoption(
-        ShardBatches batches, String acquirer, AcquirerTransaction line, long batchId) {
-      this.batches = batches;
-      this.acquirer = acquirer;
-      this.line = line;
-      this.batchId = batchId;
-    }
-
-    private String adoptOriginal(ResolveException command) {
-      long reference = line.getReference();
-      long maxLead =
-          shard.hasFormat3() ? JournalGaps.MAX_SEQUENCE_LEAD : FORMAT_2_MAX_SEQUENCE_LEAD;
-      if (!settlement.isOwnReference(reference)
-          || References.getSequence(reference) > shard.getNextSequence() + maxLead) {
-        return "this cluster cannot have issued its reference";
-      }
-      Operation existing = shard.findOperation(reference);
-      if (existing != null && existing.hasDeferral()) {
-        return approveWithheldPayment(existing);
-      }
-      if (existing != null && existing.getKind() != OperationKind.TOMBSTONE) {
-        return existing.getOutcome() == Outcome.APPROVED
-            ? OTHER_APPROVAL_REFUSAL
-            : "the ledger has failed the payment with its reference";
-      }
-      Operation.Builder request =
-          Operation.newBuilder()
-              .setReference(reference)
-              .setIdempotencyKey(command.getIdempotencyKey());
-      if (Transactions.isRefund(line)) {
-        return adoptRefund(request, command.getPaymentReference());
-      }
-      if (command.getMerchant() == 0) {
-        return "a payment needs its merchant";
-      }
-      boolean isSale = line.getKind() == TransactionKind.TRANSACTION_KIND_SALE;
-      return adoptOperation(
-          request
-              .setKind(isSale ? OperationKind.SALE : OperationKind.AUTHORIZATION)
-              .setMerchant(command.getMerchant()),
-          "the merchant has used the idempotency key for another request");
-    }
-
-    private String approveWithheldPayment(Operation payment) {
-      // A capture's line has the captured amount.
-      boolean hasAmount =
-          line.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
-              ? line.getAmount() <= payment.getAmount()
-              : line.getAmount() == payment.getAmount();
-      if (!hasAmount
-          || !line.getCurrency().equals(payment.getCurrency())
-          || !payment.getAcquirer().equals(acquirer)) {
-        return "the acquirer approved amount=%d currency=%s, which the payment did not request"
-            .formatted(line.getAmount(), line.getCurrency());
-      }
-      batches.adoptApproval(payment.toBuilder(), batchId, line.getTransactionId());
-      settlement.getWithheldVoids().recordAdoption(payment);
-      return NO_REFUSAL;
-    }
-
-    private String adoptRefund(Operation.Builder request, long paymentReference) {
-      Operation payment = shard.findOperation(paymentReference);
-      if (payment == null
-          || !payment.getAcquirer().equals(acquirer)
-          || !payment.getCurrency().equals(line.getCurrency())) {
-        return "a refund needs its payment, which must be in the ledger and in the refund's shard,"
-            + " with the same acquirer and currency";
-      }
-      if (shard.getOpenOperations().stream()
-          .anyMatch(open -> open.getIntent().getPaymentReference() == paymentReference)) {
-        return "the payment has an operation in doubt, which this refund may repeat";
-      }
-      // The lost history may have sent a refund that the ledger still has in its queue. Another key
-      // names another refund, and the queued one must still be paid.
-      ByteString key = request.getIdempotencyKey();
-      Operation.Builder refund =
-          shard.getDeferredOperations().getOperations().stream()
-              .filter(queued -> queued.getPaymentReference() == paymentReference)
-              .filter(queued -> queued.getKind() == OperationKind.REFUND)
-              .filter(queued -> queued.getAmount() == line.getAmount())
-              .filter(queued ->
-                  key.isEmpty()
-                      || key.equals(KeyEncodings.convertToUtf8(queued.getIdempotencyKey())))
-              .findFirst()
-              .map(queued ->
-                  Attempts.createRequest(queued).toBuilder().setReference(line.getReference()))
-              .orElseGet(() -> createFollowUp(request, OperationKind.REFUND, payment));
-      if (refund.getParentReference() == 0) {
-        settlement.getPreGapRefunds().releaseAmount(payment, line.getAmount());
-      }
-      return adoptOperation(
-          refund,
-          "the payment does not allow a refund of amount="
-              + line.getAmount()
-              + (key.isEmpty() ? "" : ", or the idempotency key belongs to another request"));
-    }
-
-    private String adoptCapture() {
-      Operation payment = Objects.requireNonNull(shard.findOperation(line.getReference()));
-      return adoptOperation(
-          createFollowUp(Operation.newBuilder(), OperationKind.CAPTURE, payment),
-          "the payment does not allow a capture of amount=" + line.getAmount());
-    }
-
-    private static Operation.Builder createFollowUp(
-        Operation.Builder request, OperationKind kind, Operation payment) {
-      return request
-          .setKind(kind)
-          .setMerchant(payment.getMerchant())
-          .setPaymentReference(payment.getReference());
-    }
-
-    private String adoptOperation(Operation.Builder request, String refusal) {
-      request.setAmount(line.getAmount()).setCurrency(line.getCurrency());
-      return batches.adoptApproval(request, batchId, line.getTransactionId())
-          ? NO_REFUSAL
-          : refusal;
-    }
   }
 }

@@ -35,7 +35,8 @@ final class PreGapRefunds {
         || !settlement.precedesGap(request.getParentReference())) {
       return false;
     }
-    return mayConflictWithLostRefund(request);
+    return settlement.getSuspendedRefunds().isSuspended(request)
+        || mayConflictWithLostRefund(request);
   }
 
   /**
@@ -48,6 +49,7 @@ final class PreGapRefunds {
     long spareAmount =
         shard.getUnreservedAmount(payment) - (Attempts.hasParent(refund) ? 0 : refund.getAmount());
     return settlement.hasUnsearchedGap(acquirer)
+        || settlement.maySearchResume(payment.getReference())
         || lostRefunds.containsAmount(acquirer, refund.getAmount())
         || lostRefunds.sumAmounts(acquirer) > spareAmount;
   }

@@ -38,6 +38,7 @@ import dev.lantern.payments.settlement.proto.ListPendingRefunds;
 import dev.lantern.payments.settlement.proto.ListSettledBatches;
 import dev.lantern.payments.settlement.proto.ReadBatchPage;
 import dev.lantern.payments.settlement.proto.RecordDifferences;
+import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.SettledBatches;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
@@ -72,14 +73,12 @@ final class SettlementService implements SettlementLeader {
   private final VoidSender voidSender;
   private final Scheduler scheduler;
   private final DeferredOperationSender deferredSender;
+  private final DecisionService decisions;
 
   private final Map<String, DrainMargin> drainMargins = new HashMap<>();
 
   /** The acquirer of each drain that is proposed and not yet applied. */
   private final List<String> proposedDrains = new ArrayList<>();
-
-  /** The operators' decisions that are proposed and may index an idempotency key. */
-  private int proposedKeyCount;
 
   SettlementService(
       Scheduler scheduler, AcquirerProfiles profiles, ShardSettlement state, ShardLeader leader) {
@@ -93,6 +92,7 @@ final class SettlementService implements SettlementLeader {
     this.resolver = new Resolver(context);
     this.voidSender = new VoidSender(context, state.getShardState(), state.getVoids());
     this.scheduler = scheduler;
+    this.decisions = new DecisionService(scheduler, state, leader);
     this.deferredSender =
         new DeferredOperationSender(
             context,
@@ -121,9 +121,7 @@ final class SettlementService implements SettlementLeader {
   @Override
   public boolean isAccepting(Operation request) {
     String acquirer = request.getAcquirer();
-    if (!profiles.isConfigured(acquirer)
-        || proposedKeyCount > 0
-        || state.getPreGapRefunds().mustWait(request)) {
+    if (!profiles.isConfigured(acquirer) || state.getPreGapRefunds().mustWait(request)) {
       return false;
     }
     return !isHostCapture(acquirer)
@@ -141,7 +139,8 @@ final class SettlementService implements SettlementLeader {
 
   @Override
   public boolean mayRepeatLostOperation(Operation request) {
-    return state.mayRepeatLostOperation(request);
+    return decisions.isKeyProposed(request.getIdempotencyKey())
+        || state.mayRepeatLostOperation(request);
   }
 
   @Override
@@ -165,6 +164,7 @@ final class SettlementService implements SettlementLeader {
     resolver.stop();
     voidSender.stop();
     deferredSender.stop();
+    decisions.stop();
   }
 
   private <M extends Message> void registerBulkHandler(
@@ -209,21 +209,26 @@ final class SettlementService implements SettlementLeader {
               (exception == null ? resolution : resolution.setException(exception)).build());
         };
     Operation unlistedPayment = findUnlistedPayment(request);
-    if (!hasFormat2()) {
+    if (!hasFormat2()
+        || (needsFormat3(request)
+            && !ClusterFormat.hasFormat3(leader.getLeadership().getClusterView()))) {
       respond.accept("the upgrade of the cluster has not finished");
-    } else if (!request.getIdempotencyKey().isEmpty() && !isHeld()) {
-      // A proposed intent may have chosen the key's index slot.
-      respond.accept("an idempotency key can be adopted only during a recovery hold");
     } else if (state.getOperatorRemedies().marksRefundPaid(request)
         && !isHostCapture(request.getKey().getAcquirer())) {
       // Replicas can have different profiles, so the application cannot check this.
       respond.accept("the acquirer pays only the refunds that a batch lists: use mark-failed");
     } else if (unlistedPayment != null) {
-      adoptAfterInquiry(
-          request.toBuilder().clearIdempotencyKey().build(), unlistedPayment, respond);
+      adoptAfterInquiry(request, unlistedPayment, respond);
     } else {
-      proposeDecision(request, respond);
+      decisions.proposeDecision(request, respond);
     }
+  }
+
+  /** Format 2 ignores a refund's id, and all fields of an adoption that is repeated. */
+  private boolean needsFormat3(ResolveException request) {
+    SettlementException exception = state.getExceptions().findException(request.getKey());
+    return request.getRefundReference() != 0
+        || (exception != null && exception.getRemedy() == Remedy.ADOPTED);
   }
 
   /** Returns the withheld payment that {@code request} adopts, if no report has listed it. */
@@ -263,18 +268,7 @@ final class SettlementService implements SettlementLeader {
           leader.proposeCommand(
               SettlementCommand.newBuilder().setRecordDifferences(listings).build().toByteString(),
               () -> {});
-          proposeDecision(request, respond);
-        });
-  }
-
-  private void proposeDecision(ResolveException request, Consumer<String> respond) {
-    int keyCount = request.getIdempotencyKey().isEmpty() ? 0 : 1;
-    proposedKeyCount += keyCount;
-    leader.proposeCommand(
-        SettlementCommand.newBuilder().setResolveException(request).build().toByteString(),
-        () -> {
-          proposedKeyCount -= keyCount;
-          respond.accept(state.getOperatorRemedies().getLastRefusal());
+          decisions.proposeDecision(request, respond);
         });
   }
 

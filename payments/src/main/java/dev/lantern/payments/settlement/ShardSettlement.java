@@ -52,6 +52,7 @@ public final class ShardSettlement implements SettlementState {
   private final Map<String, ShardBatches> batchesByAcquirer = new TreeMap<>();
   private final IntentTimes intentTimes;
   private final JournalGaps gaps;
+  private final LostReferences lostReferences;
   private final StuckItems stuckItems;
   private final WithheldVoids withheldVoids;
   private final AutomaticRemedies automaticRemedies;
@@ -67,6 +68,7 @@ public final class ShardSettlement implements SettlementState {
     this.exceptions = new ExceptionTable(shard, image);
     this.intentTimes = new IntentTimes(scheduler);
     this.gaps = new JournalGaps(image);
+    this.lostReferences = new LostReferences(this, shard, gaps);
     this.stuckItems = new StuckItems(shard, voids, exceptions);
     this.withheldVoids = new WithheldVoids(this, exceptions);
     this.automaticRemedies = new AutomaticRemedies(this, exceptions);
@@ -115,6 +117,7 @@ public final class ShardSettlement implements SettlementState {
           automaticRemedies.recordDifferences(command.getRecordDifferences());
       case REFUND_ATTEMPT -> automaticRemedies.recordRefundAttempt(command.getRefundAttempt());
       case RESOLVE_EXCEPTION -> operatorRemedies.resolveException(command.getResolveException());
+      case SEARCH_REFERENCE -> lostReferences.searchReference(command.getSearchReference());
       case KIND_NOT_SET ->
           throw new IllegalStateException("The settlement command is from a newer format");
     }
@@ -142,7 +145,9 @@ public final class ShardSettlement implements SettlementState {
           operation, precedesGap(Attempts.getAcquirerReference(operation)));
     }
     if (kind == OperationKind.REFUND) {
-      stuckItems.recordRefundDecision(operation, precedesGap(operation.getParentReference()));
+      // Format 3 raises the exception of a gap only when the refund has failed.
+      stuckItems.recordRefundDecision(
+          operation, !shard.hasFormat3() && precedesGap(operation.getParentReference()));
     }
     if (kind == OperationKind.CANCEL) {
       voids.addEntry(
@@ -155,6 +160,13 @@ public final class ShardSettlement implements SettlementState {
       voidByReference(operation);
     } else if (operation.getOutcome() == Outcome.APPROVED && Operations.isSettleable(kind)) {
       openBatches(operation.getAcquirer()).recordApproval(operation);
+    }
+  }
+
+  @Override
+  public void recordRefundOutcome(Operation refund, Outcome outcome) {
+    if (shard.hasFormat3() && precedesGap(refund.getReference())) {
+      getSuspendedRefunds().recordOutcome(refund, outcome);
     }
   }
 
@@ -174,6 +186,9 @@ public final class ShardSettlement implements SettlementState {
   public void recordJournalGap() {
     gaps.addGap(shard.getNextSequence());
     exceptions.recountLostRefunds();
+    if (shard.hasFormat3()) {
+      getSuspendedRefunds().suspendPendingRefunds();
+    }
     batchesByAcquirer.values().forEach(ShardBatches::recordJournalGap);
     batchesByAcquirer.keySet().forEach(automaticRemedies::withholdPendingRefunds);
   }
@@ -194,6 +209,29 @@ public final class ShardSettlement implements SettlementState {
       return LostCapture.FOUND;
     }
     return precedesGap && hasUnsearchedGap(acquirer) ? LostCapture.POSSIBLE : LostCapture.NONE;
+  }
+
+  @Override
+  public boolean mayBeLost(long reference, boolean isHeld) {
+    if (!gaps.reachesFirstGap(References.getSequence(reference))
+        || findRecordedOperation(reference) != null) {
+      return false;
+    }
+    return isHeld || isSearching() || !exceptions.findUnrecordedExceptions(reference).isEmpty();
+  }
+
+  @Override
+  public boolean maySearchResume(long paymentReference) {
+    Operation payment = isSearching() ? shard.findOperation(paymentReference) : null;
+    return payment != null
+        && profiles.isConfigured(payment.getAcquirer())
+        && !new CutoffSchedule(profiles.getProfile(payment.getAcquirer())).hasList()
+        && isKnownToLostHistory(paymentReference);
+  }
+
+  private boolean isSearching() {
+    return !gaps.getGaps().isEmpty()
+        && profiles.profiles().stream().anyMatch(profile -> hasUnsearchedGap(profile.name()));
   }
 
   @Override
@@ -238,6 +276,25 @@ public final class ShardSettlement implements SettlementState {
             payment.getAcquirer(),
             ExceptionKind.UNRECORDED_TRANSACTION,
             payment.getDecision().getTransactionId()));
+  }
+
+  /** Returns null for a tombstone too. */
+  @Nullable Operation findRecordedOperation(long reference) {
+    Operation operation = shard.findOperation(reference);
+    return operation == null || operation.getKind() == OperationKind.TOMBSTONE ? null : operation;
+  }
+
+  boolean hasOpenFollowUp(long paymentReference) {
+    return shard.getOpenOperations().stream()
+        .anyMatch(open -> open.getIntent().getPaymentReference() == paymentReference);
+  }
+
+  SuspendedRefunds getSuspendedRefunds() {
+    return new SuspendedRefunds(this, shard, exceptions);
+  }
+
+  Adoptions getAdoptions() {
+    return new Adoptions(this, shard, exceptions);
   }
 
   WithheldVoids getWithheldVoids() {
@@ -334,7 +391,8 @@ public final class ShardSettlement implements SettlementState {
     }
     // The ledger captures only what it adopted, so a lost history gave any other to a merchant.
     boolean mayBeLostCapture =
-        transaction.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE && precedesGap(reference);
+        transaction.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
+            && (shard.hasFormat3() ? isKnownToLostHistory(reference) : precedesGap(reference));
     if (operation.getOutcome() == Outcome.PENDING && !operation.hasDeferral()) {
       // The search for the gap sees this line only once, so it cannot wait for the decision.
       return mayBeLostCapture && operation.getKind() == OperationKind.AUTHORIZATION
@@ -352,28 +410,8 @@ public final class ShardSettlement implements SettlementState {
     return isInOldestBatch(acquirer, reference) ? Verdict.STRAY : Verdict.LATER_STRAY;
   }
 
-  /** Keeps a listed reference that the shard does not know from being assigned. */
   void reserveReference(String acquirer, long reference) {
-    if (isOwnReference(reference) && shard.findOperation(reference) == null) {
-      shard.createTombstone(reference, acquirer);
-      if (shard.hasFormat3()) {
-        coverLostSequence(References.getSequence(reference));
-      } else {
-        gaps.recordLostSequence(References.getSequence(reference));
-      }
-    }
-  }
-
-  private void coverLostSequence(long sequence) {
-    long lead = sequence - shard.getNextSequence();
-    if (gaps.getGaps().isEmpty() || lead > JournalGaps.MAX_SEQUENCE_LEAD) {
-      return;
-    }
-    gaps.coverLostSequence(sequence);
-    if (lead >= 0) {
-      // The lost history has also used the adjacent references, which no acquirer may report.
-      shard.skipSequences(lead + JournalGaps.SKIP_AFTER_LOST_SEQUENCE);
-    }
+    lostReferences.reserveReference(acquirer, reference);
   }
 
   /** Queues a void of {@code transaction}, which the oldest unsettled batch then waits for. */

@@ -255,11 +255,34 @@ final class AppliedState implements ShardState {
       adoptionCount++;
       return decideOperation(request, Outcome.APPROVED, decision.build());
     }
+    Operation intent = adoptIntent(request);
+    if (intent == null) {
+      return null;
+    }
+    Operation approval =
+        attemptOutcomes.applyOutcome(intent, Outcome.APPROVED, decision.build(), false);
+    if (hasFormat3 && approval.getKind() == OperationKind.AUTHORIZATION) {
+      lifecycle.alignExpiry(approval);
+    }
+    return approval;
+  }
+
+  @Override
+  public @Nullable Operation adoptDeferredRefund(Operation refund) {
+    Operation intent =
+        adoptIntent(refund.toBuilder().setDeferral(Deferral.getDefaultInstance()).build());
+    if (intent != null) {
+      operations.addIntent(intent);
+    }
+    return intent;
+  }
+
+  private @Nullable Operation adoptIntent(Operation request) {
     // The key of an attempt needs no index entry, because its parent is decided with it.
     ByteString key = Attempts.hasParent(request) ? ByteString.EMPTY : request.getIdempotencyKey();
-    long keyHash = new KeyHash().hashKey(request.getMerchant(), key);
-    OperationTable.KeySlot keySlot = operations.probeKey(keyHash, request.getMerchant(), key);
-    if ((!key.isEmpty() && keySlot.operation() != null)
+    OperationTable.KeySlot keySlot = probeKey(request.getMerchant(), key);
+    Operation holder = key.isEmpty() ? null : keySlot.operation();
+    if ((holder != null && !Operations.isAdoptedClaimOf(holder, request.getReference()))
         || !(lifecycle.checkAdmission(request) instanceof Admission.Admitted admitted)) {
       return null;
     }
@@ -269,14 +292,34 @@ final class AppliedState implements ShardState {
             .setCreatedAtMs(journalTimeMs)
             .setIntentEpoch(epoch)
             .build();
-    if (!key.isEmpty()) {
+    if (!key.isEmpty() && holder == null) {
       operations.indexKey(keySlot.slot(), intent.getReference());
     }
     adoptionCount++;
     auditor.excludeLaterRecord(intent);
     lifecycle.recordIntent(intent);
     listIntent(intent);
-    return attemptOutcomes.applyOutcome(intent, Outcome.APPROVED, decision.build(), false);
+    return intent;
+  }
+
+  @Override
+  public @Nullable Operation findOperationByKey(int merchant, ByteString key) {
+    return probeKey(merchant, key).operation();
+  }
+
+  @Override
+  public void claimAdoptedKey(int merchant, ByteString key, long reference) {
+    createIntent(
+        Operation.newBuilder()
+            .setKind(OperationKind.KEY_CLAIM)
+            .setMerchant(merchant)
+            .setIdempotencyKey(key)
+            .setPaymentReference(reference),
+        probeKey(merchant, key).slot());
+  }
+
+  private OperationTable.KeySlot probeKey(int merchant, ByteString key) {
+    return operations.probeKey(new KeyHash().hashKey(merchant, key), merchant, key);
   }
 
   /** Returns how many operations this instance has adopted. It is not replicated state. */
@@ -417,6 +460,9 @@ final class AppliedState implements ShardState {
     if (decision.getAttemptReference() == 0
         && !(intent.getKind() == OperationKind.CAPTURE && outcome == Outcome.VOIDED)) {
       settlement.recordDecision(operation);
+    }
+    if (intent.getKind() == OperationKind.REFUND && !Attempts.hasParent(intent)) {
+      settlement.recordRefundOutcome(intent, outcome);
     }
     return operation;
   }

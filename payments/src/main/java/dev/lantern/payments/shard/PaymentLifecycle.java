@@ -191,9 +191,7 @@ final class PaymentLifecycle {
     switch (operation.getKind()) {
       case AUTHORIZATION -> {
         if (isApproved) {
-          storage.putEntry(
-              createKey(TableKeys.UNCAPTURED, operation.getReference()),
-              ByteBuffer.allocate(Long.BYTES).putLong(operation.getCreatedAtMs()).array());
+          putUncapturedEntry(operation, operation.getCreatedAtMs());
         }
       }
       case CAPTURE, CANCEL -> {
@@ -213,6 +211,30 @@ final class PaymentLifecycle {
       }
       case SALE, PAYMENT_METHOD, KEY_CLAIM, STRAY_REFUND, TOMBSTONE, UNRECOGNIZED -> {}
     }
+  }
+
+  /**
+   * Makes the adopted {@code authorization} expire no later than the next one of its shard. It was
+   * created earlier, and the scan for expired ones ends at the first that is newer.
+   */
+  void alignExpiry(Operation authorization) {
+    long sequence = References.getSequence(authorization.getReference());
+    long[] createdAtMs = {authorization.getCreatedAtMs()};
+    storage.scanEntries(
+        TableKeys.UNCAPTURED.createKey(sequence + 1),
+        TableKeys.UNCAPTURED.createKey(Long.MAX_VALUE),
+        false,
+        (_, value) -> {
+          createdAtMs[0] = Math.min(createdAtMs[0], ByteBuffer.wrap(value).getLong());
+          return false;
+        });
+    putUncapturedEntry(authorization, createdAtMs[0]);
+  }
+
+  private void putUncapturedEntry(Operation authorization, long createdAtMs) {
+    storage.putEntry(
+        createKey(TableKeys.UNCAPTURED, authorization.getReference()),
+        ByteBuffer.allocate(Long.BYTES).putLong(createdAtMs).array());
   }
 
   /** Returns the view that depends only on immutable records, as a replay needs. */

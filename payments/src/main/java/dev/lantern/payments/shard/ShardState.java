@@ -1,5 +1,6 @@
 package dev.lantern.payments.shard;
 
+import com.google.protobuf.ByteString;
 import dev.lantern.payments.ledger.SettlementPostings;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.replication.storage.ShardStorage;
@@ -94,6 +95,21 @@ public interface ShardState {
    * @return the approval, or null if its payment does not allow it or its key is in use
    */
   @Nullable Operation adoptOperation(Operation request, long transactionId);
+
+  /**
+   * Stores the lost {@code refund} as deferred under its own reference, so that {@link
+   * #adoptOperation} can approve an attempt of it. Returns null in the same cases.
+   */
+  @Nullable Operation adoptDeferredRefund(Operation refund);
+
+  /** Returns the operation or the claim that holds the merchant's {@code key}, or null. */
+  @Nullable Operation findOperationByKey(int merchant, ByteString key);
+
+  /**
+   * Claims the unused {@code key} for the lost operation with {@code reference}, so that a retry is
+   * rejected whether or not that operation is adopted yet.
+   */
+  void claimAdoptedKey(int merchant, ByteString key, long reference);
 
   /**
    * Stores a VOIDED tombstone for an unknown reference of this shard, which is then never assigned.

@@ -29,7 +29,13 @@ final class LostRefundsTest {
           Proxy.newProxyInstance(
               ShardState.class.getClassLoader(),
               new Class<?>[] {ShardState.class},
-              (_, method, _) -> method.getName().equals("getStorage") ? storage : (Object) 1L);
+              (_, method, _) ->
+                  switch (method.getName()) {
+                    case "getStorage" -> storage;
+                    case "hasFormat3" -> false;
+                    case "findOperation" -> null;
+                    default -> 1L;
+                  });
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -280,6 +280,26 @@ final class PaymentLifecycleTest {
     assertThat(settlement.decisions.getLast().getPaymentReference()).isEqualTo(reference);
   }
 
+  @Test
+  void adoptedAuthorizationDelaysTheExpiryOfNoLaterOne() {
+    long reference = References.createReference(1, 1);
+    TestSettlement settlement = cluster.getShardOf(reference).getSettlement();
+    settlement.proposeVoid(reference);
+    cluster.runForSeconds(1);
+    for (int index = 0; index < 40; index++) {
+      cluster.completeOperation(createPayment(OperationKind.AUTHORIZATION, "k" + index, 50));
+    }
+    advanceLeaderClock(TimeUnit.DAYS.toMillis(5));
+    settlement.proposeAdoption(reference);
+    cluster.runForSeconds(1);
+
+    advanceLeaderClock(TimeUnit.DAYS.toMillis(8));
+
+    for (int index = 0; index < 40; index++) {
+      assertThat(cluster.findByKey("k" + index).getState().getIsExpired()).isTrue();
+    }
+  }
+
   /** Each sale stands for about 290,000 of the largest that the API accepts. */
   @Test
   void paymentsAreRejectedBeforeTheSumOfAllShardsOverflows() {

@@ -337,19 +337,7 @@ public final class SettlementChecker {
    * A restored ledger cannot know that a merchant was told of a failure, until an operator says so.
    */
   private boolean isUnknowable(ModelTransaction stray) {
-    return (isInGap(stray) || repeatsRefundThatFailedInGap(stray))
-        && !history.isVoidedByOperator(stray);
-  }
-
-  /** Rejected attempts leave no trace, so a refund that is pending in the archive is sent again. */
-  private boolean repeatsRefundThatFailedInGap(ModelTransaction refund) {
-    return operations.stream()
-        .anyMatch(operation ->
-            operation.getKind() == OperationKind.REFUND
-                && operation.getOutcome() != Outcome.APPROVED
-                && operation.getOriginalTransactionId() == refund.getOriginalId()
-                && operation.getAmount() == refund.getAmount()
-                && overlapsGap(operation));
+    return isInGap(stray) && !history.isVoidedByOperator(stray);
   }
 
   private boolean isHiddenFromSearch(ModelTransaction transaction) {

@@ -1,0 +1,123 @@
+package dev.lantern.payments.settlement;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import dev.lantern.common.runtime.Cancellable;
+import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.payments.operation.KeyEncodings;
+import dev.lantern.payments.settlement.proto.ExceptionResolution;
+import dev.lantern.payments.settlement.proto.ResolveException;
+import dev.lantern.payments.settlement.proto.SearchReference;
+import dev.lantern.payments.settlement.proto.SettlementCommand;
+import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.shard.ShardLeader;
+import dev.lantern.replication.cluster.ClusterFormat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Proposes operators' decisions during one term, and repeats each postponed adoption when due. */
+final class DecisionService {
+  private static final Logger LOG = LoggerFactory.getLogger(DecisionService.class);
+  private static final long PASS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final int ADOPTIONS_PER_STEP = 32;
+
+  private final Scheduler scheduler;
+  private final ShardSettlement state;
+  private final ShardLeader leader;
+
+  /** The keys of the uncommitted adoptions, in UTF-8. */
+  private final List<ByteString> proposedKeys = new ArrayList<>();
+
+  private int proposedAdoptionCount;
+  private Cancellable timer;
+
+  DecisionService(Scheduler scheduler, ShardSettlement state, ShardLeader leader) {
+    this.scheduler = scheduler;
+    this.state = state;
+    this.leader = leader;
+    this.timer = scheduler.schedule(PASS_INTERVAL_NANOS, () -> resumeAdoptions(0));
+    leader
+        .getLeadership()
+        .registerHandler(SearchReference.getDefaultInstance(), this::handleSearch);
+  }
+
+  void stop() {
+    timer.cancel();
+  }
+
+  /** Returns whether an uncommitted adoption may take the index slot of {@code key}. */
+  boolean isKeyProposed(ByteString key) {
+    return !proposedKeys.isEmpty() && proposedKeys.contains(KeyEncodings.convertToUtf8(key));
+  }
+
+  /** Passes the refusal, or an empty string, to {@code onApplied}. */
+  void proposeDecision(ResolveException request, Consumer<String> onApplied) {
+    ByteString key = KeyEncodings.convertToUtf8(request.getIdempotencyKey());
+    if (!key.isEmpty()) {
+      proposedKeys.add(key);
+    }
+    leader.proposeCommand(
+        SettlementCommand.newBuilder().setResolveException(request).build().toByteString(),
+        () -> {
+          proposedKeys.remove(key);
+          onApplied.accept(state.getOperatorRemedies().getLastRefusal());
+        });
+  }
+
+  private void handleSearch(SearchReference request, Consumer<Message> responder) {
+    ExceptionResolution.Builder resolution = ExceptionResolution.newBuilder();
+    if (!ClusterFormat.hasFormat3(leader.getLeadership().getClusterView())) {
+      responder.accept(
+          resolution.setRefusal("the upgrade of the cluster has not finished").build());
+    } else if (!state.mayBeLost(request.getReference(), /* isHeld= */ true)) {
+      responder.accept(resolution.setRefusal("the ledger has it, or it is in no gap").build());
+    } else {
+      leader.proposeCommand(
+          SettlementCommand.newBuilder()
+              .setSearchReference(request.getReference())
+              .build()
+              .toByteString(),
+          () -> responder.accept(resolution.build()));
+    }
+  }
+
+  private void resumeAdoptions(long firstReference) {
+    if (proposedAdoptionCount > 0) {
+      timer = scheduler.schedule(STEP_INTERVAL_NANOS, () -> resumeAdoptions(firstReference));
+      return;
+    }
+    List<SettlementException> exceptions =
+        state.getExceptions().findPendingAdoptions(firstReference, ADOPTIONS_PER_STEP);
+    exceptions.stream()
+        .filter(exception -> !state.getAdoptions().mustPostpone(exception, exception.getAdoption()))
+        .forEach(this::resumeAdoption);
+    boolean isLastStep = exceptions.size() < ADOPTIONS_PER_STEP;
+    long nextReference = isLastStep ? 0 : exceptions.getLast().getTransaction().getReference() + 1;
+    timer =
+        scheduler.schedule(
+            isLastStep ? PASS_INTERVAL_NANOS : STEP_INTERVAL_NANOS,
+            () -> resumeAdoptions(nextReference));
+  }
+
+  private void resumeAdoption(SettlementException exception) {
+    proposedAdoptionCount++;
+    proposeDecision(
+        exception.getAdoption(),
+        refusal -> {
+          proposedAdoptionCount--;
+          if (!refusal.isEmpty()) {
+            LOG.error(
+                "A postponed adoption is refused, and its exception stays open: acquirer={}"
+                    + " transactionId={} refusal={}",
+                exception.getKey().getAcquirer(),
+                Long.toUnsignedString(exception.getKey().getSubject()),
+                refusal);
+          }
+        });
+  }
+}

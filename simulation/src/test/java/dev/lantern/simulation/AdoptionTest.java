@@ -1,0 +1,305 @@
+package dev.lantern.simulation;
+
+import static dev.lantern.simulation.LostHistoryTest.assertBalanceIsSettled;
+import static dev.lantern.simulation.LostHistoryTest.rejectCalls;
+import static dev.lantern.simulation.LostHistoryTest.releaseHold;
+import static dev.lantern.simulation.LostHistoryTest.searchGap;
+import static dev.lantern.simulation.RecoveryScenarios.createRefundRequest;
+import static dev.lantern.simulation.RecoveryScenarios.findApprovals;
+import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
+import static dev.lantern.simulation.SettlementScenarios.findRefundedIds;
+import static dev.lantern.simulation.SettlementScenarios.resolveException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
+import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.client.SubmissionResult;
+import dev.lantern.payments.operation.KeyHash;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.FindOperation;
+import dev.lantern.payments.proto.FindOperationResponse;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.proto.Rejection;
+import dev.lantern.payments.settlement.proto.BatchStage;
+import dev.lantern.payments.settlement.proto.CheckTransactions;
+import dev.lantern.payments.settlement.proto.Remedy;
+import dev.lantern.payments.settlement.proto.ResolveException;
+import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.settlement.proto.Verdict;
+import dev.lantern.payments.settlement.proto.Verdicts;
+import dev.lantern.simulation.acquirer.ModelAcquirer;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** An adoption stores all that the operator states, or is refused. */
+class AdoptionTest {
+  private final SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+  private final LostHistory lostHistory = new LostHistory(fixture);
+  private final ByteString key = createKeyOfFirstShard("order-");
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void storesTheKeyOfARepeatedAdoption(boolean isHeld) {
+    lostHistory.sendSale();
+    SettlementException sale = searchGap(fixture).getFirst();
+    assertThat(resolveException(fixture, sale, createAdoption())).isEmpty();
+    if (!isHeld) {
+      releaseHold(fixture);
+    }
+
+    assertThat(resolveException(fixture, sale, createAdoption().setIdempotencyKey(key))).isEmpty();
+    assertThat(resolveException(fixture, sale, createAdoption().setIdempotencyKey(key))).isEmpty();
+    releaseHold(fixture);
+
+    assertKeyIsAdopted(createSale());
+    assertThat(findByKey().getView().getOperation().getReference()).isEqualTo(getReference(sale));
+  }
+
+  @Test
+  void refusesARepetitionThatContradictsTheAdoption() {
+    lostHistory.sendSale();
+    SettlementException sale = searchGap(fixture).getFirst();
+    assertThat(resolveException(fixture, sale, createAdoption().setIdempotencyKey(key))).isEmpty();
+
+    assertThat(resolveException(fixture, sale, createAdoption().setMerchant(2)))
+        .contains("merchant=acct_000000001");
+    var otherKey = createAdoption().setIdempotencyKey(createKeyOfFirstShard("other-"));
+    assertThat(resolveException(fixture, sale, otherKey)).contains("another idempotency key");
+    var payment = createAdoption().setPaymentReference(getReference(sale));
+    assertThat(resolveException(fixture, sale, payment)).contains("no refund");
+  }
+
+  @Test
+  void refusesAKeyThatARetryHasUsedAfterTheHold() {
+    lostHistory.sendSale();
+    SettlementException sale = searchGap(fixture).getFirst();
+    releaseHold(fixture);
+    submitRequest(createSale());
+
+    assertThat(resolveException(fixture, sale, createAdoption().setIdempotencyKey(key)))
+        .contains("another request");
+  }
+
+  @Test
+  void reservesTheKeyWhileTheBatchClosesAndAdoptsAfterwards() {
+    fixture.startPayments(3);
+    fixture.startClose();
+    fixture.waitUntil(
+        "the batch drains",
+        () -> !fixture.readProgress().isAnyShardAt(BatchStage.OPEN),
+        Duration.ofSeconds(10));
+    long saleId = lostHistory.sendSale();
+    SettlementException sale = searchGap(fixture).getFirst();
+
+    assertThat(resolveException(fixture, sale, createAdoption().setIdempotencyKey(key))).isEmpty();
+    SettlementScenarios.closeException(fixture, sale);
+    assertThat(findOpenExceptions(fixture))
+        .extracting(SettlementException::getRemedy)
+        .containsExactly(Remedy.ADOPTION_PENDING);
+    assertThat(findByKey().getMayBeLost()).isTrue();
+    releaseHold(fixture);
+    assertKeyIsAdopted(createSale());
+
+    fixture.waitUntil(
+        "the sale is adopted", () -> findOpenExceptions(fixture).isEmpty(), Duration.ofMinutes(5));
+    fixture.closeBatch();
+    assertThat(fixture.acquirer.getTransaction(saleId).isSettled()).isTrue();
+    assertThat(findByKey().getView().getOperation().getIdempotencyKey()).isEqualTo(key);
+    assertBalanceIsSettled(fixture);
+  }
+
+  @Test
+  void reservesTheKeyOfARefundWhileItsPaymentHasAnOperationInDoubt() {
+    Operation sale = createApprovedSale();
+    long refundId = lostHistory.sendRefund(sale, 20);
+    Runnable acceptInquiries = rejectCalls(fixture, KindCase.INQUIRE);
+    fixture.acquirer.setMode(ModelAcquirer.Mode.DROP_RESPONSES);
+    fixture.submitOperation(createRefundRequest(sale, 30));
+    fixture.runFor(Duration.ofSeconds(1));
+    fixture.acquirer.setMode(ModelAcquirer.Mode.NORMAL);
+    searchGap(fixture);
+    LostHistoryTest.resumeSuspendedRefunds(fixture);
+    var adoption = createAdoption().setPaymentReference(sale.getReference()).setIdempotencyKey(key);
+
+    assertThat(resolveException(fixture, findException(refundId), adoption)).isEmpty();
+    assertThat(findException(refundId).getRemedy()).isEqualTo(Remedy.ADOPTION_PENDING);
+    acceptInquiries.run();
+    releaseHold(fixture);
+    fixture.runFor(Duration.ofMinutes(2));
+
+    assertThat(findException(refundId).getRemedy()).isEqualTo(Remedy.ADOPTED);
+    assertKeyIsAdopted(createRefundRequest(sale, 20));
+    assertThat(findRefundedIds(fixture)).hasSize(2);
+  }
+
+  @Test
+  void adoptsAnAttemptOfALostRefundUnderTheMerchantsId() {
+    Operation sale = createApprovedSale();
+    long attemptId = lostHistory.sendRefund(sale, 20);
+    SettlementException attempt = searchGap(fixture).getFirst();
+    int shard = References.getShard(sale.getReference());
+    long refundReference = References.createReference(shard, 40);
+    var adoption = createAdoption().setPaymentReference(sale.getReference()).setIdempotencyKey(key);
+
+    assertThat(resolveException(fixture, attempt, adoption.setRefundReference(sale.getReference())))
+        .contains("neither lost nor a pending refund");
+    assertThat(resolveException(fixture, attempt, adoption.setRefundReference(refundReference)))
+        .isEmpty();
+    releaseHold(fixture);
+    fixture.closeBatch();
+
+    assertThat(findByReference(refundReference).getView().getOperation().getOutcome())
+        .isEqualTo(Outcome.APPROVED);
+    assertThat(findException(attemptId).getRefundReference()).isEqualTo(refundReference);
+    assertThat(fixture.acquirer.getTransaction(attemptId).isSettled()).isTrue();
+    assertKeyIsAdopted(createRefundRequest(sale, 20));
+    assertThat(findRefundedIds(fixture)).hasSize(1);
+    assertBalanceIsSettled(fixture);
+  }
+
+  @ExpectedToFail("2.1: the leader rejects a follow-up of a lost payment")
+  @Test
+  void rejectsNoRefundOfALostPaymentBeforeTheOperatorDecides() {
+    lostHistory.sendSale();
+    SettlementException sale = searchGap(fixture).getFirst();
+    releaseHold(fixture);
+    Operation payment = Operation.newBuilder().setReference(getReference(sale)).build();
+
+    assertThat(submitRequest(createRefundRequest(payment, 20)))
+        .isInstanceOf(SubmissionResult.Unavailable.class);
+    assertThat(findByReference(payment.getReference()).getMayBeLost()).isTrue();
+
+    assertThat(resolveException(fixture, sale, ResolveException.Action.VOID)).isEmpty();
+    fixture.runFor(Duration.ofSeconds(10));
+    assertThat(submitRequest(createRefundRequest(payment, 20)))
+        .isEqualTo(new SubmissionResult.Rejected(Rejection.PAYMENT_NOT_FOUND));
+  }
+
+  @ExpectedToFail("1.4: after the hold, only an adopted key identifies the retry of a lost payment")
+  @Test
+  void chargesNoRetryOfALostPaymentWhoseKeyIsNotAdopted() {
+    lostHistory.sendSale();
+    searchGap(fixture);
+    releaseHold(fixture);
+
+    submitRequest(createSale());
+
+    assertThat(fixture.getSentCalls(KindCase.AUTHORIZE)).isEmpty();
+  }
+
+  @ExpectedToFail("F26: an acquirer has only the reference of a deferred refund's attempt")
+  @Test
+  void sendsADeferredRefundUnderTheReferenceThatItsMerchantHolds() {
+    Operation sale = createApprovedSale();
+    Runnable acceptRefunds = rejectCalls(fixture, KindCase.REFUND);
+    fixture.submitOperation(createRefundRequest(sale, 20), key);
+    fixture.runFor(Duration.ofSeconds(1));
+    acceptRefunds.run();
+    fixture.runFor(Duration.ofSeconds(10));
+
+    assertThat(
+            fixture
+                .getSentCalls(KindCase.REFUND)
+                .getLast()
+                .call()
+                .getRefund()
+                .getOperation()
+                .getReference())
+        .isEqualTo(findByKey().getView().getOperation().getReference());
+  }
+
+  @Test
+  void reportsNoSuccessForTheVoidOfAChargeWhoseRefundWasCanceled() {
+    lostHistory.sendSale();
+    SettlementScenarios.closeUnrecordedBatch(fixture, 1, true);
+    SettlementException sale = searchGap(fixture).getFirst();
+    assertThat(resolveException(fixture, sale, ResolveException.Action.VOID)).isEmpty();
+    SettlementScenarios.closeException(fixture, sale);
+
+    assertThat(resolveException(fixture, sale, ResolveException.Action.VOID)).contains("closed");
+  }
+
+  @Test
+  void voidsNoCapturedDuplicateOfAnAdoptedAuthorization() {
+    Operation authorization = lostHistory.sendAuthorization();
+    SettlementException exception = searchGap(fixture).getFirst();
+    assertThat(resolveException(fixture, exception, createAdoption())).isEmpty();
+    var check = CheckTransactions.newBuilder().setAcquirer(AcquirerContract.ACQUIRER_NAME);
+    check.addTransactions(
+        exception.getTransaction().toBuilder()
+            .setKind(TransactionKind.TRANSACTION_KIND_CAPTURE)
+            .setTransactionId(authorization.getDecision().getTransactionId() + 1));
+
+    assertThat(fixture.callShard(1, check.build(), Verdicts.getDefaultInstance()).getVerdictsList())
+        .containsExactly(Verdict.UNKNOWN_REFERENCE);
+  }
+
+  private void assertKeyIsAdopted(Operation.Builder retry) {
+    assertThat(submitRequest(retry))
+        .isEqualTo(new SubmissionResult.Rejected(Rejection.KEY_ADOPTED));
+  }
+
+  private SubmissionResult submitRequest(Operation.Builder request) {
+    fixture.submitOperation(request, key);
+    fixture.runFor(Duration.ofSeconds(6));
+    return fixture.results.getLast();
+  }
+
+  /** Returns a sale in shard 1. */
+  private Operation createApprovedSale() {
+    fixture.startPayments(12);
+    fixture.runFor(Duration.ofSeconds(3));
+    return findApprovals(fixture, OperationKind.SALE).stream()
+        .filter(sale -> References.getShard(sale.getReference()) == 1)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private SettlementException findException(long transactionId) {
+    return fixture.readExceptions().stream()
+        .filter(exception -> exception.getKey().getSubject() == transactionId)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private FindOperationResponse findByKey() {
+    return findOperation(FindOperation.newBuilder().setIdempotencyKey(key));
+  }
+
+  private FindOperationResponse findByReference(long reference) {
+    return findOperation(FindOperation.newBuilder().setReference(reference));
+  }
+
+  private FindOperationResponse findOperation(FindOperation.Builder query) {
+    return fixture.callShard(
+        1, query.setMerchant(1).build(), FindOperationResponse.getDefaultInstance());
+  }
+
+  private ByteString createKeyOfFirstShard(String prefix) {
+    int shardCount = fixture.cluster.getTopology().getPaymentShardCount();
+    return IntStream.iterate(0, index -> index + 1)
+        .mapToObj(index -> ByteString.copyFromUtf8(prefix + index))
+        .filter(candidate -> KeyHash.getShard(new KeyHash().hashKey(1, candidate), shardCount) == 1)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static long getReference(SettlementException exception) {
+    return exception.getTransaction().getReference();
+  }
+
+  private static Operation.Builder createSale() {
+    return Operation.newBuilder().setAmount(500).setCurrency("usd");
+  }
+
+  private static ResolveException.Builder createAdoption() {
+    return ResolveException.newBuilder().setAction(ResolveException.Action.ADOPT).setMerchant(1);
+  }
+}
