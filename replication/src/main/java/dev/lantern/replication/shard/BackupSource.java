@@ -8,10 +8,17 @@ import java.util.function.Consumer;
 public final class BackupSource {
   private final ShardContext context;
   private final StateMachine stateMachine;
+  private final boolean isServingLeader;
 
-  BackupSource(ShardContext context, StateMachine stateMachine) {
+  BackupSource(ShardContext context, StateMachine stateMachine, boolean isServingLeader) {
+    this.isServingLeader = isServingLeader;
     this.context = context;
     this.stateMachine = stateMachine;
+  }
+
+  /** Any other replica, such as one that has restarted, knows only a part of what is committed. */
+  public boolean isServingLeader() {
+    return isServingLeader;
   }
 
   public SnapshotReader openSnapshot() {

@@ -1,5 +1,6 @@
 package dev.lantern.store.backup;
 
+import dev.lantern.store.backup.ShardArchiveWriter.Progress;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.admin.AdminException;
@@ -34,6 +35,7 @@ public final class Archiver implements AutoCloseable {
   private static final Duration POLL_PERIOD = Duration.ofSeconds(1);
 
   private static final Duration MAX_FILE_CLOCK_LEAD = Duration.ofMinutes(1);
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(10);
 
   /** How often, and how fast, snapshots are taken. */
@@ -78,16 +80,14 @@ public final class Archiver implements AutoCloseable {
   }
 
   /** Returns when the archive can restore everything that was committed before the call. */
-  public void archiveOnce() throws IOException {
+  public void archiveOnce() throws IOException, InterruptedException {
     for (ShardArchiveWriter writer : writers) {
-      refreshStatus();
-      copyEntries(writer);
+      catchUpWithLeader(writer);
       copySnapshotIfDue(writer);
     }
     // Only a shard that has a snapshot records that it is up to date.
     for (ShardArchiveWriter writer : writers) {
-      refreshStatus();
-      copyEntries(writer);
+      catchUpWithLeader(writer);
     }
   }
 
@@ -117,7 +117,7 @@ public final class Archiver implements AutoCloseable {
     tasks.submit(() -> repeatStep("read the cluster status", this::refreshStatus));
     for (ShardArchiveWriter writer : writers) {
       tasks.submit(
-          () -> repeatStep("archive shard " + writer.getShard(), () -> copyEntries(writer)));
+          () -> repeatStep("archive shard " + writer.getShard(), () -> requireUpToDate(writer)));
     }
     for (Consumer<Duration> reporter : ageReporters) {
       tasks.submit(
@@ -152,19 +152,46 @@ public final class Archiver implements AutoCloseable {
     statusNanos = System.nanoTime();
   }
 
-  /** Reads from the leader, because a follower that is cut off would look up to date. */
-  private void copyEntries(ShardArchiveWriter writer) throws IOException {
-    boolean isCurrent = false;
-    while (!isCurrent) {
+  /** Outlasts an election. */
+  private void catchUpWithLeader(ShardArchiveWriter writer)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    refreshStatus();
+    while (!copyEntries(writer)) {
+      if (System.nanoTime() - startNanos > ELECTION_TIMEOUT.toNanos()) {
+        throw new OperationException(
+            "The archive may lack approvals, because shard %d has no serving leader: see 'lantern status'"
+                .formatted(writer.getShard()));
+      }
+      Thread.sleep(POLL_PERIOD);
+      refreshStatus();
+    }
+  }
+
+  private void requireUpToDate(ShardArchiveWriter writer) throws IOException {
+    if (!copyEntries(writer)) {
+      throw new IOException("it has no serving leader");
+    }
+  }
+
+  /**
+   * Returns whether the archive is up to date. Reads from the leader, because a follower that is
+   * cut off would look up to date.
+   */
+  private boolean copyEntries(ShardArchiveWriter writer) throws IOException {
+    Progress progress = Progress.MORE_ENTRIES;
+    while (progress == Progress.MORE_ENTRIES) {
       String path = BackupRoutes.getEntriesPath(writer.getShard(), writer.getLastIndex());
+      boolean isServing = status.shards().get(writer.getShard()).state().equals("serving");
       try (InputStream source = openStream(listStores(writer.getShard(), true), path)) {
-        isCurrent = writer.appendEntries(source);
+        progress = writer.appendEntries(source, isServing);
       }
     }
     // The leader in an old status may be deposed, and would look up to date too.
-    if (System.nanoTime() - statusNanos < MAX_STATUS_AGE.toNanos()) {
+    if (progress == Progress.UP_TO_DATE && System.nanoTime() - statusNanos < MAX_STATUS_AGE.toNanos()) {
       writer.recordSync();
     }
+    return progress == Progress.UP_TO_DATE;
   }
 
   /** Takes one snapshot at a time. A shard that fails does not hold up the others. */

@@ -56,13 +56,21 @@ public final class BackupRoutes {
     long index = Long.parseLong(request.getQueryParameter("after"));
     for (int count = 0; count < MAX_RANGES_PER_RESPONSE; count++) {
       long afterIndex = index;
-      EntryRange range = awaitResult(shard, done -> getSource(shard).readEntries(afterIndex, done));
-      BackupRecord.newBuilder().setEntries(range).build().writeDelimitedTo(body);
+      BackupRecord record = awaitResult(shard, done -> readRecord(shard, afterIndex, done));
+      record.writeDelimitedTo(body);
+      EntryRange range = record.getEntries();
       index = range.getPrevious().getIndex() + range.getEntriesCount();
       if (index == range.getCommitIndex()) {
         return;
       }
     }
+  }
+
+  private void readRecord(int shard, long afterIndex, Consumer<BackupRecord> onRead) {
+    BackupSource source = getSource(shard);
+    BackupRecord.Builder record =
+        BackupRecord.newBuilder().setIsFromLeader(source.isServingLeader());
+    source.readEntries(afterIndex, range -> onRead.accept(record.setEntries(range).build()));
   }
 
   private void sendSnapshot(AdminRequest request, OutputStream body) throws IOException {

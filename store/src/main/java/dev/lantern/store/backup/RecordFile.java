@@ -29,14 +29,9 @@ final class RecordFile {
   static boolean visitRecords(Path file, RecordVisitor visitor) throws IOException {
     try (DataInputStream input =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
-      if (input.readInt() != MAGIC) {
+      // The archive's format marker has already refused the files of a newer release.
+      if (input.readInt() != MAGIC || input.readInt() != VERSION) {
         return false;
-      }
-      int version = input.readInt();
-      if (version != VERSION) {
-        throw new OperationException(
-            "%s has format version %d, but this release reads version %d"
-                .formatted(file, version, VERSION));
       }
       for (long remainingBytes = Files.size(file) - HEADER_BYTES; remainingBytes > 0; ) {
         int length = input.readInt();

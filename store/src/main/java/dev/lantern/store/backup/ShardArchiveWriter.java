@@ -24,8 +24,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds to a {@link ShardArchive}. One thread adds entries, and another may add snapshots. */
 final class ShardArchiveWriter implements AutoCloseable {
+  enum Progress {
+    MORE_ENTRIES,
+    UP_TO_DATE,
+    /** The store has no more entries, but later ones may be committed. */
+    NO_SERVING_LEADER
+  }
+
   private static final long MAX_JOURNAL_FILE_BYTES = 64L << 20;
   private static final int RETAINED_SNAPSHOT_COUNT = 2;
+  private static final String LOST_ENTRIES_ADVICE =
+      "The archive holds entries that the cluster has lost: keep it, and back up to a new directory";
 
   private final ShardArchive archive;
   private volatile long chain;
@@ -59,17 +68,26 @@ final class ShardArchiveWriter implements AutoCloseable {
     return last.getIndex();
   }
 
-  /** Appends the ranges in {@code source} durably, and returns whether the source has no more. */
-  boolean appendEntries(InputStream source) throws IOException {
-    boolean isCurrent = false;
+  /**
+   * Appends the ranges in {@code source} durably.
+   *
+   * @param isShardServing what the witnesses say, for a store that does not state whether it leads
+   */
+  Progress appendEntries(InputStream source, boolean isShardServing) throws IOException {
+    Progress progress = Progress.MORE_ENTRIES;
     for (BackupRecord record; (record = BackupRecord.parseDelimitedFrom(source)) != null; ) {
       appendRange(record);
-      isCurrent = last.getIndex() == record.getEntries().getCommitIndex();
+      boolean isFromLeader = record.hasIsFromLeader() ? record.getIsFromLeader() : isShardServing;
+      if (last.getIndex() < record.getEntries().getCommitIndex()) {
+        progress = Progress.MORE_ENTRIES;
+      } else {
+        progress = isFromLeader ? Progress.UP_TO_DATE : Progress.NO_SERVING_LEADER;
+      }
     }
     if (journal != null) {
       journal.syncRecords();
     }
-    return isCurrent;
+    return progress;
   }
 
   /**
@@ -180,6 +198,17 @@ final class ShardArchiveWriter implements AutoCloseable {
   private void appendRange(BackupRecord record) throws IOException {
     EntryRange range = record.getEntries();
     LogPosition previous = range.getPrevious();
+    if (previous.getIndex() < last.getIndex() && previous.getTerm() > last.getTerm()) {
+      throw new OperationException(
+          ("The cluster has committed term %d at index %d, but %s has term %d through index %d. "
+                  + LOST_ENTRIES_ADVICE)
+              .formatted(
+                  previous.getTerm(),
+                  previous.getIndex(),
+                  archive.getDirectory(),
+                  last.getTerm(),
+                  last.getIndex()));
+    }
     if (previous.getIndex() < last.getIndex()) {
       throw new IOException(
           "The store has committed index %d, but the archive already has index %d"
@@ -187,8 +216,7 @@ final class ShardArchiveWriter implements AutoCloseable {
     }
     if (previous.getIndex() == last.getIndex() && previous.getTerm() != last.getTerm()) {
       throw new OperationException(
-          ("Index %d has term %d in %s, but term %d in the cluster. The archive holds entries that"
-                  + " the cluster has lost: keep it, and back up to a new directory")
+          ("Index %d has term %d in %s, but term %d in the cluster. " + LOST_ENTRIES_ADVICE)
               .formatted(
                   last.getIndex(), last.getTerm(), archive.getDirectory(), previous.getTerm()));
     }
