@@ -22,6 +22,16 @@ record ShardContext(int shard, LoopContext loop, ShardLog log, ReplicatedLog rep
     return loop.topology().getNode(node).role() == Role.LOG_REPLICA;
   }
 
+  /** Returns this shard's part of the journal that may be retained for an absent site (R4). */
+  long getTailQuotaBytes() {
+    return loop.settings().tailQuotaBytes() / loop.topology().getPaymentShardCount();
+  }
+
+  /** Replicas that catch up lose their entries at half the quota, and so cause no refusals. */
+  boolean canRetainForCatchUp() {
+    return log.getByteCount() <= getTailQuotaBytes() / 2;
+  }
+
   void sendSnapshotMessage(String node, SnapshotMessage.Builder message) {
     sendMessage(node, ShardMessage.newBuilder().setSnapshot(message));
   }

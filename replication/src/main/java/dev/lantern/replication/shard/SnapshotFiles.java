@@ -19,6 +19,11 @@ public interface SnapshotFiles {
     /** Reads a range that lies within its file. The result is empty if the read failed. */
     void readRange(RangeRequest range, Consumer<ByteString> onRead);
 
+    /** Tells whether the disk is nearly full, and closing this export would free a part of it. */
+    default void checkDiskPressure(Consumer<Boolean> onChecked) {
+      onChecked.accept(false);
+    }
+
     void close();
   }
 

@@ -34,6 +34,8 @@ final class SnapshotServer {
   /** A restarted store has forgotten the leases, and trims nothing until they have been renewed. */
   private static final int START_UP_TICKS = 60;
 
+  private static final int DISK_CHECK_TICKS = 20;
+
   private static final class Lease {
     private Member holder = Member.getDefaultInstance();
     private long retainedIndex;
@@ -56,6 +58,7 @@ final class SnapshotServer {
   private final Map<String, Lease> leasesByNode = new LinkedHashMap<>();
   private final Set<RangeRequest> pendingRanges = new HashSet<>();
   private int startUpTicks = START_UP_TICKS;
+  private int ticksUntilDiskCheck;
 
   SnapshotServer(ShardContext context, Applier applier) {
     this.context = context;
@@ -70,14 +73,11 @@ final class SnapshotServer {
     if (startUpTicks > 0) {
       return 0;
     }
-    long quotaBytes =
-        context.loop().settings().tailQuotaBytes()
-            / context.loop().topology().getPaymentShardCount();
     long index = Long.MAX_VALUE;
     for (Lease lease : leasesByNode.values()) {
       index = Math.min(index, lease.retainedIndex);
     }
-    return context.log().getByteCount() > quotaBytes / 2 ? Long.MAX_VALUE : index;
+    return context.canRetainForCatchUp() ? index : Long.MAX_VALUE;
   }
 
   void handleTick(ShardConfiguration configuration) {
@@ -97,6 +97,27 @@ final class SnapshotServer {
           }
           return hasEnded;
         });
+    if (--ticksUntilDiskCheck <= 0) {
+      ticksUntilDiskCheck = DISK_CHECK_TICKS;
+      leasesByNode.values().forEach(this::closeExportIfDiskIsFull);
+    }
+  }
+
+  /** An export keeps the files that compactions replace. Its holder continues with a newer one. */
+  private void closeExportIfDiskIsFull(Lease lease) {
+    SnapshotFiles.Export export = lease.export;
+    if (export == null) {
+      return;
+    }
+    export.checkDiskPressure(needsSpace -> {
+      if (needsSpace && export.equals(lease.export)) {
+        LOG.warn(
+            "Closing an exported snapshot, because the disk is nearly full: shard={} node={}",
+            context.shard(),
+            lease.holder.getNode());
+        lease.closeExport();
+      }
+    });
   }
 
   void handleLease(Member holder, RebuildLease message) {

@@ -48,6 +48,10 @@ final class ImportDirectory {
   private final Path directory;
   private final DiskSpace space;
   private final Lock syncLock;
+
+  /** By this process. The fingerprint does not reveal damage to a file of an earlier one. */
+  private final Set<SnapshotFile> verifiedFiles = new HashSet<>();
+
   private @Nullable FileChannel openPart;
   private int unsyncedBytes;
   private final AtomicLong storedBytes = new AtomicLong();
@@ -149,6 +153,10 @@ final class ImportDirectory {
     return true;
   }
 
+  boolean isDiskNearlyFull() {
+    return space.isNearlyFull();
+  }
+
   /** Makes the names of the complete files durable. */
   void syncNames() throws IOException {
     DurableFiles.syncPath(directory);
@@ -158,6 +166,7 @@ final class ImportDirectory {
   void deleteFiles() throws IOException {
     closePart();
     DurableFiles.deleteRecursively(directory);
+    verifiedFiles.clear();
     storedBytes.set(0);
     space.releaseReservation(directory);
   }
@@ -175,10 +184,14 @@ final class ImportDirectory {
   }
 
   private long recoverFile(SnapshotFile file, Path currentFile) throws IOException {
-    if (hasSameContent(getPath(file), file)) {
-      return file.getByteCount();
-    }
     Path part = getPart(file);
+    if (hasSameContent(getPath(file), file)) {
+      if (verifiedFiles.contains(file)) {
+        return file.getByteCount();
+      }
+      Files.move(getPath(file), part, StandardCopyOption.ATOMIC_MOVE);
+      return finishFile(file) ? file.getByteCount() : 0;
+    }
     if (file.getByteCount() == 0) {
       Files.write(part, new byte[0]);
     } else if (DataFiles.isImmutable(file.getName()) && hasSameContent(currentFile, file)) {
@@ -216,6 +229,7 @@ final class ImportDirectory {
       DataFiles.verifyBlocks(part, _ -> {});
       if (hasSameContent(part, file)) {
         Files.move(part, getPath(file), StandardCopyOption.ATOMIC_MOVE);
+        verifiedFiles.add(file);
         return true;
       }
     } catch (CorruptFileException | RocksDBException e) {

@@ -185,8 +185,20 @@ final class RocksSnapshotFiles implements SnapshotFiles {
     }
 
     @Override
+    public void checkDiskPressure(Consumer<Boolean> onChecked) {
+      storage.submitTask(_ -> importDirectory.isDiskNearlyFull() && holdsReplacedFile(), onChecked);
+    }
+
+    @Override
     public void close() {
       storage.executeTask(() -> DurableFiles.deleteRecursively(path));
+    }
+
+    private boolean holdsReplacedFile() {
+      return manifest.getFilesList().stream()
+          .map(SnapshotFile::getName)
+          .filter(DataFiles::isImmutable)
+          .anyMatch(name -> !Files.exists(database.getDirectory().resolve(name)));
     }
   }
 

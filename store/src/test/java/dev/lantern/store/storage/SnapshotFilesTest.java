@@ -1,5 +1,6 @@
 package dev.lantern.store.storage;
 
+import dev.lantern.replication.shard.SnapshotFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -114,6 +115,34 @@ class SnapshotFilesTest {
     assertThat(FileTransfer.exportSnapshot(loop, source, failedFile)).isPresent();
     transfer.installInto(target);
     assertHasSourceContent(target);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".sst", ".keys"})
+  void copiesACompleteFileAgainThatWasDamagedBeforeARestart(String suffix) throws IOException {
+    transfer.copyBytes((Import) transfer.prepareImport(openTarget(1)), Long.MAX_VALUE);
+    restartTarget();
+    damageLargestFile(targetDirectory.resolve("shard-1").resolve(ImportDirectory.NAME), suffix);
+    ShardStorage target = openTarget(1);
+
+    transfer.installInto(target);
+
+    assertHasSourceContent(target);
+  }
+
+  @Test
+  void asksToCloseAnExportThatKeepsReplacedFilesOnANearlyFullDisk() {
+    ShardStorage exporter = openTarget(1);
+    addCheckpoint(exporter);
+    SnapshotFiles.Export export = FileTransfer.exportSnapshot(loop, exporter, "").orElseThrow();
+    capacityBytes = 0;
+    assertThat(loop.<Boolean>awaitResult(export::checkDiskPressure)).isFalse();
+
+    loop.awaitCompletion(exporter.getSnapshotFiles()::discardState);
+
+    assertThat(loop.<Boolean>awaitResult(export::checkDiskPressure)).isTrue();
+    capacityBytes = 1L << 40;
+    assertThat(loop.<Boolean>awaitResult(export::checkDiskPressure)).isFalse();
   }
 
   @ParameterizedTest
