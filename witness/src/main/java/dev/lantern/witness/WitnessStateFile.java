@@ -1,5 +1,6 @@
 package dev.lantern.witness;
 
+import java.io.InputStream;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.DurableFiles;
 import dev.lantern.common.OperationException;
@@ -54,14 +55,24 @@ public final class WitnessStateFile implements WitnessDisk {
       LOG.warn("Recovering from the other witnesses: file={} does not exist", file);
       return Optional.empty();
     }
+    try (InputStream input = Files.newInputStream(file)) {
+      return readOpenFile(input);
+    } catch (IOException e) {
+      throw new OperationException("Cannot read " + file, e);
+    }
+  }
+
+  private Optional<ByteString> readOpenFile(InputStream input) {
     try {
-      ByteString content = ByteString.copyFrom(Files.readAllBytes(file));
+      ByteString content = ByteString.readFrom(input);
       if (RecordFormat.decodeRecord(content).isEmpty()) {
         LOG.warn("Recovering from the other witnesses: file={} is corrupt", file);
       }
       return Optional.of(content);
     } catch (IOException e) {
-      throw new OperationException("Cannot read " + file, e);
+      // The file is open, so neither permissions nor the process's limits are the cause.
+      LOG.warn("Recovering from the other witnesses: file={} is unreadable: {}", file, e.toString());
+      return Optional.empty();
     }
   }
 
