@@ -92,7 +92,7 @@ public final class NodeRuntime implements AutoCloseable {
 
     List<EventLoop> eventLoops =
         IntStream.rangeClosed(0, node.workerCount()).mapToObj(this::createLoop).toList();
-    transport = new PeerTransport(node, peers, secrets, eventLoops);
+    transport = new PeerTransport(node, peers, secrets, wallClock, eventLoops);
     transport.requirePeerFormat(directoryLock.getFormatVersion());
     transport.setFormatListener(
         version -> Thread.ofVirtual().start(() -> pinFormatVersion(version)));

@@ -58,6 +58,10 @@ public final class WallClock {
     return computeErrorMillis(getSystemMillis());
   }
 
+  public boolean hasReference() {
+    return reference != null;
+  }
+
   /** Records that the time was {@code unixMillis} at {@code monotonicNanos}. */
   public void setReference(long unixMillis, long monotonicNanos) {
     reference = new Reference(unixMillis, monotonicNanos);

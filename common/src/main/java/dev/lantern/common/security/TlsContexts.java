@@ -1,5 +1,6 @@
 package dev.lantern.common.security;
 
+import dev.lantern.common.runtime.WallClock;
 import dev.lantern.common.OperationException;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
@@ -59,20 +60,20 @@ public final class TlsContexts {
   }
 
   /** Returns the context of a node's peer port, which requires a node certificate. */
-  public static SslContext createPeerServerContext(Secrets secrets, String node) {
+  public static SslContext createPeerServerContext(Secrets secrets, String node, WallClock clock) {
     return buildPeerContext(
-        createServerBuilder(secrets.getNodeIdentity(node)).clientAuth(ClientAuth.REQUIRE), secrets);
+        createServerBuilder(secrets.getNodeIdentity(node)).clientAuth(ClientAuth.REQUIRE), new PeerTrustManager(secrets, node, clock));
   }
 
   /** Returns the context for connections to peers. The caller checks the peer's node name. */
-  public static SslContext createPeerClientContext(Secrets secrets, String node) {
+  public static SslContext createPeerClientContext(Secrets secrets, String node, WallClock clock) {
     TlsIdentity identity = secrets.getNodeIdentity(node);
     return buildPeerContext(
         SslContextBuilder.forClient()
             .endpointIdentificationAlgorithm(null)
             .keyManager(
                 Pem.readPrivateKey(identity), Pem.readCertificates(identity.certificateFile())),
-        secrets);
+        new PeerTrustManager(secrets, node, clock));
   }
 
   /** Returns a JDK context that presents {@code identity}. */
@@ -146,10 +147,10 @@ public final class TlsContexts {
     }
   }
 
-  private static SslContext buildPeerContext(SslContextBuilder builder, Secrets secrets) {
+  private static SslContext buildPeerContext(SslContextBuilder builder, PeerTrustManager trust) {
     return buildWithBoringSsl(
         builder
-            .trustManager(Pem.readCertificates(secrets.getCaCertificateFile()))
+            .trustManager(trust)
             .protocols(TLS_1_3));
   }
 

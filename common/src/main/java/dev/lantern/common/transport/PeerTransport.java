@@ -1,5 +1,6 @@
 package dev.lantern.common.transport;
 
+import dev.lantern.common.runtime.WallClock;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.config.NodeConfiguration;
@@ -54,16 +55,16 @@ public final class PeerTransport {
 
   /** Creates the transport of {@code node}, whose control loop is the first of {@code loops}. */
   public PeerTransport(
-      NodeConfiguration node, PeerDirectory peers, Secrets secrets, List<EventLoop> loops) {
+      NodeConfiguration node, PeerDirectory peers, Secrets secrets, WallClock clock, List<EventLoop> loops) {
     this.node = node;
     this.peers = peers;
     this.dialer =
         new Dialer(
             peers,
-            TlsContexts.createPeerClientContext(secrets, node.name()),
+            TlsContexts.createPeerClientContext(secrets, node.name(), clock),
             new InetSocketAddress(node.peer().listen().host(), 0));
     this.acceptor =
-        new PeerAcceptor(this, peers, TlsContexts.createPeerServerContext(secrets, node.name()));
+        new PeerAcceptor(this, peers, TlsContexts.createPeerServerContext(secrets, node.name(), clock));
     for (EventLoop loop : loops) {
       networks.add(new LoopNetwork(this, new Address(node.name(), networks.size()), loop));
     }
