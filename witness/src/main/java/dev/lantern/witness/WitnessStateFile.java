@@ -1,6 +1,5 @@
 package dev.lantern.witness;
 
-import java.io.InputStream;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.DurableFiles;
 import dev.lantern.common.OperationException;
@@ -8,6 +7,7 @@ import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.replication.consensus.RecordFormat;
 import dev.lantern.replication.consensus.WitnessDisk;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -71,7 +71,8 @@ public final class WitnessStateFile implements WitnessDisk {
       return Optional.of(content);
     } catch (IOException e) {
       // The file is open, so neither permissions nor the process's limits are the cause.
-      LOG.warn("Recovering from the other witnesses: file={} is unreadable: {}", file, e.toString());
+      LOG.warn(
+          "Recovering from the other witnesses: file={} is unreadable: {}", file, e.toString());
       return Optional.empty();
     }
   }

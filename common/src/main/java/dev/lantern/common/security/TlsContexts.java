@@ -1,7 +1,7 @@
 package dev.lantern.common.security;
 
-import dev.lantern.common.runtime.WallClock;
 import dev.lantern.common.OperationException;
+import dev.lantern.common.runtime.WallClock;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslContextOption;
@@ -62,7 +62,8 @@ public final class TlsContexts {
   /** Returns the context of a node's peer port, which requires a node certificate. */
   public static SslContext createPeerServerContext(Secrets secrets, String node, WallClock clock) {
     return buildPeerContext(
-        createServerBuilder(secrets.getNodeIdentity(node)).clientAuth(ClientAuth.REQUIRE), new PeerTrustManager(secrets, node, clock));
+        createServerBuilder(secrets.getNodeIdentity(node)).clientAuth(ClientAuth.REQUIRE),
+        new PeerTrustManager(secrets, node, clock));
   }
 
   /** Returns the context for connections to peers. The caller checks the peer's node name. */
@@ -148,10 +149,7 @@ public final class TlsContexts {
   }
 
   private static SslContext buildPeerContext(SslContextBuilder builder, PeerTrustManager trust) {
-    return buildWithBoringSsl(
-        builder
-            .trustManager(trust)
-            .protocols(TLS_1_3));
+    return buildWithBoringSsl(builder.trustManager(trust).protocols(TLS_1_3));
   }
 
   private static SslContext buildContext(

@@ -1,6 +1,5 @@
 package dev.lantern.common.transport;
 
-import dev.lantern.common.runtime.WallClock;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.config.NodeConfiguration;
@@ -8,6 +7,7 @@ import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.common.runtime.WallClock;
 import dev.lantern.common.security.Secrets;
 import dev.lantern.common.security.TlsContexts;
 import io.netty.bootstrap.ServerBootstrap;
@@ -55,7 +55,11 @@ public final class PeerTransport {
 
   /** Creates the transport of {@code node}, whose control loop is the first of {@code loops}. */
   public PeerTransport(
-      NodeConfiguration node, PeerDirectory peers, Secrets secrets, WallClock clock, List<EventLoop> loops) {
+      NodeConfiguration node,
+      PeerDirectory peers,
+      Secrets secrets,
+      WallClock clock,
+      List<EventLoop> loops) {
     this.node = node;
     this.peers = peers;
     this.dialer =
@@ -64,7 +68,8 @@ public final class PeerTransport {
             TlsContexts.createPeerClientContext(secrets, node.name(), clock),
             new InetSocketAddress(node.peer().listen().host(), 0));
     this.acceptor =
-        new PeerAcceptor(this, peers, TlsContexts.createPeerServerContext(secrets, node.name(), clock));
+        new PeerAcceptor(
+            this, peers, TlsContexts.createPeerServerContext(secrets, node.name(), clock));
     for (EventLoop loop : loops) {
       networks.add(new LoopNetwork(this, new Address(node.name(), networks.size()), loop));
     }

@@ -59,6 +59,11 @@ final class Fetcher {
     return onOutcome != null;
   }
 
+  /** Returns the node that was asked last. */
+  String getSourceNode() {
+    return sourceNode;
+  }
+
   /** Returns for how long no source has made progress with the request, or 0 without one. */
   int getStallTicks() {
     return request == null ? 0 : stallTicks;

@@ -18,6 +18,7 @@ final class Follower implements ShardRole {
   private long durableVersion;
   private long newestRound;
   private @Nullable LogPosition base;
+  private long leaderStartIndex;
   private int silentTicks;
 
   Follower(ShardContext context, @Nullable Applier applier) {
@@ -30,6 +31,14 @@ final class Follower implements ShardRole {
   /** Returns the base that the leader has installed or is about to propose. */
   @Nullable LogPosition getBase() {
     return base;
+  }
+
+  /** Returns whether this log replica lacks entries after the base that the leader lacks too. */
+  boolean isBeforeLeaderStart() {
+    return applier == null
+        && base != null
+        && context.log().containsPosition(base)
+        && context.replicatedLog().getCommitIndex() < leaderStartIndex;
   }
 
   boolean isLeaderSilent() {
@@ -47,6 +56,7 @@ final class Follower implements ShardRole {
     if (append.getRound() >= newestRound) {
       newestRound = append.getRound();
       base = append.hasBase() ? append.getBase() : null;
+      leaderStartIndex = append.getStartIndex();
     }
     if (applier != null && applier.isSuspended()) {
       // The log accepts nothing during an installation, but the leader must keep its journal.
@@ -64,6 +74,10 @@ final class Follower implements ShardRole {
       if (applier != null && append.hasBase() && context.log().containsPosition(append.getBase())) {
         // The base is committed and retained, so the leader can stream from there.
         context.replicatedLog().advanceCommitIndex(append.getBase().getIndex());
+      }
+      if (isBeforeLeaderStart()) {
+        // Otherwise each view would discard what the TailCopier has copied (R4).
+        context.log().raisePromise(term, append.getVersion());
       }
       sendResult(
           leaderNode,

@@ -295,6 +295,8 @@ final class FollowerGroup {
     Append.Builder append =
         Append.newBuilder().setVersion(inSyncSet.getConfiguration().getVersion()).setRound(round);
     LogPosition base = inSyncSet.getBase();
-    return base == null ? append : append.setBase(base);
+    return base == null
+        ? append
+        : append.setBase(base).setStartIndex(context.log().getStart().getIndex());
   }
 }

@@ -30,6 +30,9 @@ final class FollowerStream {
   /** A store that is busy with its own elections is silent for longer than a member may be. */
   private static final int BACKLOG_RETENTION_TICKS = 200;
 
+  /** Two minutes. A follower whose disk hangs still answers heartbeats, and so is never silent. */
+  private static final int STALL_TIMEOUT_TICKS = 2400;
+
   private record InFlightRange(long previousIndex, long lastIndex, long byteCount) {}
 
   private final ShardContext context;
@@ -51,6 +54,10 @@ final class FollowerStream {
   private boolean isInSendLoop;
   private boolean isClosed;
   private int silentTicks;
+
+  /** For how long the follower has fsynced none of the entries that it was sent. */
+  private int stallTicks;
+
   private @Nullable SnapshotSender snapshot;
   private boolean isAwaitingSnapshot;
   private boolean isUrgent;
@@ -128,6 +135,9 @@ final class FollowerStream {
     if (snapshot != null) {
       return snapshot.getPosition().getIndex();
     }
+    if (stallTicks == STALL_TIMEOUT_TICKS) {
+      return Long.MAX_VALUE;
+    }
     if (mayNeedBacklog()) {
       return durableIndex;
     }
@@ -152,6 +162,9 @@ final class FollowerStream {
   /** {@code isUrgent} tells that commits wait for a new member. */
   void handleTick(boolean isUrgent) {
     this.isUrgent = isUrgent;
+    if (!inFlightRanges.isEmpty()) {
+      stallTicks = Math.min(stallTicks + 1, STALL_TIMEOUT_TICKS);
+    }
     silentTicks = Math.min(silentTicks + 1, SNAPSHOT_TIMEOUT_TICKS);
     if (silentTicks == SNAPSHOT_TIMEOUT_TICKS) {
       closeSnapshot();
@@ -205,6 +218,7 @@ final class FollowerStream {
     }
     while (!inFlightRanges.isEmpty() && inFlightRanges.getFirst().lastIndex() <= durableIndex) {
       inFlightBytes -= inFlightRanges.removeFirst().byteCount();
+      stallTicks = 0;
     }
     if (result.hasRejection() && result.getStreamId() == streamId && snapshot == null) {
       handleRejection(result, hasFormat2);

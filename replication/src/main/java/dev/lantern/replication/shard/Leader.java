@@ -107,8 +107,10 @@ final class Leader implements ShardRole, Leadership {
   long getRetainedIndex() {
     LogPosition base = followers.getBase();
     long index = base == null ? Long.MAX_VALUE : base.getIndex();
-    for (FollowerStream stream : followers.getStreams()) {
-      index = Math.min(index, stream.getRetainedIndex());
+    if (context.canRetainForCatchUp()) {
+      for (FollowerStream stream : followers.getStreams()) {
+        index = Math.min(index, stream.getRetainedIndex());
+      }
     }
     return index;
   }
@@ -185,11 +187,8 @@ final class Leader implements ShardRole, Leadership {
   @Override
   public boolean isAtCapacity() {
     ShardLog log = context.log();
-    long shardQuotaBytes =
-        context.loop().settings().tailQuotaBytes()
-            / context.loop().topology().getPaymentShardCount();
     return log.getCacheBytes() > MAX_UNCOMMITTED_BYTES
-        || (followers.getBase() != null && log.getByteCount() > shardQuotaBytes);
+        || (followers.getBase() != null && log.getByteCount() > context.getTailQuotaBytes());
   }
 
   @Override

@@ -89,7 +89,8 @@ final class ShardReplica {
     role.handleTick();
     if (role instanceof Follower follower) {
       boolean canApply = applier != null && !applier.isSuspended();
-      tailCopier.handleTick(configuration, canApply && follower.isLeaderSilent());
+      tailCopier.handleTick(
+          configuration, follower.isBeforeLeaderStart() || (canApply && follower.isLeaderSilent()));
       startElectionIfAppointed();
     }
     if (snapshots != null) {
@@ -139,7 +140,9 @@ final class ShardReplica {
   }
 
   Optional<BackupSource> findBackupSource() {
-    return Optional.ofNullable(applier).map(it -> new BackupSource(context, it.getStateMachine()));
+    boolean isServing = role instanceof Leader leader && leader.isServing();
+    return Optional.ofNullable(applier)
+        .map(it -> new BackupSource(context, it.getStateMachine(), isServing));
   }
 
   void close(boolean deleteData) {

@@ -2,11 +2,15 @@ package dev.lantern.replication.shard;
 
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.ShardConfiguration;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Keeps a store that the leader cannot reach current by copying committed entries from the log
- * replicas, so that a long cut between the sites does not make a slow takeover (R4).
+ * replicas, so that a long cut between the sites does not make a slow takeover (R4). A log replica
+ * copies in the same way, from any member, what a rebuilt leader no longer has.
  */
 final class TailCopier {
   private static final int GAP_BACKOFF_TICKS = 100;
@@ -14,6 +18,10 @@ final class TailCopier {
   private final ShardContext context;
   private final Fetcher fetcher;
   private List<String> sourceNodes = List.of();
+
+  /** The members that had nothing for this log replica, until all have been asked. */
+  private final Set<String> exhaustedNodes = new HashSet<>();
+
   private int idleTicks;
 
   TailCopier(ShardContext context, Fetcher fetcher) {
@@ -27,10 +35,14 @@ final class TailCopier {
       fetcher.cancelRequest();
       return;
     }
+    String self = context.getSelf().getNode();
+    boolean isLogReplica = context.isLogReplica(self);
     sourceNodes =
         configuration.getInSyncList().stream()
             .map(Member::getNode)
-            .filter(context::isLogReplica)
+            .filter(node -> isLogReplica ? !node.equals(self) : context.isLogReplica(node))
+            .filter(node -> !exhaustedNodes.contains(node))
+            .sorted(Comparator.comparing(node -> !context.isLogReplica(node)))
             .toList();
     if (!fetcher.isBusy() && --idleTicks <= 0) {
       fetchEntries();
@@ -47,6 +59,7 @@ final class TailCopier {
 
   private void fetchEntries() {
     if (sourceNodes.isEmpty()) {
+      exhaustedNodes.clear();
       return;
     }
     idleTicks = ReplicationSettings.HEARTBEAT_TICKS;
@@ -54,6 +67,11 @@ final class TailCopier {
         () -> sourceNodes,
         true,
         outcome -> {
+          if (outcome != Fetcher.Outcome.COPIED_ENTRIES
+              && context.isLogReplica(context.getSelf().getNode())) {
+            exhaustedNodes.add(fetcher.getSourceNode());
+            return;
+          }
           switch (outcome) {
             case COPIED_ENTRIES -> fetchEntries();
             case UP_TO_DATE -> {}

@@ -1,6 +1,5 @@
 package dev.lantern.store.backup;
 
-import dev.lantern.store.backup.ShardArchiveWriter.Progress;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.admin.AdminException;
@@ -11,6 +10,7 @@ import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.witness.ClusterStatus;
+import dev.lantern.store.backup.ShardArchiveWriter.Progress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -188,7 +188,8 @@ public final class Archiver implements AutoCloseable {
       }
     }
     // The leader in an old status may be deposed, and would look up to date too.
-    if (progress == Progress.UP_TO_DATE && System.nanoTime() - statusNanos < MAX_STATUS_AGE.toNanos()) {
+    if (progress == Progress.UP_TO_DATE
+        && System.nanoTime() - statusNanos < MAX_STATUS_AGE.toNanos()) {
       writer.recordSync();
     }
     return progress == Progress.UP_TO_DATE;

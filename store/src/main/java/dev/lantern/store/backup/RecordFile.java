@@ -1,7 +1,6 @@
 package dev.lantern.store.backup;
 
 import dev.lantern.common.Checksums;
-import dev.lantern.common.OperationException;
 import dev.lantern.store.proto.BackupRecord;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;

@@ -1,11 +1,11 @@
 package dev.lantern.store.storage;
 
-import dev.lantern.replication.shard.SnapshotFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.SnapshotManifest;
+import dev.lantern.replication.shard.SnapshotFiles;
 import dev.lantern.replication.shard.SnapshotFiles.Import;
 import dev.lantern.replication.shard.SnapshotFiles.ImportRefusal;
 import dev.lantern.replication.shard.SnapshotFiles.Preparation;
