@@ -395,6 +395,7 @@ paths:
       summary: Change, disable or enable a webhook endpoint
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/OptionalKey"
       requestBody:
         content:
           application/x-www-form-urlencoded:
