@@ -1,6 +1,7 @@
 package dev.lantern.gateway.admission;
 
 import java.util.Arrays;
+import org.agrona.collections.Int2IntHashMap;
 
 /**
  * Estimates each merchant's request rate, and finds the per-merchant limit that admits a given
@@ -14,11 +15,16 @@ final class MerchantRates {
   /** The weight of the current tick in the mean traffic. Single ticks vary threefold. */
   private static final double TRAFFIC_SMOOTHING = 0.3;
 
+  private static final int NO_INDEX = -1;
   private static final int BUCKET_COUNT = 32;
   private static final double MIN_RATE_LIMIT = 0.01;
   private static final int BISECTION_STEP_COUNT = 24;
 
   private final double rateIncrement;
+
+  /** Merchant numbers are sparse after a recovery, so the arrays below use these indexes. */
+  private final Int2IntHashMap indexesByMerchant = new Int2IntHashMap(NO_INDEX);
+
   private float[] ratesByMerchant = new float[0];
   private int[] updateTicksByMerchant = new int[0];
   private int tick;
@@ -34,15 +40,20 @@ final class MerchantRates {
 
   /** Counts one request and returns its merchant's rate, in requests a second. */
   double recordRequest(int merchantNumber) {
-    if (merchantNumber >= ratesByMerchant.length) {
-      ratesByMerchant = Arrays.copyOf(ratesByMerchant, 2 * merchantNumber + 1);
+    int index = indexesByMerchant.get(merchantNumber);
+    if (index == NO_INDEX) {
+      index = indexesByMerchant.size();
+      indexesByMerchant.put(merchantNumber, index);
+    }
+    if (index == ratesByMerchant.length) {
+      ratesByMerchant = Arrays.copyOf(ratesByMerchant, 2 * index + 1);
       updateTicksByMerchant = Arrays.copyOf(updateTicksByMerchant, ratesByMerchant.length);
     }
-    int elapsedTicks = tick - updateTicksByMerchant[merchantNumber];
+    int elapsedTicks = tick - updateTicksByMerchant[index];
     double decay = elapsedTicks == 0 ? 1 : Math.pow(DECAY_PER_TICK, elapsedTicks);
-    double rate = ratesByMerchant[merchantNumber] * decay + rateIncrement;
-    ratesByMerchant[merchantNumber] = (float) rate;
-    updateTicksByMerchant[merchantNumber] = tick;
+    double rate = ratesByMerchant[index] * decay + rateIncrement;
+    ratesByMerchant[index] = (float) rate;
+    updateTicksByMerchant[index] = tick;
     int bucket = Math.clamp(Math.getExponent(rate / rateIncrement), 0, BUCKET_COUNT - 1);
     bucketRequestCounts[bucket] += TRAFFIC_SMOOTHING;
     bucketInverseRateSums[bucket] += TRAFFIC_SMOOTHING / rate;

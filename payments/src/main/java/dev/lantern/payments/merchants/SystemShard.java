@@ -11,6 +11,7 @@ import dev.lantern.payments.shard.MerchantReadQueue;
 import dev.lantern.payments.webhook.WebhookRegistry;
 import dev.lantern.payments.webhook.proto.GetWebhooks;
 import dev.lantern.payments.webhook.proto.ReadWebhookChanges;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.cluster.Recoveries;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
@@ -94,7 +95,11 @@ public final class SystemShard implements CheckpointedStateMachine.State {
       proposeCommand(
           leadership,
           MerchantCommand.newBuilder()
-              .setSkippedNumberCount(drawSkippedNumberCount())
+              // A gateway of format 2 allocates memory for every number up to a merchant's.
+              .setSkippedNumberCount(
+                  ClusterFormat.hasFormat3(view)
+                      ? drawSkippedNumberCount()
+                      : MIN_SKIPPED_NUMBER_COUNT)
               .setRecoveryId(view.getRecoveryId())
               .build(),
           _ -> {});
