@@ -41,6 +41,7 @@ public final class ReplicaProcess {
         () ->
             LocalSettings.describeNode(
                     runtime.getTopology(), runtime.getConfiguration().acquirers())
+                .setReplicasPerSite(runtime.getConfiguration().replicasPerSite())
                 .putAllUsageByShard(usageByShard)
                 .build();
     runtime.getControlLoop().runAndWait(() -> node.setSettingsSource(source));

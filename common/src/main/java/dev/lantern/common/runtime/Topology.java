@@ -42,10 +42,12 @@ public final class Topology {
   private final int paymentShardCount;
   private volatile Map<String, Node> nodesByName = Map.of();
   private volatile Set<String> removedNames = Set.of();
+  private volatile List<String> witnessNames;
   private volatile Listing listing = Listing.create(List.of());
 
   public Topology(List<Node> nodes, int paymentShardCount) {
     this.paymentShardCount = paymentShardCount;
+    this.witnessNames = listWitnessNames(nodes);
     addNodes(nodes);
   }
 
@@ -70,6 +72,7 @@ public final class Topology {
         nodesByName.keySet().stream()
             .filter(name -> !names.contains(name))
             .collect(Collectors.toUnmodifiableSet());
+    witnessNames = listWitnessNames(nodes);
   }
 
   /** Leaves out of every list the nodes that the configuration lacks, unless they are in use. */
@@ -112,8 +115,17 @@ public final class Topology {
     return listing.nodesByLocation().getOrDefault(location, Map.of()).getOrDefault(role, List.of());
   }
 
+  /** Returns the witnesses of the newest configuration. One that was replaced counts no more. */
+  public List<String> getWitnessNames() {
+    return witnessNames;
+  }
+
   /** Returns the worker loop that owns {@code shard} on a store or log replica. */
   public Address getShardAddress(String node, int shard) {
     return new Address(node, 1 + shard % getNode(node).workerCount());
+  }
+
+  private static List<String> listWitnessNames(List<Node> nodes) {
+    return nodes.stream().filter(node -> node.role() == Role.WITNESS).map(Node::name).toList();
   }
 }

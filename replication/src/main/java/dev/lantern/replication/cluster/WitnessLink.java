@@ -3,7 +3,6 @@ package dev.lantern.replication.cluster;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Network;
-import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.proto.ClusterView;
@@ -30,7 +29,7 @@ public final class WitnessLink {
 
   private final Scheduler scheduler;
   private final Network network;
-  private final List<String> witnesses;
+  private final Topology topology;
   private final long incarnation;
   private final Consumer<ClusterView> onView;
   private final ResponseTracker responses = new ResponseTracker(MAX_UNANSWERED_PERIODS);
@@ -46,7 +45,7 @@ public final class WitnessLink {
       BiConsumer<String, NodeReportResponse> onResponse) {
     this.scheduler = scheduler;
     this.network = network;
-    this.witnesses = topology.getNodes(Role.WITNESS).stream().map(Topology.Node::name).toList();
+    this.topology = topology;
     this.incarnation = scheduler.getRandom().nextLong();
     this.onView = onView;
     this.settings = new SettingsMonitor(topology.getNode(network.getLocalAddress().node()).role());
@@ -54,14 +53,15 @@ public final class WitnessLink {
     network.register(
         NodeReportResponse.getDefaultInstance(),
         (source, response) -> {
-          if (response.getIncarnation() == incarnation && witnesses.contains(source.node())) {
+          if (response.getIncarnation() == incarnation
+              && topology.getWitnessNames().contains(source.node())) {
             responses.recordResponse(source.node());
             adoptAgreedTime(response);
             onResponse.accept(source.node(), response);
           }
         });
     scheduler.schedulePeriodically(
-        REPORT_PERIOD_NANOS, () -> witnesses.forEach(responses::recordPeriod));
+        REPORT_PERIOD_NANOS, () -> topology.getWitnessNames().forEach(responses::recordPeriod));
   }
 
   /** Returns the newest committed view, or the default instance before the first one arrives. */
@@ -74,11 +74,11 @@ public final class WitnessLink {
   }
 
   public int getMajorityCount() {
-    return witnesses.size() / 2 + 1;
+    return topology.getWitnessNames().size() / 2 + 1;
   }
 
   public boolean reachesMajority() {
-    return witnesses.size() - responses.getSilentNodes().size() >= getMajorityCount();
+    return topology.getWitnessNames().size() - listSilentWitnesses().size() >= getMajorityCount();
   }
 
   /** Adds the common fields to {@code report} and sends it. */
@@ -92,12 +92,20 @@ public final class WitnessLink {
             .setSentNanos(scheduler.getMonotonicNanos())
             .setSystemTimeMillis(scheduler.getWallClock().sampleSteadyMillis())
             .setViewRevision(view.getRevision())
-            .addAllSilentWitnesses(responses.getSilentNodes())
+            .addAllSilentWitnesses(listSilentWitnesses())
             .build());
   }
 
   public void broadcastMessage(Message message) {
-    witnesses.forEach(witness -> network.send(Address.ofControlLoop(witness), message));
+    topology
+        .getWitnessNames()
+        .forEach(witness -> network.send(Address.ofControlLoop(witness), message));
+  }
+
+  private List<String> listSilentWitnesses() {
+    return responses.getSilentNodes().stream()
+        .filter(topology.getWitnessNames()::contains)
+        .toList();
   }
 
   private void adoptAgreedTime(NodeReportResponse response) {

@@ -4,8 +4,10 @@ import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.replication.proto.GroupRecoveryRequest;
 import dev.lantern.replication.proto.GroupRecoveryResponse;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Rule R6 for witnesses. A process cannot know that its disk is current, so it takes part in
@@ -19,14 +21,15 @@ final class GroupRecovery {
   private final Network network;
   private final Acceptor acceptor;
   private final long nonce;
-  private final List<Address> missingPeers;
+  private final Supplier<List<Address>> peers;
+  private final Set<Address> mergedPeers = new HashSet<>();
   private boolean isComplete;
 
-  GroupRecovery(Network network, Acceptor acceptor, List<Address> peers, long nonce) {
+  GroupRecovery(Network network, Acceptor acceptor, Supplier<List<Address>> peers, long nonce) {
     this.network = network;
     this.acceptor = acceptor;
     this.nonce = nonce;
-    this.missingPeers = new ArrayList<>(peers);
+    this.peers = peers;
     network.register(GroupRecoveryRequest.getDefaultInstance(), this::handleRequest);
     network.register(GroupRecoveryResponse.getDefaultInstance(), this::handleResponse);
   }
@@ -37,6 +40,7 @@ final class GroupRecovery {
 
   /** Describes what an incomplete recovery waits for. */
   String describeObstacle() {
+    List<Address> missingPeers = listMissingPeers();
     if (!missingPeers.isEmpty()) {
       return "it restarted and waits for " + missingPeers.stream().map(Address::node).toList();
     }
@@ -47,15 +51,24 @@ final class GroupRecovery {
   }
 
   /** Completes the recovery if possible, and otherwise repeats the unanswered requests. */
-  void advanceRecovery(List<Address> peers) {
+  void advanceRecovery() {
+    List<Address> missingPeers = listMissingPeers();
     boolean hasState = acceptor.getRecord().hasAccepted();
     isComplete = missingPeers.isEmpty() && hasState && acceptor.isRecordDurable();
     GroupRecoveryRequest request = GroupRecoveryRequest.newBuilder().setNonce(nonce).build();
     // Without any state, one of the peers may yet be initialized and restarted.
-    (hasState ? missingPeers : peers).forEach(peer -> network.send(peer, request));
+    (hasState ? missingPeers : peers.get()).forEach(peer -> network.send(peer, request));
+  }
+
+  private List<Address> listMissingPeers() {
+    return peers.get().stream().filter(peer -> !mergedPeers.contains(peer)).toList();
   }
 
   private void handleRequest(Address source, GroupRecoveryRequest request) {
+    // A witness with a new name must not vote while this one still counts its predecessor.
+    if (!peers.get().contains(source)) {
+      return;
+    }
     network.send(
         source,
         GroupRecoveryResponse.newBuilder()
@@ -66,7 +79,7 @@ final class GroupRecovery {
 
   private void handleResponse(Address source, GroupRecoveryResponse response) {
     if (!isComplete && response.getNonce() == nonce) {
-      missingPeers.remove(source);
+      mergedPeers.add(source);
       acceptor.promiseTerm(response.getRecord().getPromisedTerm());
       acceptor.mergeProposal(response.getRecord().getAccepted());
     }

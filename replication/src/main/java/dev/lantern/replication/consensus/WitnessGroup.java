@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,7 @@ public final class WitnessGroup {
 
   private final Scheduler scheduler;
   private final Network network;
-  private final List<Address> peers;
+  private final Supplier<List<Address>> peers;
   private final Consumer<WitnessState> onCommit;
   private final Acceptor acceptor;
   private final GroupRecovery recovery;
@@ -62,19 +63,22 @@ public final class WitnessGroup {
   private long committedRevisionInTerm;
   private long deliveredRevision;
 
-  /** {@code onCommit} receives committed states in increasing revision order, with gaps. */
+  /**
+   * {@code onCommit} receives committed states in increasing revision order, with gaps. A stopped
+   * member in {@code peers} may be replaced, which equals the loss of its disk.
+   */
   public WitnessGroup(
       Scheduler scheduler,
       Network network,
-      List<Address> peers,
+      Supplier<List<Address>> peers,
       WitnessDisk disk,
       Consumer<WitnessState> onCommit) {
-    if (peers.size() != PEER_COUNT) {
-      throw new IllegalArgumentException("Expected 3 witnesses, found " + (peers.size() + 1));
+    if (peers.get().size() != PEER_COUNT) {
+      throw new IllegalArgumentException("Expected 3 witnesses, found " + (peers.get().size() + 1));
     }
     this.scheduler = scheduler;
     this.network = network;
-    this.peers = List.copyOf(peers);
+    this.peers = peers;
     this.onCommit = onCommit;
     this.acceptor = new Acceptor(disk, this::handleDurableWrite);
     this.recovery = new GroupRecovery(network, acceptor, peers, scheduler.getRandom().nextLong());
@@ -124,7 +128,7 @@ public final class WitnessGroup {
     network.register(
         prototype,
         (source, message) -> {
-          if (recovery.isComplete() && peers.contains(source)) {
+          if (recovery.isComplete() && peers.get().contains(source)) {
             handler.accept(source, message);
           }
         });
@@ -132,7 +136,7 @@ public final class WitnessGroup {
 
   private void runTick() {
     if (!recovery.isComplete()) {
-      recovery.advanceRecovery(peers);
+      recovery.advanceRecovery();
     } else if (deferredSend != null) {
       // A new term would need another write, and with a slow disk no election would ever end.
       silentTickCount = 0;
@@ -147,7 +151,7 @@ public final class WitnessGroup {
   private void requestVotes(long term, boolean isPreVote) {
     GroupVoteRequest request =
         GroupVoteRequest.newBuilder().setTerm(term).setIsPreVote(isPreVote).build();
-    peers.forEach(peer -> network.send(peer, request));
+    peers.get().forEach(peer -> network.send(peer, request));
   }
 
   private void handleVoteRequest(Address source, GroupVoteRequest request) {
@@ -197,7 +201,7 @@ public final class WitnessGroup {
   }
 
   private void sendAppends() {
-    for (Address peer : peers) {
+    for (Address peer : peers.get()) {
       GroupAppend.Builder append =
           GroupAppend.newBuilder()
               .setTerm(acceptor.getTerm())

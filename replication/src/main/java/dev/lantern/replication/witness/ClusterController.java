@@ -90,8 +90,10 @@ final class ClusterController {
         && health.getNowMillis() >= nextPlacementMillis) {
       nextPlacementMillis = health.getNowMillis() + PLACEMENT_INTERVAL_MILLIS;
       leaders.rebalanceLeaders(view);
-      new ReplicaPlacement(topology, next, Location.A, eventLog).advancePlacement();
-      new ReplicaPlacement(topology, next, Location.B, eventLog).advancePlacement();
+      new ReplicaPlacement(topology, next, Location.A, health::isRunning, eventLog)
+          .advancePlacement();
+      new ReplicaPlacement(topology, next, Location.B, health::isRunning, eventLog)
+          .advancePlacement();
     }
     gateways.updateGateways(view);
   }

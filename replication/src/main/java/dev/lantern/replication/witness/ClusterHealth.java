@@ -73,6 +73,10 @@ final class ClusterHealth {
     return getNode(node).getProcessCondition(nowMillis);
   }
 
+  boolean isRunning(String node) {
+    return getProcessCondition(node) != NodeCondition.FAILED;
+  }
+
   /** Returns the condition of {@code node} as a shard leader or as a lease holder. */
   NodeCondition getCondition(String node) {
     return findFault(node).isPresent() ? NodeCondition.FAILED : getProcessCondition(node);
@@ -225,8 +229,10 @@ final class ClusterHealth {
 
   /** Returns whether two witnesses have confirmed that their shares of {@code epoch} ended (E2). */
   boolean haveLeasesEnded(long epoch) {
-    return observationsByWitness.values().stream()
-            .filter(observation -> observation.message().getEndedEpoch() == epoch)
+    return topology.getWitnessNames().stream()
+            .map(observationsByWitness::get)
+            .filter(observation ->
+                observation != null && observation.message().getEndedEpoch() == epoch)
             .count()
         >= 2;
   }

@@ -106,7 +106,7 @@ public final class InitialState {
       WitnessState previousState;
       do {
         previousState = state.build();
-        new ReplicaPlacement(topology, state, site, _ -> {}).advancePlacement();
+        new ReplicaPlacement(topology, state, site, _ -> true, _ -> {}).advancePlacement();
       } while (!state.build().equals(previousState));
     }
     return state.build();

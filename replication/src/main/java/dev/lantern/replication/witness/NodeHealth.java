@@ -3,6 +3,7 @@ package dev.lantern.replication.witness;
 import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeReport;
+import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.ReplicaRole;
 import dev.lantern.replication.proto.StoreReport;
@@ -25,6 +26,7 @@ final class NodeHealth {
   private final RecentResponses recentResponses = new RecentResponses();
   private NodeReport report = NodeReport.getDefaultInstance();
   private NodeReport outdatedReport = NodeReport.getDefaultInstance();
+  private Optional<NodeSettings> settings = Optional.empty();
   private long previousIncarnation;
   private long reportMillis = NEVER_MILLIS;
   private long merchantRequestMillis = NEVER_MILLIS;
@@ -53,6 +55,10 @@ final class NodeHealth {
       return;
     } else {
       previousIncarnation = report.getIncarnation();
+      settings = Optional.empty();
+    }
+    if (next.hasSettings()) {
+      settings = Optional.of(next.getSettings());
     }
     if (getProcessCondition(nowMillis) == NodeCondition.FAILED) {
       failureMillis = nowMillis;
@@ -78,6 +84,11 @@ final class NodeHealth {
   /** Returns the newest report, or the default instance if there has been none. */
   NodeReport getReport() {
     return report;
+  }
+
+  /** Returns the settings that the newest process has reported. Release 0.1.0 reports none. */
+  Optional<NodeSettings> findSettings() {
+    return settings;
   }
 
   /** Returns when the process or its disk last recovered from a failure, or first reported. */

@@ -195,6 +195,17 @@ final class OperatorCommands {
       return refuseCommand(
           silentWitnesses + " must run and have " + store + " in their configuration");
     }
+    List<String> unawareNodes =
+        topology.getNodes().stream()
+            .map(Topology.Node::name)
+            .filter(health::isRunning)
+            .filter(node ->
+                health.getNode(node).findSettings().stream()
+                    .anyMatch(settings -> !settings.containsWorkerCounts(store)))
+            .toList();
+    if (!unawareNodes.isEmpty()) {
+      return refuseCommand(unawareNodes + " must have " + store + " in their configuration");
+    }
     if (!health.isSteady(store)) {
       return refuseCommand(store + " has only just started; try again in a few seconds");
     }

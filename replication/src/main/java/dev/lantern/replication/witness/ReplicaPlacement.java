@@ -6,6 +6,7 @@ import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.WitnessState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -16,7 +17,8 @@ import java.util.stream.IntStream;
 /**
  * Spreads one site's replicas and preferred leaders over its stores in service. It moves one
  * replica at a time, and removes the old one only once the others are in sync, so a move never
- * lowers redundancy. Each step follows from the state alone, so a new witness leader continues it.
+ * lowers redundancy. Each step follows from the state and from which stores run, so a new witness
+ * leader continues it.
  */
 final class ReplicaPlacement {
   private final Topology topology;
@@ -24,16 +26,24 @@ final class ReplicaPlacement {
   private final Location site;
   private final Consumer<String> eventLog;
   private final List<String> stores;
+  private final List<String> runningStores;
+  private final int replicaCount;
   // The site's part of each shard's replicas, the preferred leader first.
   private final List<List<String>> replicasByShard;
 
   ReplicaPlacement(
-      Topology topology, WitnessState.Builder state, Location site, Consumer<String> eventLog) {
+      Topology topology,
+      WitnessState.Builder state,
+      Location site,
+      Predicate<String> isRunning,
+      Consumer<String> eventLog) {
     this.topology = topology;
     this.state = state;
     this.site = site;
     this.eventLog = eventLog;
     this.stores = selectSiteNodes(state.getStoresInServiceList());
+    this.runningStores = stores.stream().filter(isRunning).toList();
+    this.replicaCount = Math.min(state.getReplicasPerSite(), stores.size());
     this.replicasByShard =
         state.getView().getShardsList().stream()
             .map(shard -> selectSiteNodes(shard.getReplicasList()))
@@ -67,6 +77,8 @@ final class ReplicaPlacement {
       finishMove(movingShard.get());
     } else if (misplacedShard.isPresent()) {
       startMove(misplacedShard.get());
+    } else if (findIncompleteShard().isPresent()) {
+      findIncompleteShard().filter(_ -> areRunningReplicasInSync()).ifPresent(this::startMove);
     } else {
       findShard(replicas -> findBetterLeader(replicas).isPresent())
           .ifPresent(this::reorderReplicas);
@@ -77,24 +89,49 @@ final class ReplicaPlacement {
   boolean isMoving() {
     return findMovingShard().isPresent()
         || findMisplacedShard().isPresent()
+        || findIncompleteShard().isPresent()
         || state.getView().getShardsList().stream()
             .flatMap(shard -> shard.getInSyncList().stream().map(Member::getNode))
             .anyMatch(node -> topology.getNode(node).location() == site && !stores.contains(node));
   }
 
   private Optional<Integer> findMovingShard() {
-    return findShard(replicas -> replicas.size() > state.getReplicasPerSite());
+    return findShard(replicas -> replicas.size() > replicaCount);
+  }
+
+  /** Finds a shard that needs another replica since {@code replicas_per_site} was raised. */
+  private Optional<Integer> findIncompleteShard() {
+    return findShard(
+        replicas -> replicas.size() < replicaCount && !replicas.containsAll(runningStores));
   }
 
   private Optional<Integer> findMisplacedShard() {
+    return findShard(replicas -> !stores.containsAll(replicas)).or(this::findUnbalancedShard);
+  }
+
+  /** A move to a store that is down would never end, and would block every other. */
+  private Optional<Integer> findUnbalancedShard() {
+    if (runningStores.isEmpty()) {
+      return Optional.empty();
+    }
     Comparator<String> byLoad = Comparator.comparingLong(this::countReplicas);
-    String fullest = stores.stream().max(byLoad).orElseThrow();
-    String emptiest = stores.stream().min(byLoad).orElseThrow();
+    String fullest = Collections.max(runningStores, byLoad);
+    String emptiest = Collections.min(runningStores, byLoad);
     boolean isUneven = countReplicas(fullest) - countReplicas(emptiest) > 1;
-    return findShard(replicas -> !stores.containsAll(replicas))
-        .or(() ->
-            findShard(replicas ->
-                isUneven && replicas.contains(fullest) && !replicas.contains(emptiest)));
+    return findShard(
+        replicas -> isUneven && replicas.contains(fullest) && !replicas.contains(emptiest));
+  }
+
+  private boolean areRunningReplicasInSync() {
+    return IntStream.range(0, replicasByShard.size())
+        .allMatch(shard ->
+            replicasByShard.get(shard).stream()
+                .filter(runningStores::contains)
+                .allMatch(listMembers(shard)::contains));
+  }
+
+  private List<String> listMembers(int shard) {
+    return state.getView().getShards(shard).getInSyncList().stream().map(Member::getNode).toList();
   }
 
   private void startMove(int shard) {
@@ -102,14 +139,13 @@ final class ReplicaPlacement {
     replicas.add(
         stores.stream()
             .filter(store -> !replicas.contains(store))
-            .min(Comparator.comparingLong(this::countReplicas))
+            .min(Comparator.comparing(this::isDown).thenComparingLong(this::countReplicas))
             .orElseThrow());
     setReplicas(shard, replicas);
   }
 
   private void finishMove(int shard) {
-    List<String> members =
-        state.getView().getShards(shard).getInSyncList().stream().map(Member::getNode).toList();
+    List<String> members = listMembers(shard);
     List<String> replicas = new ArrayList<>(replicasByShard.get(shard));
     replicas.remove(
         replicas.stream()
@@ -117,7 +153,10 @@ final class ReplicaPlacement {
             .min(Comparator.comparing(members::contains))
             .orElseGet(() ->
                 replicas.subList(0, replicas.size() - 1).stream()
-                    .max(Comparator.comparingLong(this::countReplicas))
+                    .max(
+                        Comparator.comparing(
+                                (String store) -> isDown(store) && !members.contains(store))
+                            .thenComparingLong(this::countReplicas))
                     .orElseThrow()));
     // Without a remaining member, the removed store could be the site's only copy of the base.
     boolean isReplaced =
@@ -139,6 +178,10 @@ final class ReplicaPlacement {
   private Optional<String> findBetterLeader(List<String> replicas) {
     long leaderCount = countLeaders(replicas.getFirst());
     return replicas.stream().skip(1).filter(s -> countLeaders(s) < leaderCount - 1).findFirst();
+  }
+
+  private boolean isDown(String store) {
+    return !runningStores.contains(store);
   }
 
   private long countReplicas(String store) {

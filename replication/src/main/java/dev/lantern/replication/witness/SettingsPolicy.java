@@ -8,8 +8,8 @@ import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.ShardConfiguration;
+import dev.lantern.replication.proto.WitnessState;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,11 +41,8 @@ final class SettingsPolicy {
       List<Voter> voters,
       boolean hasFormat3) {}
 
-  private record Ballot(long incarnation, NodeSettings settings) {}
-
   private final Topology topology;
   private final ClusterHealth health;
-  private final Map<String, Ballot> ballotsByNode = new HashMap<>();
   private @Nullable Inputs lastInputs;
   private ClusterSettings lastSettings = ClusterSettings.getDefaultInstance();
 
@@ -54,11 +51,16 @@ final class SettingsPolicy {
     this.health = health;
   }
 
-  /** Follows {@link ClusterHealth#recordReport}, and ignores a report that it found outdated. */
-  void recordReport(NodeReport report) {
-    if (report.hasSettings() && health.getNode(report.getNode()).getReport().equals(report)) {
-      ballotsByNode.put(
-          report.getNode(), new Ballot(report.getIncarnation(), report.getSettings()));
+  /** Adopts a new {@code replicas_per_site} once every store in service runs with it. */
+  void updateReplicaCount(WitnessState.Builder next) {
+    List<Integer> counts =
+        next.getStoresInServiceList().stream()
+            .map(store -> health.getNode(store).findSettings())
+            .map(settings -> settings.map(NodeSettings::getReplicasPerSite).orElse(0))
+            .distinct()
+            .toList();
+    if (counts.size() == 1 && counts.getFirst() > 0) {
+      next.setReplicasPerSite(counts.getFirst());
     }
   }
 
@@ -69,15 +71,15 @@ final class SettingsPolicy {
       NodeHealth nodeHealth = health.getNode(node.name());
       if (node.role() != Role.EDGE
           && nodeHealth.getProcessCondition(health.getNowMillis()) != NodeCondition.FAILED) {
-        Ballot ballot = ballotsByNode.get(node.name());
+        Optional<NodeSettings> settings = nodeHealth.findSettings();
         NodeReport report = nodeHealth.getReport();
-        if (ballot == null || ballot.incarnation() != report.getIncarnation()) {
+        if (settings.isEmpty()) {
           return;
         }
         voters.add(
             new Voter(
                 node,
-                ballot.settings(),
+                settings.get(),
                 health.getNowMillis() - nodeHealth.getFailureMillis() < START_GRACE_MILLIS,
                 report.getSettingsConflict().isEmpty()
                     && report.getGateway().getMerchantRequestCount() > 0));

@@ -51,8 +51,9 @@ record StatusReporter(Topology topology, ClusterHealth health, ClusterController
 
   private boolean isMovingReplicas(WitnessState state) {
     return Stream.of(Location.A, Location.B)
-        .anyMatch(
-            site -> new ReplicaPlacement(topology, state.toBuilder(), site, _ -> {}).isMoving());
+        .anyMatch(site ->
+            new ReplicaPlacement(topology, state.toBuilder(), site, health::isRunning, _ -> {})
+                .isMoving());
   }
 
   private boolean isServing(ShardConfiguration shard) {

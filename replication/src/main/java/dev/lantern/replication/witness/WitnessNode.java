@@ -51,7 +51,6 @@ public final class WitnessNode {
   private final Network network;
   private final Topology topology;
   private final Consumer<String> eventLog;
-  private final List<Address> peers;
   private final ClusterHealth health;
   private final ClusterController controller;
   private final LeaseGrantor grantor;
@@ -82,18 +81,13 @@ public final class WitnessNode {
     this.network = network;
     this.topology = topology;
     this.eventLog = eventLog;
-    this.peers =
-        topology.getNodes(Role.WITNESS).stream()
-            .map(node -> Address.ofControlLoop(node.name()))
-            .filter(address -> !address.equals(network.getLocalAddress()))
-            .toList();
     this.health = new ClusterHealth(topology);
     this.controller = new ClusterController(topology, health, timings, eventLog);
     this.grantor = new LeaseGrantor(scheduler, topology, network.getLocalAddress().node(), timings);
     this.clocks = new ClockQuorum(scheduler, topology, network.getLocalAddress().node());
     this.settings = new SettingsPolicy(topology, health);
     this.publisher = new ViewPublisher(scheduler, network, topology);
-    this.group = new WitnessGroup(scheduler, network, peers, disk, this::handleCommit);
+    this.group = new WitnessGroup(scheduler, network, this::listPeers, disk, this::handleCommit);
     this.lastTickNanos = scheduler.getMonotonicNanos();
     network.register(NodeReport.getDefaultInstance(), this::handleReport);
     network.register(EdgeReport.getDefaultInstance(), this::handleEdgeReport);
@@ -156,6 +150,19 @@ public final class WitnessNode {
     }
   }
 
+  private List<Address> listPeers() {
+    return topology.getWitnessNames().stream()
+        .map(Address::ofControlLoop)
+        .filter(this::isPeer)
+        .toList();
+  }
+
+  private boolean isPeer(Address address) {
+    return address.loopIndex() == 0
+        && topology.getWitnessNames().contains(address.node())
+        && !address.equals(network.getLocalAddress());
+  }
+
   private void runTick() {
     long elapsedMillis =
         TimeUnit.NANOSECONDS.toMillis(scheduler.getMonotonicNanos() - lastTickNanos);
@@ -214,17 +221,17 @@ public final class WitnessNode {
             .setFormatVersion(ClusterFormat.CURRENT)
             .build();
     health.recordObservation(network.getLocalAddress().node(), observation);
-    peers.forEach(peer -> network.send(peer, observation));
+    listPeers().forEach(peer -> network.send(peer, observation));
   }
 
   private void handleObservation(Address source, WitnessObservation observation) {
-    if (peers.contains(source)) {
+    if (isPeer(source)) {
       health.recordObservation(source.node(), observation);
     }
   }
 
   private void handleReport(Address source, NodeReport report) {
-    boolean isRelayed = peers.contains(source);
+    boolean isRelayed = isPeer(source);
     if (topology.findNode(report.getNode()).isEmpty()
         || !(isRelayed || source.node().equals(report.getNode()))) {
       return;
@@ -235,7 +242,6 @@ public final class WitnessNode {
     }
     health.recordReport(report);
     clocks.recordReport(report);
-    settings.recordReport(report);
     if (!isRelayed && state.hasView()) {
       NodeReportResponse response = grantor.respondToReport(report, state.getView());
       network.send(
@@ -263,7 +269,7 @@ public final class WitnessNode {
 
   private void handleChange(Address source, MembershipChange change) {
     if (!group.isLeader()) {
-      if (!peers.contains(source)) {
+      if (!isPeer(source)) {
         relayToLeader(change);
       }
     } else if (Integer.compareUnsigned(change.getShard(), topology.getPaymentShardCount()) <= 0) {
@@ -276,7 +282,7 @@ public final class WitnessNode {
   }
 
   private void relayToLeader(Message message) {
-    group.findLeader().filter(peers::contains).ifPresent(leader -> network.send(leader, message));
+    group.findLeader().filter(this::isPeer).ifPresent(leader -> network.send(leader, message));
   }
 
   private void handleCommit(WitnessState committed) {
@@ -308,6 +314,7 @@ public final class WitnessNode {
       controller.applyPolicies(next, scheduler.getWallClockMillis());
       applyCommands(next);
       settings.updateSettings(next.getViewBuilder());
+      settings.updateReplicaCount(next);
       if (new FormatUpgrade(topology, health).raiseVersion(next.getViewBuilder())) {
         eventLog.accept("Every node runs this release: formatVersion=" + ClusterFormat.CURRENT);
       }

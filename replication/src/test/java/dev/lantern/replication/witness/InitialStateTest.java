@@ -28,7 +28,9 @@ class InitialStateTest {
         .allSatisfy(stores -> assertThat(stores).hasSize(replicaCount).doesNotHaveDuplicates());
     assertEven(placements.stream().flatMap(List::stream), storeCount);
     assertEven(placements.stream().map(List::getFirst), Math.min(storeCount, placements.size()));
-    assertThat(new ReplicaPlacement(topology, state.toBuilder(), Location.A, _ -> {}).isMoving())
+    assertThat(
+            new ReplicaPlacement(topology, state.toBuilder(), Location.A, _ -> true, _ -> {})
+                .isMoving())
         .isFalse();
   }
 

@@ -13,11 +13,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.LocalSettings;
 import dev.lantern.replication.gateway.GatewayMode;
 import dev.lantern.replication.proto.EpochPhase;
+import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.OperatorAction;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OperatorCommandsTest {
   private final WitnessCluster cluster = WitnessCluster.startCluster(4);
@@ -153,6 +158,65 @@ class OperatorCommandsTest {
     assertThat(getStoresOfSiteA())
         .extracting(ClusterStatus.Node::replicaCount)
         .containsExactly(0, 0, 13, 13);
+  }
+
+  @Test
+  void finishesTheMovesToAnAddedStoreWhileAnotherIsLost() {
+    cluster.killNodes("a-store-2");
+    cluster.topology.addNodes(List.of(new Topology.Node("a-store-4", Role.STORE, Location.A, 1)));
+    cluster.startNodes("a-store-4");
+    cluster.runFor(3000);
+
+    assertCommitted(OPERATOR_ACTION_ADD_STORE, "a-store-4");
+    cluster.runFor(30_000);
+
+    assertThat(cluster.getStatus().movingReplicas()).isFalse();
+    assertThat(getStoresOfSiteA().getLast().replicaCount()).isGreaterThanOrEqualTo(6);
+  }
+
+  @Test
+  void refusesAStoreThatAnotherStoresConfigurationLacks() {
+    cluster.settingsByNode.put(
+        "b-store-1", LocalSettings.describeNode(cluster.topology, List.of()).build());
+    cluster.topology.addNodes(List.of(new Topology.Node("a-store-4", Role.STORE, Location.A, 1)));
+    cluster.startNodes("a-store-4");
+    cluster.runFor(3000);
+
+    assertRefused(OPERATOR_ACTION_ADD_STORE, "a-store-4", "[b-store-1] must have a-store-4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void followsReplicasPerSiteOnceEveryStoreHasIt(int replicasPerSite) {
+    NodeSettings settings = NodeSettings.newBuilder().setReplicasPerSite(replicasPerSite).build();
+    cluster.findNodes("a-store").forEach(store -> cluster.settingsByNode.put(store, settings));
+    cluster.runFor(3000);
+    assertThat(cluster.getView().getShardsList()).allMatch(shard -> shard.getReplicasCount() == 4);
+
+    cluster.findNodes("b-store").forEach(store -> cluster.settingsByNode.put(store, settings));
+    cluster.runFor(40_000);
+
+    assertThat(cluster.getStatus().movingReplicas()).isFalse();
+    assertThat(cluster.getView().getShardsList())
+        .allMatch(shard -> shard.getReplicasCount() == 2 * replicasPerSite);
+  }
+
+  @Test
+  void servesWithAWitnessThatWasReplacedUnderANewName() {
+    cluster.killNodes("witness-3");
+    List<Topology.Node> nodes = new ArrayList<>(cluster.topology.getNodes());
+    nodes.removeIf(node -> node.name().equals("witness-3"));
+    nodes.add(new Topology.Node("witness-4", Role.WITNESS, Location.THIRD, 1));
+    cluster.topology.updateNodes(nodes);
+    cluster.startNodes("witness-4");
+    cluster.runFor(3000);
+
+    cluster.killNodes("witness-1");
+    cluster.runFor(3000);
+
+    assertThat(cluster.isServing("a")).isTrue();
+    assertCommitted(OPERATOR_ACTION_SWITCHOVER, "b");
+    cluster.waitUntilServing("b", 3000);
   }
 
   private void moveReplicasWithoutLosingRedundancy() {
