@@ -42,15 +42,20 @@ final class ConcurrentImportTest {
   void letsOnlyOneImportWriteTheOutputFile() throws Exception {
     Path csvFile = Files.writeString(directory.resolve("in.csv"), "reference,name\nm1,Acme\n");
     String[] arguments = {
-      "merchant", "import", csvFile.toString(),
-      "--output", directory.resolve("keys.jsonl").toString(),
-      "--config", writeConfiguration().toString()
+      "merchant",
+      "import",
+      csvFile.toString(),
+      "--output",
+      directory.resolve("keys.jsonl").toString(),
+      "--config",
+      writeConfiguration().toString()
     };
     CyclicBarrier barrier = new CyclicBarrier(IMPORT_COUNT);
     Callable<String> runImport =
         () -> {
           StringWriter errorOutput = new StringWriter();
-          CommandLine command = Main.createCommandLine(arguments).setErr(new PrintWriter(errorOutput, true));
+          CommandLine command =
+              Main.createCommandLine(arguments).setErr(new PrintWriter(errorOutput, true));
           barrier.await();
           command.execute(arguments);
           return errorOutput.toString();

@@ -66,11 +66,16 @@ final class ProcessTest {
 
     try (Closeable _ = SecretsInitializer.lockDirectory(secretsDirectory)) {
       process = startJava(Main.class.getName(), "init", "--config", file.toString());
-      assertThat(process.waitFor(5, SECONDS)).isFalse();
+      await().atMost(60, SECONDS).until(() -> !process.isAlive() || isWaitingForLock(process));
       assertThat(secretsDirectory.resolve("hmac.key")).doesNotExist();
     }
 
     await().atMost(60, SECONDS).until(() -> Files.exists(secretsDirectory.resolve("ca.crt")));
+  }
+
+  private static boolean isWaitingForLock(Process process) throws IOException {
+    return Files.readAllLines(Path.of("/proc/locks")).stream()
+        .anyMatch(line -> line.contains("->") && line.contains(" " + process.pid() + " "));
   }
 
   private Process startJava(String... arguments) throws IOException {

@@ -36,7 +36,7 @@ import picocli.CommandLine.Option;
       ExceptionCommand.Close.class
     })
 public final class SettlementCommand {
-  private static final String STATUS_ROW = "%-10s %6s  %-10s %9s %7s %11s  %s%n";
+  private static final String STATUS_ROW = "%-10s %6s  %-10s %9s %9s %7s %11s  %s%n";
   private static final Duration GAP_SEARCH_TIMEOUT = Duration.ofMinutes(10);
 
   /** The rows of a report. */
@@ -76,6 +76,7 @@ public final class SettlementCommand {
           "BATCH",
           "STAGE",
           "IN DOUBT",
+          "DEFERRED",
           "VOIDS",
           "EXCEPTIONS",
           "NEXT CUTOFF");
@@ -86,6 +87,7 @@ public final class SettlementCommand {
             acquirer.batch().id(),
             acquirer.batch().stage(),
             acquirer.inDoubtCount(),
+            acquirer.deferredCount(),
             acquirer.voidCount(),
             acquirer.openExceptionCount(),
             acquirer.nextCutoff() + (acquirer.cutoffAtRisk() ? "  AT RISK" : ""));

@@ -192,7 +192,7 @@ final class HttpConnectorTest {
                 new DefaultHttp2DataFrame(Unpooled.copiedBuffer(responseBody, UTF_8), true)
                     .stream(stream));
           },
-          100,
+          sendsGoAway ? 0 : 100,
           MILLISECONDS);
     }
   }
