@@ -24,6 +24,8 @@ import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -35,6 +37,7 @@ public final class Archiver implements AutoCloseable {
   private static final Duration POLL_PERIOD = Duration.ofSeconds(1);
 
   private static final Duration MAX_FILE_CLOCK_LEAD = Duration.ofMinutes(1);
+  private static final int MAX_SNAPSHOT_ATTEMPTS = 3;
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(10);
 
@@ -81,14 +84,17 @@ public final class Archiver implements AutoCloseable {
 
   /** Returns when the archive can restore everything that was committed before the call. */
   public void archiveOnce() throws IOException, InterruptedException {
-    for (ShardArchiveWriter writer : writers) {
-      catchUpWithLeader(writer);
-      copySnapshotIfDue(writer);
+    catchUpWithLeaders();
+    for (int attempt = 0; attempt < MAX_SNAPSHOT_ATTEMPTS; attempt++) {
+      copyEntriesDuringSnapshots();
+      catchUpWithLeaders();
+      if (areAllShardsRestorable()) {
+        return;
+      }
     }
-    // Only a shard that has a snapshot records that it is up to date.
-    for (ShardArchiveWriter writer : writers) {
-      catchUpWithLeader(writer);
-    }
+    throw new OperationException(
+        "The archive cannot be restored: the stores trimmed entries before they were archived, in"
+            + " each of %d attempts".formatted(MAX_SNAPSHOT_ATTEMPTS));
   }
 
   /** Returns the time since every shard could restore all of its entries, if that ever held. */
@@ -150,6 +156,44 @@ public final class Archiver implements AutoCloseable {
     }
     status = newStatus;
     statusNanos = System.nanoTime();
+  }
+
+  /** The stores keep too little journal to wait until every snapshot is copied. */
+  private void copyEntriesDuringSnapshots() throws IOException, InterruptedException {
+    FutureTask<Boolean> snapshots =
+        new FutureTask<>(() -> {
+          copyDueSnapshots();
+          return true;
+        });
+    Thread thread = Thread.ofVirtual().start(snapshots);
+    while (!thread.join(POLL_PERIOD)) {
+      for (ShardArchiveWriter writer : writers) {
+        try {
+          refreshStatus();
+          copyEntries(writer);
+        } catch (IOException | AdminException e) {
+          LOG.warn("Cannot archive shard {}; retrying: {}", writer.getShard(), e.getMessage());
+        }
+      }
+    }
+    if (snapshots.state() == Future.State.FAILED) {
+      throw new OperationException("Cannot take a snapshot", snapshots.exceptionNow());
+    }
+  }
+
+  private boolean areAllShardsRestorable() throws IOException {
+    for (ShardArchiveWriter writer : writers) {
+      if (!writer.isRestorable()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void catchUpWithLeaders() throws IOException, InterruptedException {
+    for (ShardArchiveWriter writer : writers) {
+      catchUpWithLeader(writer);
+    }
   }
 
   /** Outlasts an election. */

@@ -96,11 +96,16 @@ final class ShardArchiveWriter implements AutoCloseable {
    */
   void recordSync() throws IOException {
     skipDeletedJournals();
-    if (findChainSnapshot().isPresent()) {
+    if (isRestorable()) {
       try (FileChannel marker = PrivateFiles.createFile(archive.getSyncMarker())) {
         marker.write(UTF_8.encode(last.getIndex() + "\n"));
       }
     }
+  }
+
+  /** Returns whether a snapshot and unbroken entries lead to the last entry. */
+  boolean isRestorable() throws IOException {
+    return findChainSnapshot().isPresent();
   }
 
   Optional<Instant> findLastSyncTime() throws IOException {

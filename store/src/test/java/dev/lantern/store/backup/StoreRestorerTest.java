@@ -1,17 +1,11 @@
 package dev.lantern.store.backup;
 
+import static dev.lantern.store.backup.TestClusters.STORE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.common.config.ClusterConfiguration;
-import dev.lantern.common.config.Endpoint;
-import dev.lantern.common.config.NodeConfiguration;
-import dev.lantern.common.config.ServiceAddress;
-import dev.lantern.common.config.SiteConfiguration;
-import dev.lantern.common.runtime.Location;
-import dev.lantern.common.runtime.Role;
-import dev.lantern.common.security.SecretsInitializer;
 import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.EntryRange;
@@ -21,9 +15,6 @@ import dev.lantern.store.proto.BackupRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,31 +23,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Each entry of the archive has 1 MiB. */
 class StoreRestorerTest {
-  private static final String STORE = "store-0";
-
   @TempDir private Path directory;
   private ClusterConfiguration configuration;
 
   @BeforeEach
   void createCluster() throws IOException {
-    List<NodeConfiguration> nodes = new ArrayList<>();
-    for (Role role : List.of(Role.STORE, Role.GATEWAY)) {
-      addNode(nodes, role, Location.A);
-      addNode(nodes, role, Location.B);
-    }
-    List.of(Role.LOG_REPLICA, Role.WITNESS, Role.WITNESS, Role.WITNESS)
-        .forEach(role -> addNode(nodes, role, Location.THIRD));
-    SiteConfiguration site = new SiteConfiguration(new Endpoint("localhost", 8443));
-    configuration =
-        new ClusterConfiguration(
-            false,
-            directory.resolve("secrets"),
-            1,
-            1,
-            Map.of(Location.A, site, Location.B, site),
-            nodes,
-            List.of());
-    SecretsInitializer.createMissingSecrets(configuration);
+    configuration = TestClusters.createCluster(directory);
     writeArchive(0, 1);
   }
 
@@ -123,20 +95,5 @@ class StoreRestorerTest {
       }
       journal.appendRecord(BackupRecord.newBuilder().setEntries(range).build());
     }
-  }
-
-  private void addNode(List<NodeConfiguration> nodes, Role role, Location location) {
-    String name = role.getLabel() + "-" + nodes.size();
-    ServiceAddress address = ServiceAddress.of(new Endpoint("localhost", 1 + nodes.size()));
-    nodes.add(
-        new NodeConfiguration(
-            name,
-            role,
-            location,
-            1,
-            directory.resolve(name),
-            address,
-            address,
-            role == Role.GATEWAY ? address : null));
   }
 }

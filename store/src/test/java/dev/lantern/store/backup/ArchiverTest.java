@@ -1,0 +1,129 @@
+package dev.lantern.store.backup;
+
+import static dev.lantern.store.backup.TestClusters.STORE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.lantern.common.Json;
+import dev.lantern.common.admin.AdminRequest;
+import dev.lantern.common.admin.AdminServer;
+import dev.lantern.common.config.ClusterConfiguration;
+import dev.lantern.common.security.Secrets;
+import dev.lantern.replication.proto.Entry;
+import dev.lantern.replication.proto.EntryRange;
+import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.witness.ClusterStatus;
+import dev.lantern.store.proto.BackupRecord;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Archives once from a store that commits and trims entries during each snapshot. */
+class ArchiverTest {
+  private static final int ENTRIES_PER_SNAPSHOT = 10;
+
+  @TempDir private Path directory;
+  private ClusterConfiguration configuration;
+  private final List<ModelShard> shards = List.of(new ModelShard(), new ModelShard());
+  private volatile Duration retention = Duration.ofSeconds(10);
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    configuration = TestClusters.createCluster(directory);
+  }
+
+  @Test
+  void copiesEntriesWhileItTakesSnapshots() throws Exception {
+    archiveOnce();
+
+    assertThat(new ShardArchive(directory.resolve("archive"), 1).verifyContents().last())
+        .isEqualTo(createPosition(ENTRIES_PER_SNAPSHOT));
+  }
+
+  @Test
+  void failsIfEveryAttemptLeavesAGap() {
+    retention = Duration.ZERO;
+
+    assertThatThrownBy(this::archiveOnce).hasMessageContaining("cannot be restored");
+  }
+
+  private void archiveOnce() throws Exception {
+    Secrets secrets = new Secrets(configuration.secretsDirectory());
+    try (AdminServer store =
+            new AdminServer(secrets.getNodeIdentity(STORE), secrets.readAdminTokenHash());
+        Archiver archiver =
+            new Archiver(
+                directory.resolve("archive"),
+                () -> configuration,
+                ArchiverTest::createStatus,
+                new Archiver.Settings(Duration.ofDays(1), 1 << 30))) {
+      for (int shard = 0; shard < shards.size(); shard++) {
+        String path = "/v1/backup/shards/" + shard;
+        store.addStreamRoute("GET", path + "/entries", "x/y", shards.get(shard)::sendEntries);
+        store.addStreamRoute("GET", path + "/snapshot", "x/y", shards.get(shard)::sendSnapshot);
+      }
+      store.start(configuration.getNode(STORE).admin().listen());
+      archiver.archiveOnce();
+    }
+  }
+
+  private static ClusterStatus createStatus() {
+    List<ClusterStatus.Shard> shards =
+        Stream.of(0, 1)
+            .map(shard ->
+                new ClusterStatus.Shard(
+                    shard, "serving", 1, STORE, List.of(STORE), List.of(STORE), 0, 0))
+            .toList();
+    return Json.MAPPER.convertValue(
+        Map.of("nodes", List.of(), "shards", shards), ClusterStatus.class);
+  }
+
+  private static LogPosition createPosition(long index) {
+    return LogPosition.newBuilder().setIndex(index).setTerm(Math.min(index, 1)).build();
+  }
+
+  private final class ModelShard {
+    private long startIndex;
+    private long commitIndex;
+    private CompletableFuture<Boolean> entriesRead = new CompletableFuture<>();
+
+    synchronized void sendEntries(AdminRequest request, OutputStream body) throws IOException {
+      long index = Math.max(startIndex, Long.parseLong(request.getQueryParameter("after")));
+      EntryRange.Builder range =
+          EntryRange.newBuilder().setPrevious(createPosition(index)).setCommitIndex(commitIndex);
+      while (index + range.getEntriesCount() < commitIndex) {
+        range.addEntries(Entry.newBuilder().setTerm(1).build().toByteString());
+      }
+      BackupRecord.newBuilder().setEntries(range).build().writeDelimitedTo(body);
+      entriesRead.complete(true);
+    }
+
+    /** Trims the new entries once they have been read, or after {@code retention}. */
+    void sendSnapshot(AdminRequest unusedRequest, OutputStream body) throws IOException {
+      CompletableFuture<Boolean> isRead = new CompletableFuture<>();
+      BackupRecord.Builder record = BackupRecord.newBuilder();
+      synchronized (this) {
+        record.setSnapshotPosition(createPosition(commitIndex));
+        commitIndex += ENTRIES_PER_SNAPSHOT;
+        entriesRead = isRead;
+        startIndex = retention.isZero() ? commitIndex : startIndex;
+      }
+      isRead.completeOnTimeout(false, retention.toMillis(), TimeUnit.MILLISECONDS).join();
+      synchronized (this) {
+        startIndex = commitIndex;
+      }
+      record.build().writeDelimitedTo(body);
+      record.setSnapshotChunk(ByteString.EMPTY).build().writeDelimitedTo(body);
+    }
+  }
+}
