@@ -2,10 +2,13 @@ package dev.lantern.simulation;
 
 import com.google.protobuf.Empty;
 import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
+import dev.lantern.payments.settlement.proto.ExceptionKey;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.replication.gateway.ShardClient;
@@ -21,6 +24,7 @@ final class BatchCloser {
   private final SimulatedCluster cluster;
   private final List<Close> openCloses = new ArrayList<>();
   private long firstRequestMs = Long.MAX_VALUE;
+  private boolean forcesOverdueCloses;
 
   BatchCloser(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -49,6 +53,11 @@ final class BatchCloser {
   /** Also requests the batch after each unfinished one, which lets a refused batch be skipped. */
   void requestNextCloses() {
     openCloses.forEach(close -> close.isNextRequested = true);
+  }
+
+  /** Makes the operator close each VOIDS_OVERDUE exception, for which a host's close waits. */
+  void forceOverdueCloses() {
+    forcesOverdueCloses = true;
   }
 
   private final class Close {
@@ -91,14 +100,21 @@ final class BatchCloser {
                 .setAcquirer(acquirer)
                 .setBatchId(requestedId)
                 .setRequestClose(true);
-        client.call(
-            HOME_SHARD,
-            SettlementCommand.newBuilder().setBatch(request).build(),
-            Empty.getDefaultInstance(),
-            POLL_PERIOD_NANOS,
-            _ -> {},
-            () -> {});
+        sendCommand(client, SettlementCommand.newBuilder().setBatch(request));
+      } else if (forcesOverdueCloses && state.getStage() == BatchStage.DRAINING) {
+        ExceptionKey key = Transactions.createKey(acquirer, ExceptionKind.VOIDS_OVERDUE, batchId);
+        sendCommand(client, SettlementCommand.newBuilder().setCloseException(key));
       }
+    }
+
+    private void sendCommand(ShardClient client, SettlementCommand.Builder command) {
+      client.call(
+          HOME_SHARD,
+          command.build(),
+          Empty.getDefaultInstance(),
+          POLL_PERIOD_NANOS,
+          _ -> {},
+          () -> {});
     }
   }
 }

@@ -14,17 +14,20 @@ import static dev.lantern.simulation.SettlementScenarios.findRefundedIds;
 import static dev.lantern.simulation.SettlementScenarios.resolveException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Empty;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.proto.GetShardStatistics;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.ShardStatistics;
+import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
+import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.CallFault;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
@@ -117,12 +120,24 @@ class StuckCloseTest {
     createDuplicatedSales(fixture);
 
     fixture.startClose();
+    fixture.runFor(Duration.ofMinutes(7));
+    assertThat(fixture.getSentCalls(CLOSE_BATCH)).isEmpty();
+    SettlementException overdue =
+        findOpenExceptions(fixture).stream()
+            .filter(exception -> exception.getKey().getKind() == ExceptionKind.VOIDS_OVERDUE)
+            .findFirst()
+            .orElseThrow();
+    assertThat(overdue.getBatchTotalsList()).isEmpty();
 
-    fixture.waitUntil("the batch settles", fixture::isCloseFinished, Duration.ofMinutes(7));
+    fixture.callShard(
+        Transactions.HOME_SHARD,
+        SettlementCommand.newBuilder().setCloseException(overdue.getKey()).build(),
+        Empty.getDefaultInstance());
+
+    fixture.waitUntil("the batch settles", fixture::isCloseFinished, Duration.ofSeconds(30));
     fixture.readOutcomes();
     assertThat(countSettledStrays(fixture)).isEqualTo(1);
     assertThat(findRefundedIds(fixture)).singleElement().isIn(1L, 2L);
-    assertThat(listOpenKinds(fixture)).contains(ExceptionKind.VOIDS_OVERDUE);
   }
 
   @Test

@@ -64,7 +64,7 @@ final class BatchCoordinator {
 
   /** A lost history may have skipped the batch, and settled its lines under a later id. */
   private void inspectSuccessors(BatchProgress earlier, BatchInquiry inquiry) {
-    boolean mayBeSkipped = earlier.hasGap() && !inquiry.isClosed() && !schedule.isHostCapture();
+    boolean mayBeSkipped = earlier.hasGap() && !inquiry.isClosed();
     BatchInquiry.findClosedSuccessor(
         session,
         earlier,
@@ -117,9 +117,9 @@ final class BatchCoordinator {
         state.getBatchId(),
         state.getStage());
     if (isClosedByLostHistory) {
-      shards.markRecovered(state.getBatchId(), () -> submitBatch(state, true));
+      shards.markRecovered(state.getBatchId(), () -> createSubmission(state).start(true));
     } else if (!isClosed || progress.isAnyShardAt(BatchStage.DRAINING)) {
-      submitBatch(state, isKnownClosed);
+      createSubmission(state).resume(isKnownClosed);
     } else if (progress.isSkipped()) {
       matchSkippedBatch(progress);
     } else {
@@ -161,9 +161,9 @@ final class BatchCoordinator {
     new FinalMatch(session, clock, refunds, batchId, report, this::inspectOldestBatch).start();
   }
 
-  private void submitBatch(BatchState state, boolean isClosed) {
+  private BatchSubmission createSubmission(BatchState state) {
     sweep.resumePasses();
-    new BatchSubmission(session, clock, sweep, state, this::inspectOldestBatch).start(isClosed);
+    return new BatchSubmission(session, clock, sweep, state, this::inspectOldestBatch);
   }
 
   /** Polls the home shard, which receives the requests, until the open batch is due. */
@@ -207,7 +207,7 @@ final class BatchCoordinator {
                 Transactions.HOME_SHARD,
                 status -> {
                   if (status.getState().getStage() == BatchStage.DRAINING) {
-                    submitBatch(status.getState(), false);
+                    createSubmission(status.getState()).start(false);
                   } else {
                     inspectOldestBatch();
                   }

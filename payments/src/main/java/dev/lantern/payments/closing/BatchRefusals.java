@@ -9,7 +9,6 @@ import dev.lantern.payments.settlement.RefusedBatches;
 import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
-import dev.lantern.payments.settlement.proto.ExceptionPage;
 import dev.lantern.payments.settlement.proto.Remedy;
 import java.util.List;
 import java.util.Set;
@@ -78,14 +77,36 @@ final class BatchRefusals {
     new ShardRequests(session).recordBatchException(key.getKind(), progress, onRecorded);
   }
 
-  /** A host settles by its own cutoff whatever it holds, so no line of its batch can move. */
-  boolean mustSkip(BatchProgress progress) {
+  /**
+   * Reports whether to skip the batch id now. A refused batch gives way to the next close. A host
+   * gets no operations while it drains, so its batch is also skipped once the host has settled it
+   * at its own cutoff, or on an operator's command.
+   *
+   * @param isAvailable whether the acquirer answers other calls
+   */
+  void checkSkip(BatchProgress progress, boolean isAvailable, Consumer<Boolean> onAnswer) {
     BatchState state = progress.getStatus(Transactions.HOME_SHARD).getState();
-    return isRefused
-        && !schedule.isHostCapture()
-        && RefusedBatches.canSkip(state)
-        && (state.getRequestedBatchId() > state.getBatchId()
-            || schedule.isCloseDue(state.getDrainedAtMs(), clock.getNowMs()));
+    long nowMs = clock.getNowMs();
+    if (!isRefused || !RefusedBatches.canSkip(state)) {
+      onAnswer.accept(false);
+    } else if (state.getRequestedBatchId() > state.getBatchId()
+        || schedule.isCloseDue(state.getDrainedAtMs(), nowMs)) {
+      onAnswer.accept(true);
+    } else if (!schedule.isHostCapture()) {
+      onAnswer.accept(false);
+    } else if (isAvailable && nowMs >= getHostSkipTimeMs(state)) {
+      onAnswer.accept(true);
+    } else {
+      readApproval(onAnswer);
+    }
+  }
+
+  /** A scheduled close that follows a missed cutoff drains no longer than any other. */
+  private long getHostSkipTimeMs(BatchState state) {
+    long marginEndMs = state.getDrainedAtMs() + session.getProfile().settlement().drainMarginMs();
+    boolean isRequested = state.getRequestedBatchId() >= state.getBatchId();
+    return schedule.getVoidDeadlineMs(
+        isRequested ? state.getCutoffAtMs() : Math.min(state.getCutoffAtMs(), marginEndMs));
   }
 
   /**
@@ -109,14 +130,11 @@ final class BatchRefusals {
 
   /** Reports whether an operator has marked the refusal's exception as approved. */
   void readApproval(Consumer<Boolean> onAnswer) {
-    session.callShard(
-        Transactions.HOME_SHARD,
-        key,
-        ExceptionPage.getDefaultInstance(),
-        page ->
-            onAnswer.accept(
-                page.getExceptionsList().stream()
-                    .anyMatch(exception -> exception.getRemedy() == Remedy.MARKED_APPROVED)));
+    new ShardRequests(session)
+        .readBatchException(
+            key.getKind(),
+            key.getSubject(),
+            exception -> onAnswer.accept(exception.getRemedy() == Remedy.MARKED_APPROVED));
   }
 
   private static boolean covers(List<BatchTotal> limits, List<BatchTotal> totals) {

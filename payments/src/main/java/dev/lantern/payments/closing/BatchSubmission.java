@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
  *       batch.
  *   <li>Upload the batch, when no operation is open (terminal capture).
  *   <li>Reconcile, when the acquirer lists every request that can still arrive.
- *   <li>Wait for open operations and voids, for the time that {@link CloseDeadlines} allows.
+ *   <li>Wait for open operations and voids, for the time that {@link CloseDeadlines} allows. After
+ *       that, a host that may hold a stray is closed only on an operator's command.
  *   <li>Close with totals. A mismatch repeats the upload and the reconciliation, and {@link
  *       BatchRefusals} ends the repetitions.
  * </ol>
@@ -41,7 +42,7 @@ final class BatchSubmission {
   private static final Logger LOG = LoggerFactory.getLogger(BatchSubmission.class);
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long REPEAT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-
+  private static final long OVERDUE_PASS_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long REFUSED_REPEAT_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final Backoff CLOSE_BACKOFF =
       new Backoff(Duration.ofMillis(250), Duration.ofSeconds(8));
@@ -63,6 +64,8 @@ final class BatchSubmission {
   private final Runnable onEnd;
   private final CloseBatchCall.Builder closeCall;
   private boolean isClosed;
+  private boolean isResumed;
+  private boolean hasUnknownClose;
   private boolean isUploaded;
   private boolean isListClean;
   private boolean hasReconciled;
@@ -71,6 +74,9 @@ final class BatchSubmission {
   private int passCount;
   private int emptyPartCount;
   private boolean hasVoidedEveryStray;
+  private boolean hasReportedOverdueVoids;
+  private boolean isCloseForced;
+  private long nextOverduePassNanos;
 
   /** {@code onEnd} runs when the batch is submitted, or when the caller must inspect it again. */
   BatchSubmission(
@@ -89,9 +95,16 @@ final class BatchSubmission {
     this.sweep = sweep;
     this.state = state;
     this.onEnd = onEnd;
+    this.nextOverduePassNanos = session.getNowNanos();
     this.closeCall = CloseBatchCall.newBuilder().setBatchId(state.getBatchId());
     this.isUploaded = schedule.isHostCapture();
     this.isListClean = !schedule.hasList();
+  }
+
+  /** Continues a close that an earlier submission may have sent. */
+  void resume(boolean isKnownClosed) {
+    isResumed = true;
+    start(isKnownClosed);
   }
 
   /** {@code isKnownClosed} says that the ledger lost a close of this batch. */
@@ -135,11 +148,47 @@ final class BatchSubmission {
         || !(isListClean || deadlines.isOverdue())) {
       deadlines.measureWait();
       pollProgress(this::runNextStep);
+    } else if (mayChargeStrays(progress)) {
+      awaitOperator(progress);
     } else if (deadlines.getChargeVoidCount() > 0) {
-      shards.recordBatchException(
-          ExceptionKind.VOIDS_OVERDUE, progress, () -> closeBatch(progress));
+      reportOverdueVoids(progress, () -> closeBatch(progress));
     } else {
       closeBatch(progress);
+    }
+  }
+
+  /**
+   * A close makes a host settle every stray that it could still void. After its own cutoff it has
+   * settled them, so a list that it refuses no longer delays the close.
+   */
+  private boolean mayChargeStrays(BatchProgress progress) {
+    return schedule.isHostCapture()
+        && progress.hasFormat2()
+        && !isListClean
+        && !isCloseForced
+        && !(isPassRunning && deadlines.isPastVoidDeadline());
+  }
+
+  /** Keeps voiding until a pass is clean, or an operator closes the exception. */
+  private void awaitOperator(BatchProgress progress) {
+    reportOverdueVoids(
+        progress,
+        () ->
+            shards.readBatchException(
+                ExceptionKind.VOIDS_OVERDUE,
+                state.getBatchId(),
+                exception -> {
+                  isCloseForced = exception.getIsClosed();
+                  session.schedule(REPEAT_DELAY_NANOS, () -> readProgress(this::runNextStep));
+                }));
+  }
+
+  private void reportOverdueVoids(BatchProgress progress, Runnable onReported) {
+    if (hasReportedOverdueVoids) {
+      onReported.run();
+    } else {
+      hasReportedOverdueVoids = true;
+      shards.recordBatchException(ExceptionKind.VOIDS_OVERDUE, progress, onReported);
     }
   }
 
@@ -177,8 +226,9 @@ final class BatchSubmission {
                 refusals.recordFailure(
                     progress,
                     () ->
-                        shards.readStatuses(
-                            current -> onDecision.accept(!refusals.mustSkip(current)))));
+                        shards.readStatuses(current ->
+                            refusals.checkSkip(
+                                current, true, mustSkip -> onDecision.accept(!mustSkip)))));
     BatchUpload.uploadBatch(
         session,
         progress,
@@ -211,9 +261,12 @@ final class BatchSubmission {
     if (isLastResort() && !hasVoidedEveryStray) {
       return true;
     }
-    return !deadlines.isOverdue()
-        && progress.getBatchSum(BatchStatus::getOpenCount) == 0
-        && deadlines.getChargeVoidCount() == 0;
+    if (progress.getBatchSum(BatchStatus::getOpenCount) > 0) {
+      return false;
+    }
+    return deadlines.isOverdue()
+        ? schedule.isHostCapture() && session.getNowNanos() - nextOverduePassNanos >= 0
+        : deadlines.getChargeVoidCount() == 0;
   }
 
   /** Only a pass that starts with a complete list and no open operation can be the last. */
@@ -224,6 +277,7 @@ final class BatchSubmission {
     if (deadlines.isListComplete()) {
       sweep.suspendPasses();
     }
+    boolean isOverduePass = isContentFinal && deadlines.isOverdue();
     isPassRunning = true;
     isAwaitingPass = true;
     watchPass(++passCount, session.getNowNanos() + schedule.getPassTimeoutNanos());
@@ -234,6 +288,9 @@ final class BatchSubmission {
         result -> {
           isPassRunning = false;
           hasReconciled = true;
+          if (isOverduePass) {
+            nextOverduePassNanos = session.getNowNanos() + OVERDUE_PASS_PERIOD_NANOS;
+          }
           hasVoidedEveryStray = isLastResort;
           isListClean = isContentFinal && result.strayCount() == 0;
           // Totals from the list just checked make the host refuse if anything has arrived since.
@@ -247,7 +304,7 @@ final class BatchSubmission {
   /** A list that the acquirer refuses must not stop the other steps. The pass keeps running. */
   private void watchPass(int passNumber, long timeoutNanos) {
     session.schedule(
-        REPEAT_DELAY_NANOS,
+        POLL_PERIOD_NANOS,
         () -> {
           if (!isAwaitingPass || passNumber != passCount) {
             return;
@@ -290,6 +347,7 @@ final class BatchSubmission {
           } else if (result.getStatus() == Status.OK) {
             markSubmitted();
           } else {
+            hasUnknownClose |= result.getStatus() == Status.UNKNOWN;
             retryStep(
                 progress,
                 CLOSE_BACKOFF.getDelayNanos(refusals.getFailureCount()),
@@ -372,17 +430,30 @@ final class BatchSubmission {
     long delayNanos = retryNanos - session.getNowNanos();
     if (delayNanos <= 0) {
       step.accept(progress);
-    } else if (refusals.mustSkip(progress)) {
-      // If the acquirer refuses this, the upload of the next batch repeats it.
-      BatchWithdrawal.withdrawBatch(
-          session,
-          progress,
-          state.getBatchId(),
-          _ -> readProgress(_ -> shards.markSkipped(state.getBatchId(), onEnd)));
+      return;
+    }
+    deadlines.measureWait();
+    refusals.checkSkip(
+        progress,
+        deadlines.isAcquirerAvailable(),
+        mustSkip -> {
+          if (mustSkip) {
+            skipBatch(progress);
+          } else {
+            session.schedule(
+                Math.min(delayNanos, REPEAT_DELAY_NANOS),
+                () -> readProgress(current -> awaitRetry(current, retryNanos, step)));
+          }
+        });
+  }
+
+  private void skipBatch(BatchProgress progress) {
+    Runnable markSkipped = () -> readProgress(_ -> shards.markSkipped(state.getBatchId(), onEnd));
+    if (schedule.isHostCapture()) {
+      markSkipped.run();
     } else {
-      session.schedule(
-          Math.min(delayNanos, REPEAT_DELAY_NANOS),
-          () -> readProgress(current -> awaitRetry(current, retryNanos, step)));
+      // If the acquirer refuses this, the upload of the next batch repeats it.
+      BatchWithdrawal.withdrawBatch(session, progress, state.getBatchId(), _ -> markSkipped.run());
     }
   }
 
@@ -401,8 +472,7 @@ final class BatchSubmission {
       } else if (progress.getBatchSum(BatchStatus::getOpenCount) > 0) {
         deadlines.measureWait();
         repeatCheck.run();
-      } else if (progress.findSettledShard().isPresent()
-          || coversBatch(acquirerTotals, progress.getTotals())) {
+      } else if (progress.findSettledShard().isPresent() || coversBatch(acquirerTotals, progress)) {
         markSubmitted();
       } else if (progress.hasFormat2()) {
         shards.markRecovered(state.getBatchId(), this::markSubmitted);
@@ -412,11 +482,18 @@ final class BatchSubmission {
     });
   }
 
-  /** A terminal-capture batch has exactly the uploaded lines. A host's can also have strays. */
-  private boolean coversBatch(List<BatchTotal> acquirerTotals, List<BatchTotal> ledgerTotals) {
-    return schedule.isHostCapture()
-        ? countTransactions(acquirerTotals) >= countTransactions(ledgerTotals)
-        : Set.copyOf(acquirerTotals).equals(Set.copyOf(ledgerTotals));
+  /**
+   * A terminal-capture batch has exactly the uploaded lines. A host's can also have strays, and it
+   * can lack lines if this ledger's own close lost its response.
+   */
+  private boolean coversBatch(List<BatchTotal> acquirerTotals, BatchProgress progress) {
+    List<BatchTotal> ledgerTotals = progress.getTotals();
+    if (!schedule.isHostCapture()) {
+      return Set.copyOf(acquirerTotals).equals(Set.copyOf(ledgerTotals));
+    }
+    return hasUnknownClose
+        || (isResumed && !progress.hasGap())
+        || countTransactions(acquirerTotals) >= countTransactions(ledgerTotals);
   }
 
   private void markSubmitted() {

@@ -92,6 +92,10 @@ final class CloseDeadlines {
     answerExpiryNanos = session.getNowNanos() + ANSWER_LIFETIME_NANOS;
   }
 
+  boolean isAcquirerAvailable() {
+    return session.getNowNanos() - answerExpiryNanos < 0;
+  }
+
   /** Lets the timeouts advance, if the acquirer answers. */
   void measureWait() {
     if (isProbing) {
@@ -121,7 +125,7 @@ final class CloseDeadlines {
    * are left to the resolver.
    */
   boolean mustVoidOpenOperations() {
-    if (session.getNowNanos() - answerExpiryNanos >= 0
+    if (!isAcquirerAvailable()
         || (schedule.isHostCapture()
             && !schedule.canVoidBeforeCutoff(
                 voidableCount + chargeVoidCount, cutoffMs, clock.getNowMs()))) {
@@ -153,7 +157,11 @@ final class CloseDeadlines {
     return chargeVoidCount > 0 && waitedMs - lastChangeMs >= STALL_TIMEOUT_MS;
   }
 
-  /** Returns whether the close must proceed although strays may remain. */
+  boolean isPastVoidDeadline() {
+    return clock.getNowMs() >= schedule.getVoidDeadlineMs(cutoffMs);
+  }
+
+  /** Returns whether the wait for voids and for the list has timed out. */
   boolean isOverdue() {
     AcquirerProfile profile = session.getProfile();
     long timeoutMs =
@@ -161,8 +169,7 @@ final class CloseDeadlines {
             + profile.recovery().minReversalAgeMs()
             + schedule.estimateVoidTimeMs(maxChargeVoidCount);
     // A close settles what has reached a host since its cutoff, so it needs the complete list.
-    return (clock.getNowMs() >= schedule.getVoidDeadlineMs(cutoffMs)
-            && (!schedule.isHostCapture() || isListComplete()))
+    return (isPastVoidDeadline() && (!schedule.isHostCapture() || isListComplete()))
         || waitedMs - voidStartMs >= timeoutMs;
   }
 

@@ -10,6 +10,7 @@ import dev.lantern.payments.settlement.proto.BatchPage;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.CheckTransactions;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.ExceptionPage;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
 import dev.lantern.payments.settlement.proto.ReadBatchPage;
 import dev.lantern.payments.settlement.proto.RecordDifferences;
@@ -174,15 +175,31 @@ final class ShardRequests {
         acquirer,
         batchId,
         kind);
+    // Overdue voids concern none of the batch's approvals.
+    boolean hasTotals = progress.hasFormat2() && kind != ExceptionKind.VOIDS_OVERDUE;
     SettlementException.Builder exception =
         SettlementException.newBuilder()
             .setKey(Transactions.createKey(acquirer, kind, batchId))
             .setBatchId(batchId)
-            .addAllBatchTotals(progress.hasFormat2() ? progress.getTotals() : List.of());
+            .addAllBatchTotals(hasTotals ? progress.getTotals() : List.of());
     commitCommand(
         Transactions.HOME_SHARD,
         SettlementCommand.newBuilder().setRecordException(exception),
         onCommitted);
+  }
+
+  /** Reports the exception of {@code kind} about {@code batchId}, or the default instance. */
+  void readBatchException(
+      ExceptionKind kind, long batchId, Consumer<SettlementException> onException) {
+    session.callShard(
+        Transactions.HOME_SHARD,
+        Transactions.createKey(acquirer, kind, batchId),
+        ExceptionPage.getDefaultInstance(),
+        page ->
+            onException.accept(
+                page.getExceptionsCount() == 0
+                    ? SettlementException.getDefaultInstance()
+                    : page.getExceptions(0)));
   }
 
   /** Passes each transaction with its verdict to {@code visitor}. */

@@ -1,0 +1,124 @@
+package dev.lantern.simulation;
+
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CLOSE_BATCH;
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REVERSE;
+import static dev.lantern.simulation.LostHistoryTest.assertBalanceIsSettled;
+import static dev.lantern.simulation.LostHistoryTest.rejectCalls;
+import static dev.lantern.simulation.RecoveryScenarios.countSettledStrays;
+import static dev.lantern.simulation.RecoveryScenarios.createDuplicatedSales;
+import static dev.lantern.simulation.RecoveryScenarios.findApprovals;
+import static dev.lantern.simulation.RecoveryScenarios.runPastCutoff;
+import static dev.lantern.simulation.RecoveryScenarios.submitFollowUps;
+import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
+import static dev.lantern.simulation.SettlementScenarios.findRefundedIds;
+import static dev.lantern.simulation.SettlementScenarios.resolveException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.ResolveException.Action;
+import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A host-capture acquirer refuses a void, its list or the close itself. */
+class HostCloseTest {
+  @ParameterizedTest
+  @EnumSource(names = {"REVERSE", "LIST_TRANSACTIONS"})
+  void settlesNoDuplicateByACloseOnCommandWhileACallIsRefused(KindCase kind) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1);
+    Runnable acceptCalls = rejectCalls(fixture, kind);
+    createDuplicatedSales(fixture);
+    fixture.startClose();
+    fixture.runFor(Duration.ofMinutes(8));
+    assertThat(findOpenExceptions(fixture))
+        .anyMatch(exception -> exception.getKey().getKind() == ExceptionKind.VOIDS_OVERDUE);
+
+    acceptCalls.run();
+
+    fixture.waitUntil("the batch settles", fixture::isCloseFinished, Duration.ofMinutes(1));
+    fixture.checkSettlement();
+    assertThat(countSettledStrays(fixture)).isZero();
+  }
+
+  @Test
+  void endsACloseOnCommandAtTheCutoffIfAVoidStaysRefused() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1, Duration.ofMinutes(8));
+    rejectCalls(fixture, REVERSE);
+    createDuplicatedSales(fixture);
+    fixture.startClose();
+
+    runPastCutoff(fixture);
+
+    assertThat(fixture.getSentCalls(CLOSE_BATCH).getFirst().timeMs())
+        .isGreaterThan(fixture.cutoffMs);
+    assertThatStraysAreRefunded(fixture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsTheDrainOfAHostThatRefusesTheClose(boolean isOnCommand) {
+    SettlementFixture fixture =
+        new SettlementFixture(AcquirerContract.D, 1, Duration.ofMinutes(isOnCommand ? 600 : 6));
+    Runnable acceptCloses = rejectCalls(fixture, CLOSE_BATCH);
+    fixture.startPayments(20);
+    fixture.runFor(Duration.ofSeconds(3));
+    fixture.startClose();
+    fixture.runFor(Duration.ofMinutes(3));
+    submitFollowUps(
+        fixture, OperationKind.REFUND, findApprovals(fixture, OperationKind.SALE).subList(0, 1));
+
+    if (isOnCommand) {
+      var refusal = findOpenExceptions(fixture).getFirst();
+      assertThat(resolveException(fixture, refusal, Action.MARK_APPROVED)).isEmpty();
+      fixture.runFor(Duration.ofSeconds(30));
+    } else {
+      // The close that catches up with the cutoff is refused too.
+      runPastCutoff(fixture);
+      fixture.runFor(Duration.ofMinutes(4));
+    }
+
+    assertThat(findRefundedIds(fixture)).hasSize(1);
+    fixture.startPayments(5);
+    acceptCloses.run();
+    fixture.closeBatch();
+    fixture.checkSettlement();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    assertBalanceIsSettled(fixture);
+  }
+
+  @Test
+  void refundsStraysAfterALostResponseToTheCloseOfABatchThatLacksLines() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1, Duration.ofMinutes(6));
+    fixture.startPayments(20);
+    fixture.runFor(Duration.ofSeconds(3));
+    findApprovals(fixture, OperationKind.SALE)
+        .forEach(
+            sale -> fixture.acquirer.getOmittedIds().add(sale.getDecision().getTransactionId()));
+    rejectCalls(fixture, REVERSE);
+    fixture.acquirer.setMode(Mode.DUPLICATE_REQUESTS);
+    fixture.startPayments(4);
+    fixture.runFor(Duration.ofSeconds(3));
+    fixture.setCallListener(call -> {
+      boolean isFirstClose = call.hasCloseBatch() && fixture.getSentCalls(CLOSE_BATCH).size() == 1;
+      if (isFirstClose) {
+        fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+        fixture.world.schedule(
+            Duration.ofSeconds(1).toNanos(), () -> fixture.acquirer.setMode(Mode.NORMAL));
+      }
+    });
+
+    runPastCutoff(fixture);
+
+    assertThatStraysAreRefunded(fixture);
+  }
+
+  private static void assertThatStraysAreRefunded(SettlementFixture fixture) {
+    fixture.readOutcomes();
+    assertThat(findRefundedIds(fixture)).isNotEmpty().hasSize((int) countSettledStrays(fixture));
+  }
+}
