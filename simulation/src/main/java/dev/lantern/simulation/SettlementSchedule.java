@@ -220,6 +220,7 @@ public final class SettlementSchedule {
     runUntilMs(getNowMs() + CALM_TRAFFIC_BEFORE_DRAIN_MS);
     merchants.stop();
     BatchCloser closer = new BatchCloser(cluster);
+    closer.forceOverdueCloses();
     closer.startClose();
     if (faults.contains(SettlementFault.REFUSED_BATCH)) {
       closer.requestNextCloses();

@@ -46,6 +46,22 @@ class CutoffDeadlineTest {
     assertThat(countSettledStrays(fixture)).isZero();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"A", "E"})
+  void closesAtOnceAfterMissingTheFirstCutoff(AcquirerContract contract) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1, TIME_TO_CUTOFF);
+    fixture.startPayments(20);
+    fixture.runFor(Duration.ofSeconds(3));
+    fixture.cluster.getMachines().forEach(Machine::kill);
+    runPastCutoff(fixture);
+
+    fixture.cluster.getMachines().forEach(Machine::start);
+    fixture.runFor(Duration.ofMinutes(2));
+
+    assertThat(fixture.readProgress().getBatchId()).isEqualTo(2);
+    fixture.checkSettlement();
+  }
+
   @Test
   void drainsAHostThatIsDownWhileItsDutyMoves() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1, TIME_TO_CUTOFF);

@@ -176,7 +176,7 @@ record ExceptionRoutes(
   private ExceptionView resubmitTransaction(AdminRequest request) {
     ResolveException.Builder command = createCommand(request, Action.RESUBMIT);
     String acquirer = command.getKey().getAcquirer();
-    if (command.getKey().getKind() != ExceptionKind.REFUND_SUSPENDED
+    if (command.getKey().getKind() == ExceptionKind.MISSING_FROM_REPORT
         && profiles.stream()
             .noneMatch(profile ->
                 profile.name().equals(acquirer) && !new CutoffSchedule(profile).isHostCapture())) {

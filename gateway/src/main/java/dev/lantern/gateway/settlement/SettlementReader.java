@@ -7,6 +7,7 @@ import dev.lantern.gateway.settlement.SettlementAdminApi.AcquirerStatus;
 import dev.lantern.gateway.settlement.SettlementAdminApi.Status;
 import dev.lantern.payments.resolution.GatewayPorts;
 import dev.lantern.payments.settlement.BatchProgress;
+import dev.lantern.payments.settlement.CorrectedBatches;
 import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
@@ -71,8 +72,19 @@ final class SettlementReader {
             .setAcquirer(acquirer)
             .setMaxBatchId(maxBatchId)
             .setLimit(limit);
-    return callShard(Transactions.HOME_SHARD, request.build(), SettledBatches.getDefaultInstance())
-        .getBatchesList();
+    List<SettledBatch> batches =
+        callShard(Transactions.HOME_SHARD, request.build(), SettledBatches.getDefaultInstance())
+            .getBatchesList();
+    if (batches.isEmpty()) {
+      return batches;
+    }
+    // Another shard may have settled one more batch.
+    request.setMaxBatchId(batches.getFirst().getBatchId());
+    List<SettledBatches> shardResponses =
+        callShards(addressAllShards(request.build()), SettledBatches.getDefaultInstance());
+    return batches.stream()
+        .map(batch -> CorrectedBatches.applyCorrections(batch, shardResponses))
+        .toList();
   }
 
   List<ShardCall> addressAllShards(Message request) {

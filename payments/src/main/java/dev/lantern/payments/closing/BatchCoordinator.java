@@ -100,7 +100,7 @@ final class BatchCoordinator {
       gapSearch.startSearch();
     }
     if (!isClosed && state.getStage() == BatchStage.OPEN) {
-      awaitClose(progress);
+      awaitClose(progress, progress.getFirstOperationTimeMs(clock.getNowMs()));
       return;
     }
     // A close is sent only after every shard has drained.
@@ -166,8 +166,12 @@ final class BatchCoordinator {
     return new BatchSubmission(session, clock, sweep, state, this::inspectOldestBatch);
   }
 
-  /** Polls the home shard, which receives the requests, until the open batch is due. */
-  private void awaitClose(BatchProgress progress) {
+  /**
+   * Polls the home shard, which receives the requests, until the open batch is due.
+   *
+   * @param openedAtMs the time from which a missed cutoff counts, if there has been no drain
+   */
+  private void awaitClose(BatchProgress progress, long openedAtMs) {
     BatchStatus previous = progress.getStatus(Transactions.HOME_SHARD);
     shards.readStatus(
         Transactions.HOME_SHARD,
@@ -185,10 +189,11 @@ final class BatchCoordinator {
             // Each shard records its gap when it learns of the hold.
             session.schedule(POLL_PERIOD_NANOS, this::inspectOldestBatch);
           } else if (state.getRequestedBatchId() >= state.getBatchId()
-              || schedule.isCloseDue(state.getDrainedAtMs(), nowMs)) {
+              || schedule.isCloseDue(state.getDrainedAtMs(), nowMs)
+              || (state.getDrainedAtMs() == 0 && schedule.getNextCutoffMs(openedAtMs) <= nowMs)) {
             startDrain(state.getBatchId(), nowMs);
           } else {
-            session.schedule(POLL_PERIOD_NANOS, () -> awaitClose(progress));
+            session.schedule(POLL_PERIOD_NANOS, () -> awaitClose(progress, openedAtMs));
           }
         });
   }

@@ -67,11 +67,13 @@ final class FinalMatch {
         return;
       }
       ShardDigests digests = new ShardDigests(progress);
-      report.readPages(
-          (page, onHandled) -> {
+      ReportWatchdog watchdog =
+          new ReportWatchdog(session, batchId, () -> finishMatch(progress, 0));
+      watchdog.readPages(
+          report,
+          page -> {
             page.forEach(digests::addTransaction);
             page.forEach(this::addToTotals);
-            onHandled.run();
           },
           () -> handleDifferences(progress, digests.findDifferingShards()));
     });
@@ -131,7 +133,18 @@ final class FinalMatch {
     new DifferenceSearch(session, batchId, report)
         .handleDifferences(
             differingShardSizes,
-            differenceCount -> refunds.runRound(() -> finishMatch(progress, differenceCount)));
+            differenceCount -> refunds.runRound(() -> finishAfterRemedies(differenceCount)));
+  }
+
+  /** The remedies may have approved captures into the batch, which changes its totals. */
+  private void finishAfterRemedies(long differenceCount) {
+    shards.readStatuses(progress -> {
+      if (progress.getBatchId() == batchId) {
+        finishMatch(progress, differenceCount);
+      } else {
+        onEnd.run();
+      }
+    });
   }
 
   private SettledBatch createSummary(BatchProgress progress, long differenceCount) {

@@ -80,6 +80,18 @@ public record BatchProgress(List<BatchStatus> statuses) {
     return statuses.stream().allMatch(BatchStatus::getIsFormatCurrent);
   }
 
+  public boolean hasFormat3() {
+    return statuses.stream().allMatch(BatchStatus::getHasFormat3);
+  }
+
+  /** Returns the time of the first batch's first operation, or {@code nowMs} if that is earlier. */
+  public long getFirstOperationTimeMs(long nowMs) {
+    return statuses.stream()
+        .mapToLong(BatchStatus::getFirstOperationAtMs)
+        .filter(timeMs -> timeMs != 0)
+        .reduce(nowMs, Math::min);
+  }
+
   public boolean isHeld() {
     return statuses.stream().anyMatch(BatchStatus::getIsHeld);
   }

@@ -51,6 +51,9 @@ public final class OperatorRemedies {
     if (kind == ExceptionKind.MISSING_FROM_REPORT) {
       return List.of(Action.RESUBMIT);
     }
+    if (kind == ExceptionKind.REPORT_MISSING) {
+      return List.of(Action.MARK_APPROVED);
+    }
     if (kind == ExceptionKind.BATCH_REFUSED) {
       return List.of(Action.RESUBMIT, Action.MARK_APPROVED);
     }

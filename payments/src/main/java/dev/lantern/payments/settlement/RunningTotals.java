@@ -11,11 +11,16 @@ public final class RunningTotals {
   private final Map<String, BatchTotal.Builder> totalsByCurrency = new TreeMap<>();
 
   public void addTransaction(AcquirerTransaction transaction) {
+    addTransaction(transaction, 1);
+  }
+
+  /** Adds {@code transaction} {@code count} times. A negative {@code count} subtracts it. */
+  void addTransaction(AcquirerTransaction transaction, int count) {
     BatchTotal.Builder total = getTotal(transaction.getCurrency());
     if (Transactions.isRefund(transaction)) {
-      addRefunds(total, 1, transaction.getAmount());
+      addRefunds(total, count, count * transaction.getAmount());
     } else {
-      addCharges(total, 1, transaction.getAmount());
+      addCharges(total, count, count * transaction.getAmount());
     }
   }
 

@@ -367,6 +367,9 @@ final class SettlementService implements SettlementLeader {
             Math.max(0, scheduler.getWallClockMillis() - deferredTimesMs.getMin()))
         .setState(batchState)
         .setIsFormatCurrent(hasFormat2())
+        .setHasFormat3(ClusterFormat.hasFormat3(leader.getLeadership().getClusterView()))
+        .setFirstOperationAtMs(
+            state.getKnownAcquirers().contains(acquirer) ? batches.findFirstOperationTimeMs() : 0)
         .addAllUnsearchedGaps(state.findUnsearchedGaps(acquirer))
         .addAllTotals(state.getShardState().getLedger().getBatchTotals(acquirer, batchId))
         .setOpenCount(openIntents.size())

@@ -5,6 +5,7 @@ import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.account.FundsSource;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.resolution.VoidQueue;
@@ -126,6 +127,7 @@ final class ShardBatches {
       SettledBatch batch = getSettledBatch(batchId);
       isInRange = sequence >= batch.getFirstSequence() && sequence < batch.getEndSequence();
       shard.getLedger().postSettlement(acquirer, batchId);
+      correctTotals(batchId, Transactions.toTransaction(approval), 1);
     }
     if (!isInRange) {
       pages.addLine(batchId, Transactions.toTransaction(approval), approval);
@@ -137,6 +139,7 @@ final class ShardBatches {
     Operation owner = Objects.requireNonNull(shard.findOperation(line.getReference()));
     long batchId = getOpenBatchId();
     pages.removeLine(previousBatchId, line);
+    correctTotals(previousBatchId, line, -1);
     pages.addLine(batchId, line, owner);
     addToDigest(batchId, line);
     shard
@@ -146,6 +149,40 @@ final class ShardBatches {
             Transactions.getSignedAmount(line),
             previousBatchId,
             new FundsSource(line.getCurrency(), acquirer, batchId));
+  }
+
+  /** Adds {@code line} {@code count} times to the corrections of the batch's ledger totals. */
+  private void correctTotals(long batchId, AcquirerTransaction line, int count) {
+    if (!shard.hasFormat3()) {
+      return;
+    }
+    RunningTotals totals = new RunningTotals();
+    totals.addTransaction(line, count);
+    if (batchId < state.getBatchId()) {
+      SettledBatch.Builder batch = getSettledBatch(batchId).toBuilder();
+      totals.addTotals(batch.getLedgerCorrectionsList());
+      putSettledBatch(
+          batchId, batch.clearLedgerCorrections().addAllLedgerCorrections(totals.toList()));
+    } else {
+      totals.addTotals(state.getLedgerCorrectionsList());
+      state.clearLedgerCorrections().addAllLedgerCorrections(totals.toList());
+    }
+  }
+
+  /** Returns the time of the first batch's first operation until that batch drains, or else 0. */
+  long findFirstOperationTimeMs() {
+    long[] timeMs = {0};
+    if (state.getDrainedAtMs() == 0) {
+      shard
+          .getStorage()
+          .scanRecords(
+              state.getFirstSequence(),
+              (_, record) -> {
+                timeMs[0] = Records.parseOperation(record).getCreatedAtMs();
+                return false;
+              });
+    }
+    return timeMs[0];
   }
 
   /** Returns the draining batch's operations that have no outcome. */
@@ -254,14 +291,13 @@ final class ShardBatches {
         shard.getLedger().postFee(acquirer, fee.getCurrency(), fee.getAmount());
       }
     }
-    SettledBatch record =
+    putSettledBatch(
+        batchId,
         summary.toBuilder()
             .setFirstSequence(state.getFirstSequence())
             .setEndSequence(state.getEndSequence())
-            .build();
-    shard
-        .getStorage()
-        .putEntry(SettlementKeys.createBatchKey(acquirer, batchId), record.toByteArray());
+            .clearLedgerCorrections()
+            .addAllLedgerCorrections(state.getLedgerCorrectionsList()));
     voids.endWatches(acquirer, batchId);
     state
         .setBatchId(batchId + 1)
@@ -271,9 +307,16 @@ final class ShardBatches {
         .clearIsRecovered()
         .setSkippedCount(state.getIsSkipped() ? state.getSkippedCount() + 1 : 0)
         .clearIsSkipped()
+        .clearLedgerCorrections()
         .clearAutomaticRefundCount();
     digest = nextDigest;
     nextDigest = new RunningDigest();
+  }
+
+  private void putSettledBatch(long batchId, SettledBatch.Builder batch) {
+    shard
+        .getStorage()
+        .putEntry(SettlementKeys.createBatchKey(acquirer, batchId), batch.build().toByteArray());
   }
 
   private SettledBatch getSettledBatch(long batchId) {

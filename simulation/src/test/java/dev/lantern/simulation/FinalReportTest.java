@@ -1,0 +1,129 @@
+package dev.lantern.simulation;
+
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CAPTURE;
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE;
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.LIST_SETTLED;
+import static dev.lantern.simulation.AcquirerContract.ACQUIRER_NAME;
+import static dev.lantern.simulation.LostHistoryTest.assertBalanceIsSettled;
+import static dev.lantern.simulation.LostHistoryTest.rejectCalls;
+import static dev.lantern.simulation.RecoveryScenarios.submitFollowUps;
+import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
+import static dev.lantern.simulation.SettlementScenarios.findUnsettled;
+import static dev.lantern.simulation.SettlementScenarios.readBalance;
+import static dev.lantern.simulation.SettlementScenarios.resolveException;
+import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.payments.acquirer.proto.BatchTotal;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.settlement.CorrectedBatches;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.ListSettledBatches;
+import dev.lantern.payments.settlement.proto.ResolveException.Action;
+import dev.lantern.payments.settlement.proto.SettledBatch;
+import dev.lantern.payments.settlement.proto.SettledBatches;
+import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A final report that is missing, and the ledger totals beside one that differs. */
+class FinalReportTest {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsTheWaitForAMissingReport(boolean isOnCommand) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    Runnable deliverReport = rejectCalls(fixture, LIST_SETTLED);
+    fixture.startPayments(20);
+    fixture.startClose();
+    fixture.runFor(Duration.ofSeconds(80));
+    List<SettlementException> exceptions = findOpenExceptions(fixture);
+    assertThat(exceptions)
+        .extracting(exception -> exception.getKey().getKind())
+        .containsExactly(ExceptionKind.REPORT_MISSING);
+
+    if (isOnCommand) {
+      assertThat(resolveException(fixture, exceptions.getFirst(), Action.MARK_APPROVED)).isEmpty();
+    } else {
+      deliverReport.run();
+    }
+
+    fixture.waitUntil("the batch settles", fixture::isCloseFinished, Duration.ofSeconds(20));
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    assertBalanceIsSettled(fixture);
+  }
+
+  @Test
+  void countsTheCapturesThatTheReportDecides() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
+    List<Operation> authorizations = fixture.createAuthorizations(5);
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    submitFollowUps(fixture, OperationKind.CAPTURE, authorizations);
+    fixture.runFor(Duration.ofSeconds(2));
+    rejectCalls(fixture, INQUIRE);
+    rejectCalls(fixture, CAPTURE);
+    fixture.acquirer.setMode(Mode.NORMAL);
+
+    fixture.closeBatch();
+
+    assertThat(readBatch(fixture, 1).getLedgerTotalsList())
+        .singleElement()
+        .returns(readBalance(fixture).getAvailable(), BatchTotal::getChargeAmount);
+  }
+
+  @Test
+  void countsAResubmittedLineOnlyInTheBatchThatSettlesIt() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    fixture.startPayments(20);
+    fixture.runFor(Duration.ofSeconds(3));
+    fixture.acquirer.getOmittedIds().add(findUnsettled(fixture).getFirst().getId());
+    fixture.closeBatch();
+    fixture.acquirer.getOmittedIds().clear();
+
+    SettlementException missing = findOpenExceptions(fixture).getFirst();
+    assertThat(resolveException(fixture, missing, Action.RESUBMIT)).isEmpty();
+    fixture.closeBatch();
+
+    assertThatTotalsAgree(fixture, 1);
+    assertThatTotalsAgree(fixture, 2);
+  }
+
+  @Test
+  void countsASaleThatIsAdoptedIntoASettledBatch() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
+    sendUnrecordedSale(fixture, References.createReference(2, 500));
+    fixture.runFor(Duration.ofSeconds(10));
+    fixture.closeBatch();
+
+    SettlementException unrecorded = findOpenExceptions(fixture).getFirst();
+    assertThat(resolveException(fixture, unrecorded, Action.ADOPT)).isEmpty();
+
+    assertThatTotalsAgree(fixture, 1);
+  }
+
+  private static void assertThatTotalsAgree(SettlementFixture fixture, long batchId) {
+    SettledBatch batch = readBatch(fixture, batchId);
+    assertThat(batch.getLedgerTotalsList()).isNotEmpty().isEqualTo(batch.getReportedTotalsList());
+  }
+
+  private static SettledBatch readBatch(SettlementFixture fixture, long batchId) {
+    var request =
+        ListSettledBatches.newBuilder()
+            .setAcquirer(ACQUIRER_NAME)
+            .setMaxBatchId(batchId)
+            .setLimit(1)
+            .build();
+    List<SettledBatches> responses =
+        IntStream.rangeClosed(1, fixture.cluster.getTopology().getPaymentShardCount())
+            .mapToObj(
+                shard -> fixture.callShard(shard, request, SettledBatches.getDefaultInstance()))
+            .toList();
+    return CorrectedBatches.applyCorrections(responses.getFirst().getBatches(0), responses);
+  }
+}
