@@ -1,5 +1,7 @@
 package dev.lantern.gateway.api;
 
+import java.util.Iterator;
+import dev.lantern.payments.operation.KeyEncodings;
 import com.google.protobuf.ByteString;
 import dev.lantern.gateway.api.OperationStore.ObjectId;
 import dev.lantern.gateway.errors.ApiException;
@@ -57,16 +59,27 @@ final class PaymentIntentEndpoints {
       query.respondWithListings(List.of(Listing.PAYMENTS));
       return;
     }
+    String key = call.getParameters().requireText("idempotency_key");
+    listPaymentByKey(call, query, KeyEncodings.listEncodings(key).iterator());
+  }
+
+  /** Answers with the payment of the first of {@code keys} that has one. */
+  private void listPaymentByKey(ApiCall call, ListQuery query, Iterator<ByteString> keys) {
+    if (!keys.hasNext()) {
+      query.respondWithOperations(List.of());
+      return;
+    }
     store.findByKey(
         call,
-        ByteString.copyFromUtf8(call.getParameters().requireText("idempotency_key")),
+        keys.next(),
         false,
         found -> {
-          boolean isPayment =
-              found.hasView()
-                  && ObjectType.PAYMENT_INTENT.existsFor(found.getView().getOperation());
-          query.respondWithOperations(
-              isPayment ? List.of(found.getView().getOperation()) : List.of());
+          Operation operation = found.getView().getOperation();
+          if (found.hasView() && ObjectType.PAYMENT_INTENT.existsFor(operation)) {
+            query.respondWithOperations(List.of(operation));
+          } else {
+            listPaymentByKey(call, query, keys);
+          }
         });
   }
 

@@ -1,5 +1,6 @@
 package dev.lantern.gateway.objects;
 
+import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.operation.EventType;
 import dev.lantern.payments.operation.Operations;
@@ -32,7 +33,7 @@ public final class EventWriter {
         .writeObjectPropertyStart("request")
         .writeNullProperty("id");
     ObjectFields.writeNullableString(
-        json, "idempotency_key", operation.getIdempotencyKey().toStringUtf8());
+        json, "idempotency_key", KeyEncodings.decodeKey(operation.getIdempotencyKey()));
     json.writeEndObject().writeObjectPropertyStart("data").writeName("object");
     if (event.type() == EventType.CHARGE_REFUNDED) {
       chargeWriter.writeCharge(

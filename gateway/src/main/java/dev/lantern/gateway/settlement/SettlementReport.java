@@ -1,5 +1,6 @@
 package dev.lantern.gateway.settlement;
 
+import dev.lantern.payments.operation.KeyEncodings;
 import static dev.lantern.gateway.settlement.SpreadsheetCells.formatAmount;
 import static dev.lantern.gateway.settlement.SpreadsheetCells.formatText;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -181,7 +182,7 @@ final class SettlementReport {
             : References.formatId("re_", owner.getRefundReference()),
         view.kind(),
         SettlementViews.formatTime(owner.getCreatedAtMs()),
-        formatText(owner.getIdempotencyKey().toStringUtf8()),
+        formatText(KeyEncodings.decodeKey(owner.getIdempotencyKey())),
         line.getCurrency(),
         formatAmount(isRefund ? -line.getAmount() : line.getAmount(), line.getCurrency()));
   }

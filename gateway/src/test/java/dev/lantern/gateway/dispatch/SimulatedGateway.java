@@ -1,5 +1,9 @@
 package dev.lantern.gateway.dispatch;
 
+import dev.lantern.payments.proto.OperationPage;
+import dev.lantern.payments.proto.ReadOperations;
+import com.google.protobuf.ByteString;
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.lantern.common.rpc.Rpc;
@@ -61,6 +65,8 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   final List<Operation> submissions = new ArrayList<>();
   final List<MerchantResponse> responses = new ArrayList<>();
   FindOperationResponse findResponse = FindOperationResponse.getDefaultInstance();
+  final Map<ByteString, FindOperationResponse> responsesByKey = new HashMap<>();
+  OperationPage readResponse = OperationPage.getDefaultInstance();
   int submissionCount;
   long submittedAgeNanos;
   int connectionCloseCount;
@@ -84,7 +90,9 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
     String node = network.getLocalAddress().node();
     Rpc rpc = new Rpc(process, network);
     rpc.registerHandler(
-        1, FindOperation.getDefaultInstance(), (_, responder) -> responder.accept(findResponse));
+        1, FindOperation.getDefaultInstance(), (query, responder) -> responder.accept(responsesByKey.getOrDefault(query.getIdempotencyKey(), findResponse)));
+    rpc.registerHandler(
+        1, ReadOperations.getDefaultInstance(), (_, responder) -> responder.accept(readResponse));
     shardClient = new ShardClient(process, rpc, topology);
     ClusterView.Builder view = ClusterView.newBuilder().setFormatVersion(ClusterFormat.CURRENT);
     view.addShardsBuilder()
