@@ -55,6 +55,8 @@ final class ListParameters {
 
   /** Keeps only the entries that follow {@code cursor} in the query's direction. */
   void restrictToFollowing(ListCursor cursor) {
+    // No list may have shown the cursor yet, so shards may still add entries before it.
+    query.setMinJournalTimeMs(cursor.getTimeMs() + 1);
     if (query.getOldestFirst()) {
       restrictNewerThan(cursor);
     } else {

@@ -90,13 +90,13 @@ public final class PaymentQueries {
    *
    * <p>Any item of the page may become a cursor, so no shard may later add an entry before it. A
    * shard whose journal time has not passed the page's newest item commits a later time, and lists
-   * again.
+   * again. The same holds for {@code query}'s {@code min_journal_time_ms}, even on an empty page.
    */
   public void listOperations(
       ListOperations query, Consumer<OperationPage> onPage, Runnable onTimeout) {
     callShards(
         query.getMerchant(),
-        addressAllShards(query),
+        addressAllShards(query.toBuilder().clearMinJournalTimeMs().build()),
         ListEntries.getDefaultInstance(),
         lists ->
             callShards(
@@ -150,10 +150,7 @@ public final class PaymentQueries {
     OptionalLong newestTimeMs =
         new PageAssembler(query, mergeEntries(lists.stream())).findNewestTimeMs();
     Map<Integer, ListOperations> queriesByShard = new TreeMap<>();
-    if (newestTimeMs.isEmpty()) {
-      return queriesByShard;
-    }
-    long endTimeMs = newestTimeMs.getAsLong() + 1;
+    long endTimeMs = Math.max(newestTimeMs.orElse(-1) + 1, query.getMinJournalTimeMs());
     ListOperations.Builder finalQuery = query.toBuilder().setMinJournalTimeMs(endTimeMs);
     if (!query.hasOlderThan() || query.getOlderThan().getTimeMs() >= endTimeMs) {
       finalQuery.setOlderThan(ListCursor.newBuilder().setTimeMs(endTimeMs));

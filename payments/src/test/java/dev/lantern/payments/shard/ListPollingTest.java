@@ -74,6 +74,24 @@ final class ListPollingTest {
   }
 
   @Test
+  void putsNothingBehindACursorThatNoListHasShown() {
+    Operation first = cluster.completeOperation(createSale("first", 100)).getOperation();
+    ListOperations.Builder query =
+        createQuery(Listing.PAYMENTS)
+            .setNewerThan(Operations.getCursor(first, Listing.PAYMENTS))
+            .setMinJournalTimeMs(first.getCreatedAtMs() + 1);
+    cluster.getProcess(STORES.getLast()).setWallClockErrorMillis(-60_000);
+    cluster.changeLeaders(STORES.getLast(), false);
+    assertThat(listNewest(query)).isEmpty();
+
+    for (int index = 0; index < 12; index++) {
+      cluster.completeOperation(createSale("key" + index, 100));
+    }
+
+    assertThat(listNewest(query)).hasSize(12);
+  }
+
+  @Test
   void writesNothingForAPageThatIsAlreadyFinal() {
     cluster.completeOperation(createSale("first", 100));
     listNewest(createQuery(Listing.PAYMENTS));
