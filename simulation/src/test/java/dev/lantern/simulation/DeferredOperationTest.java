@@ -18,6 +18,8 @@ import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.simulation.acquirer.CallFault;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import dev.lantern.simulation.acquirer.ModelTransaction;
@@ -234,7 +236,10 @@ class DeferredOperationTest {
     assertThat(findApprovals(fixture, OperationKind.CAPTURE))
         .hasSameSizeAs(authorizations)
         .allMatch(capture -> capture.getDecision().getAttemptReference() != 0);
-    assertThat(fixture.readExceptions()).isEmpty();
+    assertThat(fixture.readExceptions())
+        .hasSameSizeAs(authorizations)
+        .allMatch(exception -> exception.getKey().getKind() == ExceptionKind.CAPTURE_UNRESOLVED)
+        .allMatch(exception -> exception.getIsClosed() && exception.getRemedy() == Remedy.RESOLVED);
   }
 
   @Test

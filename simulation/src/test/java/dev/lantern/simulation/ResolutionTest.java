@@ -11,16 +11,19 @@ import dev.lantern.common.config.AcquirerProfile.ReversalKey;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.settlement.CutoffSchedule;
 import dev.lantern.payments.settlement.proto.BatchStatus;
+import dev.lantern.simulation.acquirer.CallFault;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import dev.lantern.simulation.machine.Machine;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +32,24 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** In-doubt payments and the void queue, in simulated time. */
 class ResolutionTest {
+  @Test
+  void voidsTheApprovedCopyOfARejectedRequestAtAnAcquirerWithoutAList() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.C, 1);
+    Runnable removeFault =
+        fixture.acquirer.addCallFault(
+            new CallFault(
+                CallFault.Effect.REJECTION, Set.of(AcquirerCall.KindCase.AUTHORIZE), 1, false));
+    fixture.startPayments(1);
+    fixture.runFor(Duration.ofSeconds(3));
+    removeFault.run();
+    Operation payment = fixture.cluster.getPaymentChecker().getFinalOperations().getFirst();
+    long copyId = SettlementScenarios.sendUnrecordedSale(fixture, payment.getReference());
+
+    fixture.runFor(Duration.ofMinutes(2));
+
+    assertThat(fixture.acquirer.getTransaction(copyId).isLive()).isFalse();
+  }
+
   private static final Duration FINAL_ANSWER_TIMEOUT = Duration.ofMinutes(10);
 
   /** The counts are each acquirer's payments in flight at 12,000 a second. */

@@ -105,6 +105,13 @@ public final class IsoCodec {
           .setDeclineReason(DeclineReason.DECLINE_REASON_INSUFFICIENT_FUNDS)
           .addTransactions(AcquirerTransaction.newBuilder().setTransactionId(transactionId));
     }
+    // The shard compares it with the request, since a host can approve less under any code.
+    if (response.findField(IsoField.AMOUNT) != null) {
+      result
+          .addTransactionsBuilder()
+          .setTransactionId(transactionId)
+          .setAmount(response.getNumber(IsoField.AMOUNT));
+    }
     String approvalCode =
         Objects.requireNonNullElse(response.findField(IsoField.APPROVAL_CODE), "");
     return result

@@ -116,6 +116,19 @@ final class IsoCodecTest {
   }
 
   @Test
+  void listsTheAmountOfAnApproval() {
+    IsoMessage response =
+        new IsoMessage(210)
+            .setField(IsoField.RESPONSE_CODE, "00")
+            .setNumber(IsoField.AMOUNT, 450)
+            .setNumber(IsoField.TRANSACTION_ID, 7);
+
+    assertThat(IsoCodec.decodeResult(response).getTransactionsList())
+        .extracting(line -> line.getTransactionId() + " " + line.getAmount())
+        .containsExactly("7 450");
+  }
+
+  @Test
   void declinesAPartialApprovalAndListsItsTransaction() {
     AcquirerResult result = decodeSaleResponse("10");
 

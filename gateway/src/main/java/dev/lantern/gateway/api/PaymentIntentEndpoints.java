@@ -1,7 +1,5 @@
 package dev.lantern.gateway.api;
 
-import java.util.Iterator;
-import dev.lantern.payments.operation.KeyEncodings;
 import com.google.protobuf.ByteString;
 import dev.lantern.gateway.api.OperationStore.ObjectId;
 import dev.lantern.gateway.errors.ApiException;
@@ -11,10 +9,12 @@ import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.validation.CommonParameters;
+import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationView;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

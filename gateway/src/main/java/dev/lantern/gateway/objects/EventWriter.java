@@ -1,8 +1,8 @@
 package dev.lantern.gateway.objects;
 
-import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.operation.EventType;
+import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;

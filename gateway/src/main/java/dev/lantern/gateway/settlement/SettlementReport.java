@@ -1,6 +1,5 @@
 package dev.lantern.gateway.settlement;
 
-import dev.lantern.payments.operation.KeyEncodings;
 import static dev.lantern.gateway.settlement.SpreadsheetCells.formatAmount;
 import static dev.lantern.gateway.settlement.SpreadsheetCells.formatText;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -9,6 +8,7 @@ import dev.lantern.gateway.settlement.SettlementAdminApi.TransactionView;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.merchants.MerchantIds;
+import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.settlement.RunningTotals;
 import dev.lantern.payments.settlement.Transactions;

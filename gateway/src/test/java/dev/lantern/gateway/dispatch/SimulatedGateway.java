@@ -1,11 +1,8 @@
 package dev.lantern.gateway.dispatch;
 
-import dev.lantern.payments.proto.OperationPage;
-import dev.lantern.payments.proto.ReadOperations;
-import com.google.protobuf.ByteString;
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Topology;
@@ -30,7 +27,9 @@ import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.proto.ReadOperations;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.gateway.GatewayMode;
 import dev.lantern.replication.gateway.Lease;
@@ -39,6 +38,7 @@ import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.testkit.SimulatedProcess;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -90,7 +90,10 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
     String node = network.getLocalAddress().node();
     Rpc rpc = new Rpc(process, network);
     rpc.registerHandler(
-        1, FindOperation.getDefaultInstance(), (query, responder) -> responder.accept(responsesByKey.getOrDefault(query.getIdempotencyKey(), findResponse)));
+        1,
+        FindOperation.getDefaultInstance(),
+        (query, responder) ->
+            responder.accept(responsesByKey.getOrDefault(query.getIdempotencyKey(), findResponse)));
     rpc.registerHandler(
         1, ReadOperations.getDefaultInstance(), (_, responder) -> responder.accept(readResponse));
     shardClient = new ShardClient(process, rpc, topology);

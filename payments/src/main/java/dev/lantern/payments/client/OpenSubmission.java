@@ -10,6 +10,7 @@ import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.BeginIntentResponse;
+import dev.lantern.payments.proto.Deferral;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationView;
@@ -279,6 +280,9 @@ final class OpenSubmission
 
   private void deliverOutcome(OutcomeResponse response) {
     boolean isPending = response.getOutcome() == Outcome.PENDING;
+    if (response.getIsDeferred()) {
+      operation.setDeferral(Deferral.getDefaultInstance());
+    }
     OperationView view =
         Operations.createView(
             isPending

@@ -182,7 +182,7 @@ public final class Resolver {
         // A repeated call follows the first calls of all operations that exist by now.
         rankTimeMs = Math.max(rankTimeMs, context.scheduler().getWallClockMillis());
       }
-      if (status == Status.APPROVED && isPartialApproval(result)) {
+      if (!isCapture() && CallResults.isPartialApproval(result, intent.getAmount())) {
         proposeVoid();
       } else if (status == Status.APPROVED || status == Status.DECLINED) {
         proposeResult(result);
@@ -223,16 +223,6 @@ public final class Resolver {
       return usedIds.isEmpty() || usedIds.contains(result.getTransactionId())
           ? result
           : result.toBuilder().setTransactionId(usedIds.getFirst()).clearApprovalCode().build();
-    }
-
-    /** After a restore, an open authorization can be listed with the amount of its lost capture. */
-    private boolean isPartialApproval(AcquirerResult result) {
-      return !isCapture()
-          && result.getTransactionsList().stream()
-              .anyMatch(listed ->
-                  listed.getTransactionId() == result.getTransactionId()
-                      && listed.getKind() != TransactionKind.TRANSACTION_KIND_CAPTURE
-                      && listed.getAmount() < intent.getAmount());
     }
 
     private boolean isCapture() {

@@ -275,8 +275,12 @@ public final class VoidSender {
      */
     private void handleUnprovenVoid(boolean mayBeTooEarly) {
       if (!isByReference()
-          || (profile.recovery().earlyReversalBlocksOriginal() && !mayBeTooEarly)
-          || profile.settlement().reportKind() != ReportKind.NONE) {
+          || (profile.recovery().earlyReversalBlocksOriginal() && !mayBeTooEarly)) {
+        proposeResult(VoidResult.Status.COMPLETED);
+      } else if (isRefundAtHost() && profile.maxRequestAgeMs() == 0) {
+        // The host would pay the original whenever it arrived, so the refund must not be repeated.
+        handleFailure(true);
+      } else if (profile.settlement().reportKind() != ReportKind.NONE) {
         proposeResult(VoidResult.Status.COMPLETED);
       } else if (entry.getIsWatched()) {
         submitWatchCall();

@@ -134,6 +134,11 @@ public final class ShardSettlement implements SettlementState {
   }
 
   @Override
+  public void recordRejectedRefund(Operation attempt) {
+    stuckItems.recordRejectedRefund(attempt);
+  }
+
+  @Override
   public void recordDecision(Operation operation) {
     OperationKind kind = operation.getKind();
     if (kind == OperationKind.AUTHORIZATION) {

@@ -1,6 +1,7 @@
 package dev.lantern.payments.settlement;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -60,11 +61,46 @@ record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) 
         .build();
   }
 
-  /** Observes an attempt that leaves its capture in doubt. The first one raises no exception. */
+  /** Observes an attempt that leaves its capture in doubt. */
   void recordUnresolvedCapture(Operation attempt) {
-    if (Attempts.hasParent(attempt)) {
+    if (Attempts.hasParent(attempt) || shard.hasFormat3()) {
       raiseException(createKey(attempt), attempt.getBatchId(), Transactions.toTransaction(attempt));
     }
+  }
+
+  /** Reopens the exception that the rejected {@code attempt} of a pending refund has closed. */
+  void recordRejectedRefund(Operation attempt) {
+    Operation refund = shard.getDeferredOperations().findOperation(attempt.getParentReference());
+    if (shard.hasFormat3()
+        && refund != null
+        && refund.getDeferral().getVoidedCount() >= VOIDED_REFUND_COUNT_TO_REPORT) {
+      raiseException(
+          createRefundKey(refund), attempt.getBatchId(), Transactions.toTransaction(refund));
+    }
+  }
+
+  /** Returns whether only a result for the exception with {@code key} ends a pending operation. */
+  boolean hasPendingOperation(ExceptionKey key) {
+    if (!shard.hasFormat3()) {
+      return false;
+    }
+    Optional<Long> reference =
+        switch (key.getKind()) {
+          case CAPTURE_UNRESOLVED, REFUND_UNRESOLVED -> Optional.of(key.getSubject());
+          case VOID_REFUSED ->
+              findVoid(key)
+                  .filter(entry -> entry.getKind() == TransactionKind.TRANSACTION_KIND_REFUND)
+                  .map(VoidEntry::getReference);
+          default -> Optional.empty();
+        };
+    return reference
+        .map(shard::findOperation)
+        .map(attempt ->
+            Attempts.hasParent(attempt)
+                ? shard.findOperation(attempt.getParentReference())
+                : attempt)
+        .filter(operation -> operation.getOutcome() == Outcome.PENDING)
+        .isPresent();
   }
 
   /**
@@ -91,9 +127,7 @@ record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) 
     if (refund == null) {
       return;
     }
-    ExceptionKey key =
-        Transactions.createKey(
-            refund.getAcquirer(), ExceptionKind.REFUND_UNRESOLVED, refund.getReference());
+    ExceptionKey key = createRefundKey(refund);
     if (precedesGap
         && attempt.getOutcome() == Outcome.DECLINED
         && refund.getDeferral().getVoidedCount() > 0) {
@@ -122,8 +156,10 @@ record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) 
 
   private void raiseException(SettlementException.Builder exception) {
     SettlementException existing = exceptions.findException(exception.getKey());
-    // An operator who has closed the exception is not told again.
-    if (existing == null || existing.getRemedy() != Remedy.NO_REMEDY) {
+    // An operator who has closed the exception is told again only about a pending operation.
+    if (existing == null
+        || existing.getRemedy() != Remedy.NO_REMEDY
+        || (existing.getIsClosed() && hasPendingOperation(existing.getKey()))) {
       exceptions.raiseException(exception);
     }
   }
@@ -150,6 +186,11 @@ record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) 
   private static ExceptionKey createKey(VoidEntry entry) {
     return Transactions.createKey(
         entry.getAcquirer(), ExceptionKind.VOID_REFUSED, getSubject(entry));
+  }
+
+  private static ExceptionKey createRefundKey(Operation refund) {
+    return Transactions.createKey(
+        refund.getAcquirer(), ExceptionKind.REFUND_UNRESOLVED, refund.getReference());
   }
 
   private static ExceptionKey createKey(Operation capture) {

@@ -48,8 +48,7 @@ final class AppliedState implements ShardState {
   private final SettlementState settlement;
   private long journalTimeMs;
   private long epoch;
-  private boolean hasFormat2;
-  private boolean hasFormat3;
+  private int formatVersion;
   private long adoptionCount;
   private long recoveryId;
 
@@ -67,10 +66,7 @@ final class AppliedState implements ShardState {
     this.operations = new OperationTable(shard, scheduler, storage, image);
     this.lifecycle =
         new PaymentLifecycle(
-            storage,
-            operations,
-            this::hasFormat2,
-            payment -> getSettlement().findLostCapture(payment));
+            storage, operations, payment -> getSettlement().findLostCapture(payment));
     this.accounts = new MerchantAccounts(storage);
     this.listings = new MerchantListings(shard, storage, accounts);
     this.eventLog = new EventLog(storage, image.getEventLog());
@@ -83,8 +79,7 @@ final class AppliedState implements ShardState {
   /** Applies {@code command}, and returns the operation that it created or concerned, if any. */
   @Nullable Operation applyCommand(long journalIndex, long entryEpoch, ShardCommand command) {
     epoch = entryEpoch;
-    hasFormat2 = command.getFormatVersion() >= FormatVersions.FORMAT_2;
-    hasFormat3 = command.getFormatVersion() >= FormatVersions.FORMAT_3;
+    formatVersion = command.getFormatVersion();
     journalTimeMs = Math.max(journalTimeMs, command.getTimeMs());
     switch (command.getKindCase()) {
       case INTENT -> {
@@ -97,7 +92,7 @@ final class AppliedState implements ShardState {
       case SKIPPED_SEQUENCE_COUNT -> {
         if (command.getSkippedSequenceCount() > 0) {
           recoveryId = command.getRecoveryId();
-          if (hasFormat2) {
+          if (hasFormat2()) {
             settlement.recordJournalGap();
           }
         }
@@ -150,12 +145,12 @@ final class AppliedState implements ShardState {
 
   @Override
   public boolean hasFormat2() {
-    return hasFormat2;
+    return formatVersion >= FormatVersions.FORMAT_2;
   }
 
   @Override
   public boolean hasFormat3() {
-    return hasFormat3;
+    return formatVersion >= FormatVersions.FORMAT_3;
   }
 
   @Override
@@ -191,7 +186,7 @@ final class AppliedState implements ShardState {
   @Override
   public boolean voidOperation(long reference) {
     OpenOperation open = operations.findOpenOperation(reference);
-    if (open == null || (open.getIntent().getKind() == OperationKind.CAPTURE && !hasFormat2)) {
+    if (open == null || (open.getIntent().getKind() == OperationKind.CAPTURE && !hasFormat2())) {
       return false;
     }
     Decision decision = Decision.newBuilder().setSource(DecisionSource.RESOLUTION).build();
@@ -261,7 +256,7 @@ final class AppliedState implements ShardState {
     }
     Operation approval =
         attemptOutcomes.applyOutcome(intent, Outcome.APPROVED, decision.build(), false);
-    if (hasFormat3 && approval.getKind() == OperationKind.AUTHORIZATION) {
+    if (hasFormat3() && approval.getKind() == OperationKind.AUTHORIZATION) {
       lifecycle.alignExpiry(approval);
     }
     return approval;
@@ -283,7 +278,8 @@ final class AppliedState implements ShardState {
     OperationTable.KeySlot keySlot = probeKey(request.getMerchant(), key);
     Operation holder = key.isEmpty() ? null : keySlot.operation();
     if ((holder != null && !Operations.isAdoptedClaimOf(holder, request.getReference()))
-        || !(lifecycle.checkAdmission(request) instanceof Admission.Admitted admitted)) {
+        || !(lifecycle.checkAdmission(request, formatVersion)
+            instanceof Admission.Admitted admitted)) {
       return null;
     }
     Operation intent =
@@ -375,7 +371,8 @@ final class AppliedState implements ShardState {
 
   private @Nullable Operation applyIntent(IntentCommand command) {
     // The leader checked this too, but an earlier proposal may have changed the payment since.
-    if (!(lifecycle.checkAdmission(command.getRequest()) instanceof Admission.Admitted admitted)) {
+    if (!(lifecycle.checkAdmission(command.getRequest(), formatVersion)
+        instanceof Admission.Admitted admitted)) {
       return null;
     }
     Operation.Builder request = admitted.request().toBuilder();
@@ -437,6 +434,12 @@ final class AppliedState implements ShardState {
 
   /** The only transition out of PENDING: the record, postings and events are one step (P2). */
   Operation decideOperation(Operation intent, Outcome outcome, Decision decision) {
+    // Events are listed by time and then reference, and each holds the total refunded so far.
+    if (intent.getKind() == OperationKind.REFUND
+        && outcome == Outcome.APPROVED
+        && lifecycle.precedesLastRefundEvent(intent, journalTimeMs)) {
+      journalTimeMs++;
+    }
     Operation operation =
         Operations.applyDecision(
             intent,
@@ -446,7 +449,7 @@ final class AppliedState implements ShardState {
                 .setDelayMs(journalTimeMs - intent.getCreatedAtMs())
                 .build());
     operations.storeFinalOperation(operation);
-    lifecycle.recordDecision(operation);
+    lifecycle.recordDecision(operation, formatVersion);
     if (Operations.isPosted(operation)) {
       ledger.postApproval(operation);
       auditor.observeApproval(operation);
@@ -468,7 +471,7 @@ final class AppliedState implements ShardState {
   }
 
   private Decision.Builder addPaymentState(Operation intent, Outcome outcome, Decision decision) {
-    if (!hasFormat2
+    if (!hasFormat2()
         || (intent.getKind() != OperationKind.CAPTURE
             && intent.getKind() != OperationKind.REFUND)) {
       return decision.toBuilder();

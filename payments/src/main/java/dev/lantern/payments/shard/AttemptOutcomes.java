@@ -63,8 +63,8 @@ final class AttemptOutcomes {
             deferral);
       } else {
         deferOperation(parent, deferral);
-        if (isFailure && deferral.getIsInDoubt()) {
-          state.getSettlement().recordUnresolvedCapture(attempt);
+        if (isFailure) {
+          recordFailedAttempt(attempt, deferral);
         }
       }
       return attempt;
@@ -75,8 +75,20 @@ final class AttemptOutcomes {
     Operation deferred = deferOperation(intent, deferral);
     if (isVoidedRefund) {
       state.getSettlement().recordDecision(intent.toBuilder().setOutcome(outcome).build());
+    } else if (isFailure) {
+      recordFailedAttempt(intent, deferral);
     }
     return deferred;
+  }
+
+  /** Tells settlement of a failed {@code attempt} whose operation stays pending. */
+  private void recordFailedAttempt(Operation attempt, Deferral.Builder deferral) {
+    if (deferral.getIsInDoubt()) {
+      state.getSettlement().recordUnresolvedCapture(attempt);
+    } else if (attempt.getKind() == OperationKind.REFUND
+        && attempt.getOutcome() == Outcome.DECLINED) {
+      state.getSettlement().recordRejectedRefund(attempt);
+    }
   }
 
   /** Approves a deferred refund, of which the attempt with {@code reference} has been paid. */

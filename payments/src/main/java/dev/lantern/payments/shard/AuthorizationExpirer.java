@@ -113,7 +113,8 @@ final class AuthorizationExpirer {
             .setMerchant(payment.getMerchant())
             .setPaymentReference(payment.getReference())
             .build();
-    if (state.getLifecycle().checkAdmission(cancel) instanceof Admission.Admitted
+    if (state.getLifecycle().checkAdmission(cancel, leadership.getClusterView().getFormatVersion())
+            instanceof Admission.Admitted
         && !state.getSettlement().maySearchResume(payment.getReference())) {
       proposer.proposeCommand(
           ShardCommand.newBuilder().setIntent(IntentCommand.newBuilder().setRequest(cancel)),

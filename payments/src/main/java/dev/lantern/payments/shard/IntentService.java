@@ -21,6 +21,7 @@ import dev.lantern.payments.shard.PaymentLifecycle.Admission;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.cluster.SettingsRules;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.EpochPhase;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
 import java.util.List;
@@ -185,7 +186,10 @@ final class IntentService {
   }
 
   private Admission checkAdmission(Operation request) {
-    Admission admission = state.getLifecycle().checkAdmission(request);
+    Admission admission =
+        state
+            .getLifecycle()
+            .checkAdmission(request, leadership.getClusterView().getFormatVersion());
     if (!(admission instanceof Admission.Admitted(Operation admitted))) {
       return admission;
     }
@@ -220,6 +224,9 @@ final class IntentService {
     if (Operations.isExternal(admitted.getKind()) && !isAcquirerAvailable(admitted)) {
       return Status.ACQUIRER_DRAINING;
     }
+    if (delaysSwitchover(admitted)) {
+      return Status.ACQUIRER_DRAINING;
+    }
     if (settlement.mayRepeatLostOperation(admitted)) {
       return Status.PAYMENT_BUSY;
     }
@@ -228,6 +235,12 @@ final class IntentService {
     return isKeyLocal || begin.getIsKeyClaimed() || Attempts.hasParent(admitted)
         ? null
         : Status.CLAIM_KEY_FIRST;
+  }
+
+  /** A drain waits for every call in flight, so the backlog is left to the incoming site (E4). */
+  private boolean delaysSwitchover(Operation request) {
+    return leadership.getClusterView().getPhase() == EpochPhase.EPOCH_PHASE_DRAINING
+        && (Attempts.hasParent(request) || request.getKind() == OperationKind.STRAY_REFUND);
   }
 
   private boolean isAcquirerAvailable(Operation request) {

@@ -1,6 +1,8 @@
 package dev.lantern.payments.shard;
 
 import com.google.protobuf.Message;
+import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.payments.acquirer.CallResults;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.DeclineReason;
@@ -20,8 +22,11 @@ import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.shard.OperationTable.KeySlot;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +43,7 @@ final class OutcomeService {
   private final Proposer proposer;
   private final InDoubtTracker inDoubtTracker;
   private final IntentService intents;
+  private final Set<String> acquirersWithoutList;
   private final long firstSequenceOfTerm;
   private final Long2ObjectHashMap<AcquirerResult> proposedReports = new Long2ObjectHashMap<>();
 
@@ -46,12 +52,18 @@ final class OutcomeService {
       Leadership leadership,
       Proposer proposer,
       InDoubtTracker inDoubtTracker,
-      IntentService intents) {
+      IntentService intents,
+      List<AcquirerProfile> acquirers) {
     this.operations = operations;
     this.leadership = leadership;
     this.proposer = proposer;
     this.inDoubtTracker = inDoubtTracker;
     this.intents = intents;
+    this.acquirersWithoutList =
+        acquirers.stream()
+            .filter(profile -> profile.settlement().reportKind() == AcquirerProfile.ReportKind.NONE)
+            .map(AcquirerProfile::name)
+            .collect(Collectors.toSet());
     this.firstSequenceOfTerm = operations.getNextSequence();
   }
 
@@ -109,6 +121,13 @@ final class OutcomeService {
           .getDecisionBuilder()
           .setDeclineReason(DeclineReason.DECLINE_REASON_INVALID_OPERATION);
     }
+    // The acquirer may have approved a copy of the request, and no reconciliation would find it.
+    if (result.getStatus() == AcquirerResult.Status.REJECTED
+        && open != null
+        && Operations.isPayment(open.getIntent().getKind())
+        && acquirersWithoutList.contains(open.getIntent().getAcquirer())) {
+      command.setOutcome(Outcome.VOIDED);
+    }
     for (AcquirerTransaction transaction : result.getTransactionsList()) {
       if (transaction.getTransactionId() != result.getTransactionId()) {
         command.addOtherTransactionIds(transaction.getTransactionId());
@@ -117,8 +136,23 @@ final class OutcomeService {
     proposer.proposeCommand(ShardCommand.newBuilder().setResult(command), callback);
   }
 
-  private void recordReport(long reference, AcquirerResult result, Consumer<Message> responder) {
+  /** Turns an approval of less than the amount into a decline that lists it, so it is voided. */
+  private static AcquirerResult declinePartialApproval(Operation intent, AcquirerResult result) {
+    if (intent.getKind() == OperationKind.CAPTURE
+        || !CallResults.isPartialApproval(result, intent.getAmount())) {
+      return result;
+    }
+    return AcquirerResult.newBuilder()
+        .setStatus(AcquirerResult.Status.DECLINED)
+        .setDeclineReason(DeclineReason.DECLINE_REASON_INSUFFICIENT_FUNDS)
+        .addAllTransactions(result.getTransactionsList())
+        .build();
+  }
+
+  private void recordReport(long reference, AcquirerResult offered, Consumer<Message> responder) {
     Operation operation = operations.findOperation(reference);
+    AcquirerResult result =
+        operation == null ? offered : declinePartialApproval(operation, offered);
     if (operation != null && operation.hasDeferral() && hasStrayApproval(operation, result)) {
       proposeReport(reference, result, responder);
     } else if (operation != null && operation.getOutcome() != Outcome.PENDING) {
@@ -209,6 +243,7 @@ final class OutcomeService {
     return OutcomeResponse.newBuilder()
         .setOutcome(operation.getOutcome())
         .setDecision(operation.getDecision())
+        .setIsDeferred(operation.hasDeferral())
         .build();
   }
 }

@@ -1,5 +1,6 @@
 package dev.lantern.payments.shard;
 
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
@@ -17,7 +18,6 @@ import dev.lantern.replication.storage.ShardStorage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -44,21 +44,19 @@ final class PaymentLifecycle {
 
   private final ShardStorage storage;
   private final OperationTable operations;
-  private final BooleanSupplier hasFormat2;
   private final Function<Operation, LostCapture> lostCaptureFinder;
 
   PaymentLifecycle(
       ShardStorage storage,
       OperationTable operations,
-      BooleanSupplier hasFormat2,
       Function<Operation, LostCapture> lostCaptureFinder) {
     this.lostCaptureFinder = lostCaptureFinder;
-    this.hasFormat2 = hasFormat2;
     this.storage = storage;
     this.operations = operations;
   }
 
-  Admission checkAdmission(Operation request) {
+  /** {@code formatVersion} is that of the command which holds, or would hold, {@code request}. */
+  Admission checkAdmission(Operation request, int formatVersion) {
     if (!Operations.isFollowUp(request.getKind())) {
       return new Admission.Admitted(request);
     }
@@ -99,14 +97,15 @@ final class PaymentLifecycle {
           ? new Admission.Rejected(Rejection.UNEXPECTED_STATE)
           : new Admission.Busy();
     }
-    return checkAmount(request, payment, state);
+    return checkAmount(request, payment, state, formatVersion);
   }
 
   private boolean mayHaveLostCapture(Operation payment) {
     return lostCaptureFinder.apply(payment) != LostCapture.NONE;
   }
 
-  private Admission checkAmount(Operation request, Operation payment, PaymentState state) {
+  private Admission checkAmount(
+      Operation request, Operation payment, PaymentState state, int formatVersion) {
     boolean isRefund = request.getKind() == OperationKind.REFUND;
     long unrefundedAmount =
         isRefund ? state.getCapturedAmount() - state.getRefundedAmount() : payment.getAmount();
@@ -117,10 +116,15 @@ final class PaymentLifecycle {
       return new Admission.Rejected(Rejection.AMOUNT_TOO_LARGE);
     }
     long remainingAmount = unrefundedAmount - state.getRefundingAmount();
-    if (remainingAmount == 0 || request.getAmount() > remainingAmount) {
+    // How much remains depends on whether the pending refunds succeed.
+    boolean isRemainderUnknown =
+        request.getAmount() == 0
+            && state.getRefundingAmount() > 0
+            && formatVersion >= FormatVersions.FORMAT_3;
+    if (remainingAmount == 0 || request.getAmount() > remainingAmount || isRemainderUnknown) {
       return new Admission.Busy();
     }
-    if (hasMaxRefundCount(state)) {
+    if (hasMaxRefundCount(state, formatVersion)) {
       return new Admission.Rejected(Rejection.TOO_MANY_REFUNDS);
     }
     return new Admission.Admitted(
@@ -152,12 +156,12 @@ final class PaymentLifecycle {
     return state.getCapturedAmount() - state.getRefundedAmount() - state.getRefundingAmount();
   }
 
-  private boolean hasMaxRefundCount(PaymentState state) {
+  private boolean hasMaxRefundCount(PaymentState state, int formatVersion) {
     int requestCount = state.getRefundReferencesCount();
     if (requestCount < MAX_REFUND_COUNT) {
       return false;
     }
-    return !hasFormat2.getAsBoolean()
+    return formatVersion < FormatVersions.FORMAT_2
         || requestCount >= MAX_REFUND_REQUEST_COUNT
         || state.getRefundReferencesList().stream()
                 .map(reference -> operations.getOperation(reference).getOutcome())
@@ -183,7 +187,16 @@ final class PaymentLifecycle {
     }
   }
 
-  void recordDecision(Operation operation) {
+  /**
+   * Returns whether {@code refund}'s event at {@code timeMs} would be listed before an older one.
+   */
+  boolean precedesLastRefundEvent(Operation refund, long timeMs) {
+    PaymentState state = getState(operations.getOperation(refund.getPaymentReference()));
+    return state.getLastRefundedAtMs() == timeMs
+        && refund.getReference() < state.getLastRefundedReference();
+  }
+
+  void recordDecision(Operation operation, int formatVersion) {
     if (Attempts.hasParent(operation)) {
       return;
     }
@@ -206,6 +219,11 @@ final class PaymentLifecycle {
         state.setRefundingAmount(state.getRefundingAmount() - operation.getAmount());
         if (isApproved) {
           state.setRefundedAmount(state.getRefundedAmount() + operation.getAmount());
+        }
+        if (isApproved && formatVersion >= FormatVersions.FORMAT_3) {
+          state
+              .setLastRefundedAtMs(Operations.getDecidedAtMs(operation))
+              .setLastRefundedReference(operation.getReference());
         }
         storeState(operation, state);
       }

@@ -86,7 +86,13 @@ final class PaymentShardLeader implements ShardLeader {
             new RejectionFences(scheduler, state.getStorage(), leadership.getTerm()),
             topology.getPaymentShardCount());
     this.outcomes =
-        new OutcomeService(state.getOperations(), leadership, proposer, inDoubtTracker, intents);
+        new OutcomeService(
+            state.getOperations(),
+            leadership,
+            proposer,
+            inDoubtTracker,
+            intents,
+            environment.acquirers());
     this.watchers = new DecisionWatchers(state.getOperations());
     this.expirer = new AuthorizationExpirer(scheduler, state, leadership, proposer);
     this.usageTracker = new AcquirerUsageTracker(state, environment, proposer);

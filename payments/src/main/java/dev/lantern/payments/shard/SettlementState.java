@@ -48,6 +48,9 @@ public interface SettlementState {
   /** Observes the rejection of {@code attempt} of a capture whose earlier attempt has no result. */
   void recordUnresolvedCapture(Operation attempt);
 
+  /** Observes the rejection of a further {@code attempt} of a refund that stays pending. */
+  void recordRejectedRefund(Operation attempt);
+
   /**
    * Queues a void of an approval that the final {@code operation} did not adopt: a duplicate, or
    * one that arrived after another outcome. The same transaction can be reported repeatedly.

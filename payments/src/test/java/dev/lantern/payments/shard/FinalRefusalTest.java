@@ -135,6 +135,36 @@ final class FinalRefusalTest {
     assertThat(cluster.submitOperation(capture)).isInstanceOf(SubmissionResult.Pending.class);
   }
 
+  @Test
+  void declinesAndVoidsApprovalOfLessThanAmount() {
+    Operation request = createPayment(OperationKind.SALE, "pay", 1_000);
+    cluster.acquirers.nextStatus = () -> Status.UNKNOWN;
+    Operation intent =
+        ((SubmissionResult.Pending) cluster.submitOperation(request)).view().getOperation();
+    AcquirerResult.Builder approval = TestAcquirers.createApproval(7).toBuilder();
+    approval.addTransactionsBuilder().setTransactionId(7).setAmount(999);
+
+    cluster.acquirers.lateResultHandler.handleLateResult(
+        intent.getAcquirer(), intent.getReference(), approval.build());
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.completeOperation(request).getOperation().getOutcome())
+        .isEqualTo(Outcome.DECLINED);
+    assertThat(cluster.getShardOf(intent.getReference()).getSettlement().strayTransactionIds)
+        .containsExactly(7L);
+  }
+
+  @Test
+  void marksRefundThatWasNotSentAsDeferred() {
+    Operation sale =
+        cluster.completeOperation(createPayment(OperationKind.SALE, "pay", 1_000)).getOperation();
+    cluster.acquirers.nextStatus = () -> Status.NOT_SENT;
+
+    SubmissionResult result = cluster.submitOperation(createFollowUp(REFUND, "refund", sale, 0));
+
+    assertThat(((SubmissionResult.Pending) result).view().getOperation().hasDeferral()).isTrue();
+  }
+
   private Operation authorizePayment() {
     return cluster.completeOperation(createPayment(AUTHORIZATION, "pay", 1_000)).getOperation();
   }

@@ -16,6 +16,8 @@ import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.PaymentStatus;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.FindOperation;
+import dev.lantern.payments.proto.ListOperations;
+import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationView;
@@ -214,6 +216,80 @@ final class PaymentLifecycleTest {
       assertThat(refund.getOutcome()).isEqualTo(Outcome.PENDING);
       request = Attempts.createRequest(refund);
     }
+  }
+
+  @Test
+  void refundOfRemainderWaitsForPendingPartialRefund() {
+    Operation sale = cluster.completeOperation(createSale("pay", 1_000)).getOperation();
+    cluster.acquirers.nextStatus = () -> Status.DECLINED;
+    var unused = cluster.startOperation(createFollowUp(REFUND, "part", sale, 300));
+    cluster.runUntilSent(2);
+    cluster.acquirers.nextStatus = () -> Status.APPROVED;
+
+    OperationView refund = cluster.completeOperation(createFollowUp(REFUND, "rest", sale, 0));
+
+    assertThat(refund.getOperation().getAmount()).isEqualTo(1_000);
+  }
+
+  @Test
+  void listsRefundEventsOfOneMillisecondInTheOrderOfTheirTotals() {
+    Operation sale = cluster.completeOperation(createSale("pay", 1_000)).getOperation();
+    cluster.acquirers.nextStatus = () -> Status.UNKNOWN;
+    List<Operation> refunds = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      cluster.submitOperation(createFollowUp(REFUND, "r" + index, sale, 10));
+      refunds.add(cluster.findByKey("r" + index).getOperation());
+    }
+
+    for (Operation refund : refunds.reversed()) {
+      cluster.acquirers.lateResultHandler.handleLateResult(
+          refund.getAcquirer(),
+          refund.getReference(),
+          TestAcquirers.createApproval(refund.getReference()));
+    }
+    cluster.runForSeconds(1);
+
+    var query = ListOperations.newBuilder().setMerchant(MERCHANT).setLimit(10);
+    assertThat(
+            cluster
+                .listAllPages(query.addListings(Listing.REFUND_SUCCEEDED))
+                .getFirst()
+                .getViewsList())
+        .extracting(view -> view.getOperation().getDecision().getPaymentState().getRefundedAmount())
+        .containsExactly(30L, 20L, 10L);
+  }
+
+  @Test
+  void startsNoFurtherAttemptDuringSwitchover() {
+    Operation sale = cluster.completeOperation(createSale("pay", 1_000)).getOperation();
+    cluster.acquirers.nextStatus = () -> Status.NOT_SENT;
+    cluster.submitOperation(createFollowUp(REFUND, "refund", sale, 0));
+    Operation attempt = Attempts.createRequest(cluster.findByKey("refund").getOperation());
+    cluster.acquirers.nextStatus = () -> Status.APPROVED;
+
+    cluster.isDraining = true;
+    assertThat(cluster.submitOperation(attempt)).isInstanceOf(SubmissionResult.Unavailable.class);
+
+    cluster.isDraining = false;
+    assertThat(cluster.completeOperation(attempt).getOperation().getOutcome())
+        .isEqualTo(Outcome.APPROVED);
+  }
+
+  @Test
+  void leaderThatOpenedAtCheckpointCountsNoFailedRefund() {
+    Operation sale = cluster.completeOperation(createSale("pay", 1_000)).getOperation();
+    cluster.acquirers.nextStatus = () -> Status.DECLINED;
+    for (int index = 0; index < 100; index++) {
+      cluster.completeOperation(createFollowUp(REFUND, "refund" + index, sale, 1));
+    }
+    cluster.runForSeconds(120);
+    cluster.getShardOf(sale.getReference()).restartFollower();
+    cluster.changeLeaders("b-store", true);
+    int commandCount = cluster.getCommandCount();
+
+    cluster.completeOperation(createFollowUp(REFUND, "pay-last", sale, 1));
+
+    assertThat(cluster.getCommandCount() - commandCount).as("claim, intent, result").isEqualTo(3);
   }
 
   @Test

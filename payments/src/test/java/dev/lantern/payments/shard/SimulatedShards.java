@@ -35,6 +35,7 @@ import dev.lantern.replication.gateway.ShardClient;
 import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.proto.ClusterSettings;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.EpochPhase;
 import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.ArrayList;
@@ -70,6 +71,7 @@ final class SimulatedShards {
   final ClusterSettings.Builder settings = ClusterSettings.newBuilder();
   boolean isAtCapacity;
   boolean isRecoveryHold;
+  boolean isDraining;
   long recoveryId;
 
   final Topology topology;
@@ -304,6 +306,9 @@ final class SimulatedShards {
             .setFormatVersion(ClusterFormat.CURRENT)
             .setRecoveryId(recoveryId)
             .setRecoveryHold(isRecoveryHold);
+    if (isDraining) {
+      view.setPhase(EpochPhase.EPOCH_PHASE_DRAINING);
+    }
     // The system shard's first leader reads the view while its group is being constructed.
     if (systemShard != null) {
       view.addShards(systemShard.getConfiguration());

@@ -92,6 +92,9 @@ final class TestSettlement implements SettlementState, SettlementLeader {
   public void recordUnresolvedCapture(Operation attempt) {}
 
   @Override
+  public void recordRejectedRefund(Operation attempt) {}
+
+  @Override
   public void recordDecision(Operation operation) {
     decisions.add(operation);
   }
