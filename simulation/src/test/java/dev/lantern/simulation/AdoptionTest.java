@@ -164,7 +164,6 @@ class AdoptionTest {
     assertBalanceIsSettled(fixture);
   }
 
-  @ExpectedToFail("2.1: the leader rejects a follow-up of a lost payment")
   @Test
   void rejectsNoRefundOfALostPaymentBeforeTheOperatorDecides() {
     lostHistory.sendSale();

@@ -109,7 +109,6 @@ class GapSearchTest {
     assertThat(searchGap(fixture)).hasSize(1);
   }
 
-  @ExpectedToFail("1.3: the leader admits a capture before the search resumes")
   @Test
   void refusesACaptureWhileAnotherAcquirerCanStillExtendTheGap() {
     SettlementFixture fixture =

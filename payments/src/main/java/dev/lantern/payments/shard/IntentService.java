@@ -190,6 +190,9 @@ final class IntentService {
         state
             .getLifecycle()
             .checkAdmission(request, leadership.getClusterView().getFormatVersion());
+    if (dependsOnGap(request, admission)) {
+      return new Admission.Busy();
+    }
     if (!(admission instanceof Admission.Admitted(Operation admitted))) {
       return admission;
     }
@@ -203,6 +206,18 @@ final class IntentService {
     return isNewCharge && fullCurrencies.contains(admitted.getCurrency())
         ? new Admission.Rejected(Rejection.LEDGER_FULL)
         : admission;
+  }
+
+  /** Returns whether the search of a gap, or an adoption, can change {@code admission} (S5). */
+  private boolean dependsOnGap(Operation request, Admission admission) {
+    if (!Operations.isFollowUp(request.getKind()) || Attempts.hasParent(request)) {
+      return false;
+    }
+    long reference = request.getPaymentReference();
+    SettlementState settlementState = state.getSettlement();
+    return admission.equals(new Admission.Rejected(Rejection.PAYMENT_NOT_FOUND))
+        ? settlementState.mayBeLost(reference, leadership.getClusterView().getRecoveryHold())
+        : settlementState.maySearchResume(reference);
   }
 
   /** An operation that was already accepted is still attempted wherever that is possible. */
