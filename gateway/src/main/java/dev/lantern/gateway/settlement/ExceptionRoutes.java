@@ -125,12 +125,13 @@ record ExceptionRoutes(
               .formatted(view.id(), view.remedy(), view.actions()));
     }
     if (!view.closed()) {
-      throw new AdminException(
-          HTTP_CONFLICT,
-          "Cannot close '"
-              + view.id()
-              + "': a pending refund of the same amount may be this one, and would be paid again."
-              + " Adopt it with its payment or, if it belongs to none, use mark-approved");
+      String refusal =
+          key.getKind() == ExceptionKind.UNRECORDED_TRANSACTION
+              ? "a pending refund of the same amount may be this one, and would be paid again."
+                  + " Adopt it with its payment or, if it belongs to none, use mark-approved"
+              : "its capture or refund is still pending. End it with one of actions="
+                  + view.actions().stream().filter(action -> !action.equals("close")).toList();
+      throw new AdminException(HTTP_CONFLICT, "Cannot close '" + view.id() + "': " + refusal);
     }
     LOG.info("Closed exception={}: client={}", view.id(), request.getClientAddress());
     return view;

@@ -103,8 +103,8 @@ public final class OperatorRemedies {
   }
 
   /**
-   * Has no effect on an exception that {@link #needsDecision}, or on a lost refund whose exception
-   * keeps a pending one from being paid again.
+   * Has no effect on an exception that {@link #needsDecision}, on that of a pending capture or
+   * refund (S6), or on a lost refund whose exception keeps a pending one from being paid again.
    */
   void closeException(ExceptionKey key) {
     SettlementException exception = exceptions.findException(key);
@@ -112,7 +112,9 @@ public final class OperatorRemedies {
     if (withheldPayment != null) {
       settlement.getWithheldVoids().failPayment(withheldPayment, Remedy.NO_REMEDY);
     } else if (exception == null
-        || (!needsDecision(exception) && !guardsPendingRefund(exception))) {
+        || (!needsDecision(exception)
+            && !guardsPendingRefund(exception)
+            && !settlement.getStuckItems().hasPendingOperation(key))) {
       exceptions.closeException(key, Remedy.NO_REMEDY);
     }
   }
@@ -127,6 +129,12 @@ public final class OperatorRemedies {
 
   void resolveException(ResolveException command) {
     SettlementException exception = exceptions.findException(command.getKey());
+    // Before format 3, an operator could close the exception of a pending operation.
+    if (exception != null
+        && exception.getRemedy() == Remedy.NO_REMEDY
+        && settlement.getStuckItems().hasPendingOperation(command.getKey())) {
+      exception = exception.toBuilder().clearIsClosed().build();
+    }
     if (exception == null) {
       lastRefusal = "it does not exist";
     } else if (isRepetition(command.getAction(), exception.getRemedy())) {
