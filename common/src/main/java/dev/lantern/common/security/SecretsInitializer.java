@@ -38,6 +38,7 @@ public final class SecretsInitializer {
     Secrets secrets = new Secrets(configuration.secretsDirectory());
     List<Path> issuedFiles = new ArrayList<>();
     if (!Files.exists(secrets.getCaCertificateFile())) {
+      requireUnusedAuthorityKey(configuration, secrets);
       createClusterKeys(secrets);
       issuedFiles.add(secrets.getCaCertificateFile());
     }
@@ -121,6 +122,20 @@ public final class SecretsInitializer {
       activateCardKey(secrets, 1);
     }
     CertificateAuthority.createAuthority(secrets.getCaIdentity());
+  }
+
+  /** A key that has signed nothing is what an interrupted first run leaves. */
+  private static void requireUnusedAuthorityKey(
+      ClusterConfiguration configuration, Secrets secrets) {
+    Path keyFile = secrets.getCaIdentity().privateKeyFile();
+    if (Files.exists(keyFile)
+        && configuration.nodes().stream()
+            .anyMatch(
+                node -> Files.exists(secrets.getNodeIdentity(node.name()).certificateFile()))) {
+      throw new OperationException(
+          "%s does not exist: copy it from any node, or move %s away to create a new authority"
+              .formatted(secrets.getCaCertificateFile(), keyFile));
+    }
   }
 
   private static List<String> listMerchantHosts(ClusterConfiguration configuration) {

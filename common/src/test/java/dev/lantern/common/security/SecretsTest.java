@@ -77,6 +77,17 @@ class SecretsTest {
   }
 
   @Test
+  void keepsTheAuthoritysKeyWhenItsCertificateIsMissing() throws IOException {
+    Path keyFile = secrets.getCaIdentity().privateKeyFile();
+    String expectedKey = Files.readString(keyFile);
+    Files.delete(secrets.getCaCertificateFile());
+
+    assertThatThrownBy(() -> SecretsInitializer.createMissingSecrets(configuration))
+        .hasMessageContaining("ca.crt does not exist");
+    assertThat(keyFile).hasContent(expectedKey);
+  }
+
+  @Test
   void neverReplacesLostKeyOfExistingCluster() throws IOException {
     Files.delete(secrets.getHmacKeyFile());
 
