@@ -80,7 +80,7 @@ public final class LedgerAdminApi {
    * @param epoch null for an exception
    * @param operation the kind of the operation or of the exception
    * @param step {@code intent}, {@code queued} for one that awaits its acquirer, {@code exception},
-   *     or the outcome: approved, declined, not_sent or voided
+   *     or the outcome: approved, declined, not_sent, rejected_by_the_acquirer or voided
    * @param source for a decision: attempt, late_report or resolution
    * @param timeInDoubtMs for an operation that is or was in doubt: from its intent until now or
    *     until its decision

@@ -4,6 +4,7 @@ import dev.lantern.common.money.Currencies;
 import dev.lantern.gateway.ledger.LedgerAdminApi.TimelineEntry;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.acquirer.proto.DeclineReason;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Decision;
@@ -62,8 +63,10 @@ final class TimelineEntries {
               Operations.getDecidedAtMs(operation),
               decision.getEpoch(),
               isExpiry(operation) ? "expiry" : kind,
-              formatLabel(operation.getOutcome()),
-              reference,
+              isRejectedPayment(operation)
+                  ? "rejected_by_the_acquirer"
+                  : formatLabel(operation.getOutcome()),
+              AcquirerReferences.formatReference(Attempts.getLastSentReference(operation)),
               operation.getAmount(),
               amountText,
               batchId,
@@ -107,6 +110,13 @@ final class TimelineEntries {
   /** An operation that an operator's command creates and decides in one step has no delay. */
   private static boolean wasInDoubt(Decision decision) {
     return decision.getSource() != DecisionSource.ATTEMPT && decision.getDelayMs() > 0;
+  }
+
+  private static boolean isRejectedPayment(Operation operation) {
+    return Operations.isPayment(operation.getKind())
+        && operation.getOutcome() == Outcome.NOT_SENT
+        && operation.getDecision().getDeclineReason()
+            == DeclineReason.DECLINE_REASON_INVALID_OPERATION;
   }
 
   private static boolean isExpiry(Operation operation) {
