@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class WeightedRouterTest {
   /** Each of 2 loops resolves 1 / (1/20 + 1/20) / 2 = 5 a second, for 540 s - 40 s of lag. */
@@ -72,6 +73,15 @@ final class WeightedRouterTest {
     recordResults("x", Status.UNKNOWN, 8);
 
     assertThat(routePayments(15_000, 10_000)).containsOnlyOnce("x");
+  }
+
+  @Test
+  @ExpectedToFail("5.12: an acquirer that declines everything keeps its weight")
+  void prefersAnotherAcquirerToOneThatDeclinesEverything() {
+    recordResults("x", Status.DECLINED, 1_000);
+    recordResults("y", Status.APPROVED, 1_000);
+
+    assertThat(Collections.frequency(reserveAcquirers(1_000), "x")).isLessThan(500);
   }
 
   @Test

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AddressLimiterTest {
   private final AddressLimiter limiter = new AddressLimiter();
@@ -15,6 +17,14 @@ final class AddressLimiterTest {
     assertThat(connectUntilRefused(_ -> "192.0.2.1")).isEqualTo(32_000);
     assertThat(connectUntilRefused(_ -> "192.0.2.2")).isEqualTo(970);
     assertThat(connectUntilRefused(index -> "198.51.100." + index)).isEqualTo(30);
+  }
+
+  @Test
+  @ExpectedToFail("4.1: a few addresses without an API key can take every connection")
+  void keepsAConnectionForAMerchantBesideFourFloodingAddresses() {
+    IntStream.rangeClosed(1, 4).forEach(host -> connectUntilRefused(_ -> "192.0.2." + host));
+
+    assertThat(connectUntilRefused(_ -> "198.51.100.1")).isPositive();
   }
 
   @Test

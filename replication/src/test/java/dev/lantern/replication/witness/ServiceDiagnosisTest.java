@@ -6,10 +6,12 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.replication.witness.ClusterStatus.Payments;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ServiceDiagnosisTest {
   private WitnessCluster cluster = WitnessCluster.startCluster(4);
@@ -108,6 +110,17 @@ class ServiceDiagnosisTest {
 
     assertPayments(Payments.SERVED);
     assertThat(cluster.findFault("witness-3")).isEqualTo("cannot write to its disk");
+  }
+
+  @Test
+  @ExpectedToFail("2.8: a witness that is cut off from a site reports the site as failed")
+  void followerThatIsCutOffFromTheActiveSiteReportsNoOutage() {
+    String follower = cluster.getLeader().equals("witness-2") ? "witness-3" : "witness-2";
+    cluster.cutOneWay("a-", follower);
+    cluster.runFor(4_000);
+
+    assertThat(cluster.getWitness(follower).findStatus().map(it -> it.payments().state()))
+        .isIn(Optional.empty(), Optional.of(Payments.SERVED));
   }
 
   @Test
