@@ -60,7 +60,7 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
   public long writeCall(AcquirerCall call) {
     byte[] body = JsonCodec.encodeCall(call, cardDecryptor);
     Http2Headers headers = headersByKind.computeIfAbsent(call.getKindCase(), this::createHeaders);
-    requestCount++;
+    lifetimeLimit.recordRequest(++requestCount);
     return writeRequest(headers, body);
   }
 

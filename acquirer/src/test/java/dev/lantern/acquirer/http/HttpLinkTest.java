@@ -125,14 +125,20 @@ final class HttpLinkTest {
 
   @Test
   void stopsAtTheRequestCountAtWhichTheServerEndedTwoConnections() {
-    requestLimit.recordGoAway(1, 1);
+    requestLimit.recordGoAway(100, 100);
+    for (int count = 1; count < 100; count++) {
+      streamId = (int) link.writeCall(SALE);
+    }
+    exchangeBytes();
     link.writeCall(SALE);
     sendGoAway();
     HttpLink nextLink =
         new HttpLink("acquirer.test", listener, requestLimit, ByteString::toStringUtf8);
-    assertThat(nextLink.hasCapacity()).isTrue();
 
-    nextLink.writeCall(SALE);
+    for (int count = 0; count < 100; count++) {
+      assertThat(nextLink.hasCapacity()).isTrue();
+      nextLink.writeCall(SALE);
+    }
 
     assertThat(nextLink.hasCapacity()).isFalse();
     assertThat(nextLink.isExpiring()).isTrue();
