@@ -128,6 +128,13 @@ final class OutcomeService {
         && acquirersWithoutList.contains(open.getIntent().getAcquirer())) {
       command.setOutcome(Outcome.VOIDED);
     }
+    if (outcome == Outcome.NOT_SENT
+        && result.getStatus() != AcquirerResult.Status.NOT_SENT
+        && open != null
+        && Operations.isPayment(open.getIntent().getKind())) {
+      // The payment fails like an unsent one. The reason tells operators that the acquirer got it.
+      command.getDecisionBuilder().setDeclineReason(DeclineReason.DECLINE_REASON_INVALID_OPERATION);
+    }
     for (AcquirerTransaction transaction : result.getTransactionsList()) {
       if (transaction.getTransactionId() != result.getTransactionId()) {
         command.addOtherTransactionIds(transaction.getTransactionId());

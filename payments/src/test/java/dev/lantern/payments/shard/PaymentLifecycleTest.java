@@ -10,6 +10,7 @@ import static dev.lantern.payments.shard.SimulatedShards.createSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.DeclineReason;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.client.SubmissionResult.Reason;
 import dev.lantern.payments.operation.Attempts;
@@ -311,8 +312,11 @@ final class PaymentLifecycleTest {
   void paymentThatTheAcquirerDidNotProcessFailsWithoutAnInquiry(Status status) {
     cluster.acquirers.nextStatus = () -> status;
 
-    assertThat(cluster.completeOperation(createSale("pay", 1_000)).getOperation().getOutcome())
-        .isEqualTo(Outcome.NOT_SENT);
+    Operation sale = cluster.completeOperation(createSale("pay", 1_000)).getOperation();
+
+    assertThat(sale.getOutcome()).isEqualTo(Outcome.NOT_SENT);
+    assertThat(sale.getDecision().getDeclineReason())
+        .isEqualTo(DeclineReason.DECLINE_REASON_INVALID_OPERATION);
   }
 
   @Test
