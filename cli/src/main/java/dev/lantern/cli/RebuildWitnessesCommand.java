@@ -47,6 +47,13 @@ final class RebuildWitnessesCommand implements Callable<Integer> {
   @Option(names = "--reason", paramLabel = "TEXT", description = "Recorded in the audit log.")
   private String reason = "the witnesses lost their state";
 
+  @Option(
+      names = "--forget-keys",
+      description =
+          "Accept the gateways' keys although the stored data was written with others. Only for a"
+              + " key whose every copy is lost.")
+  private boolean forgetsKeys;
+
   @Override
   public Integer call() throws IOException {
     if (epoch < 2) {
@@ -69,6 +76,7 @@ final class RebuildWitnessesCommand implements Callable<Integer> {
                 .setAction(OperatorAction.OPERATOR_ACTION_REBUILD_WITNESSES)
                 .setTarget(activeSite.getLabel())
                 .setOperator(System.getProperty("user.name") + "@" + witnessName)
+                .setForgetsKeys(forgetsKeys)
                 .setReason(reason))
         .setEpoch(epoch)
         .setTimeMillis(System.currentTimeMillis())

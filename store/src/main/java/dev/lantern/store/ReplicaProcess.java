@@ -5,7 +5,6 @@ import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.replication.cluster.LocalSettings;
 import dev.lantern.replication.journal.FileDisk;
 import dev.lantern.replication.journal.Journal;
-import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.shard.ReplicaNode;
 import dev.lantern.replication.shard.ReplicationSettings;
@@ -14,11 +13,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,19 +30,21 @@ public final class ReplicaProcess {
 
   /** Attaches a log replica to {@code runtime}. */
   public static void startLogReplica(NodeRuntime runtime) throws IOException {
-    reportSettings(runtime, startReplicas(runtime, null), Map.of());
+    reportSettings(runtime, startReplicas(runtime, null), _ -> {});
   }
 
-  /** {@code usageByShard} is a live view, which the control loop reads. */
+  /** {@code addShardSettings} adds what the node's shards report. It runs on the control loop. */
   static void reportSettings(
-      NodeRuntime runtime, ReplicaNode node, Map<Integer, AcquirerUsage> usageByShard) {
+      NodeRuntime runtime, ReplicaNode node, Consumer<NodeSettings.Builder> addShardSettings) {
     Supplier<NodeSettings> source =
-        () ->
-            LocalSettings.describeNode(
-                    runtime.getTopology(), runtime.getConfiguration().acquirers())
-                .setReplicasPerSite(runtime.getConfiguration().replicasPerSite())
-                .putAllUsageByShard(usageByShard)
-                .build();
+        () -> {
+          NodeSettings.Builder settings =
+              LocalSettings.describeNode(
+                      runtime.getTopology(), runtime.getConfiguration().acquirers())
+                  .setReplicasPerSite(runtime.getConfiguration().replicasPerSite());
+          addShardSettings.accept(settings);
+          return settings.build();
+        };
     runtime.getControlLoop().runAndWait(() -> node.setSettingsSource(source));
   }
 

@@ -34,6 +34,7 @@ public final class StoreProcess {
   private final Map<Scheduler, BulkReadQueue> bulkReadsByLoop = new ConcurrentHashMap<>();
   private final Map<Scheduler, MerchantReadQueue> merchantReadsByLoop = new ConcurrentHashMap<>();
   private final Map<Integer, AcquirerUsage> usageByShard = new ConcurrentHashMap<>();
+  private volatile Map<String, String> storedGatewayValues = Map.of();
 
   private StoreProcess(NodeRuntime runtime, StorageEngine storageEngine) {
     this.runtime = runtime;
@@ -51,7 +52,13 @@ public final class StoreProcess {
     runtime.addShutdownHook(storageEngine::close);
     StoreProcess process = new StoreProcess(runtime, storageEngine);
     ReplicaNode node = ReplicaProcess.startReplicas(runtime, process::openShard);
-    ReplicaProcess.reportSettings(runtime, node, process.usageByShard);
+    ReplicaProcess.reportSettings(
+        runtime,
+        node,
+        settings ->
+            settings
+                .putAllUsageByShard(process.usageByShard)
+                .putAllStoredGatewayValues(process.storedGatewayValues));
     new BackupRoutes(runtime, node).addRoutes();
     RoleObserver roles = new RoleObserver();
     WarmUpRunner.startThread(
@@ -63,7 +70,8 @@ public final class StoreProcess {
   private StateMachine openShard(int shard, ReplicaNode.Loop loop) {
     ShardStorage storage = storageEngine.openShard(shard, loop.scheduler());
     if (shard == Topology.SYSTEM_SHARD) {
-      return SystemShard.openStateMachine(loop.scheduler(), storage);
+      return SystemShard.openStateMachine(
+          loop.scheduler(), storage, values -> storedGatewayValues = values);
     }
     List<AcquirerProfile> acquirers = runtime.getConfiguration().acquirers();
     PaymentShard.Environment environment =

@@ -2,8 +2,11 @@ package dev.lantern.payments.merchants;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.payments.merchants.proto.ChunkResult;
+import dev.lantern.payments.merchants.proto.GatewayValues;
 import dev.lantern.payments.merchants.proto.MerchantCommand;
 import dev.lantern.payments.merchants.proto.MerchantCounters;
 import dev.lantern.payments.merchants.proto.ReadMerchantChanges;
@@ -21,7 +24,9 @@ import dev.lantern.replication.storage.CheckpointedStateMachine;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -39,33 +44,47 @@ public final class SystemShard implements CheckpointedStateMachine.State {
   /** A skip adds a random count of up to the unused numbers divided by this. */
   private static final int RANDOM_SKIP_DIVISOR = 16;
 
+  private static final long VALUE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Scheduler scheduler;
   private final MerchantRegistry registry;
   private final WebhookRegistry webhooks;
   private final MerchantReadQueue reads;
+  private final Consumer<Map<String, String>> valueReporter;
 
   /** The uncommitted proposals of this term, in order. */
   private final Queue<Proposal> proposals = new ArrayDeque<>();
 
   private int uncommittedBytes;
   private boolean isLeading;
+  private GatewayValues gatewayValues;
+  private Cancellable valueTimer = () -> {};
 
   private record Proposal(Consumer<Message> responder, int byteCount) {}
 
-  private SystemShard(Scheduler scheduler, ShardStorage storage, ByteString image) {
+  private SystemShard(
+      Scheduler scheduler,
+      ShardStorage storage,
+      Consumer<Map<String, String>> valueReporter,
+      ByteString image) {
+    this.valueReporter = valueReporter;
     this.scheduler = scheduler;
     this.reads = new MerchantReadQueue(scheduler);
     this.webhooks = new WebhookRegistry(storage);
-    this.registry =
-        new MerchantRegistry(
-            new MerchantTables(storage),
-            MessageTypes.parseMessage(MerchantCounters.getDefaultInstance(), image));
+    MerchantCounters counters =
+        MessageTypes.parseMessage(MerchantCounters.getDefaultInstance(), image);
+    this.registry = new MerchantRegistry(new MerchantTables(storage), counters);
+    this.gatewayValues = counters.getGatewayValues();
   }
 
-  /** Opens the system shard at the checkpoint in {@code storage}. */
-  public static StateMachine openStateMachine(Scheduler scheduler, ShardStorage storage) {
+  /**
+   * Opens the system shard at the checkpoint in {@code storage}. While it leads, {@code
+   * valueReporter} receives its stored gateway values, for the witnesses.
+   */
+  public static StateMachine openStateMachine(
+      Scheduler scheduler, ShardStorage storage, Consumer<Map<String, String>> valueReporter) {
     return new CheckpointedStateMachine(
-        scheduler, storage, image -> new SystemShard(scheduler, storage, image));
+        scheduler, storage, image -> new SystemShard(scheduler, storage, valueReporter, image));
   }
 
   @Override
@@ -73,10 +92,7 @@ public final class SystemShard implements CheckpointedStateMachine.State {
     for (ByteString encodedCommand : commands) {
       MerchantCommand command =
           MessageTypes.parseMessage(MerchantCommand.getDefaultInstance(), encodedCommand);
-      Message result =
-          command.hasWebhooks()
-              ? webhooks.replaceWebhooks(command.getWebhooks())
-              : registry.applyCommand(command, position.getTerm());
+      Message result = applyCommand(command, position.getTerm());
       Proposal proposal = proposals.poll();
       if (proposal != null) {
         uncommittedBytes -= proposal.byteCount();
@@ -88,6 +104,9 @@ public final class SystemShard implements CheckpointedStateMachine.State {
   @Override
   public void startLeading(Leadership leadership) {
     isLeading = true;
+    valueReporter.accept(gatewayValues.getValuesMap());
+    valueTimer =
+        scheduler.schedulePeriodically(VALUE_PERIOD_NANOS, () -> syncGatewayValues(leadership));
     ClusterView view = leadership.getClusterView();
     if (Recoveries.hasUnrecordedRecovery(view, registry.getCounters().getRecoveryId())) {
       // Payment shards may hold the payments of merchants whose creation was lost. A new merchant
@@ -124,6 +143,7 @@ public final class SystemShard implements CheckpointedStateMachine.State {
   @Override
   public void stopLeading() {
     isLeading = false;
+    valueTimer.cancel();
     proposals.clear();
     uncommittedBytes = 0;
   }
@@ -135,7 +155,28 @@ public final class SystemShard implements CheckpointedStateMachine.State {
 
   @Override
   public Supplier<ByteString> captureImage() {
-    return registry.getCounters()::toByteString;
+    MerchantCounters.Builder image = registry.getCounters().toBuilder();
+    if (gatewayValues.getValuesCount() > 0) {
+      image.setGatewayValues(gatewayValues);
+    }
+    return image.build()::toByteString;
+  }
+
+  private Message applyCommand(MerchantCommand command, long term) {
+    if (command.hasGatewayValues()) {
+      gatewayValues = command.getGatewayValues();
+      return ChunkResult.getDefaultInstance();
+    }
+    return command.hasWebhooks()
+        ? webhooks.replaceWebhooks(command.getWebhooks())
+        : registry.applyCommand(command, term);
+  }
+
+  private void syncGatewayValues(Leadership leadership) {
+    valueReporter.accept(gatewayValues.getValuesMap());
+    StoredGatewayValues.findUpdate(gatewayValues, leadership.getClusterView())
+        .map(values -> MerchantCommand.newBuilder().setGatewayValues(values).build())
+        .ifPresent(command -> proposeCommand(leadership, command, _ -> {}));
   }
 
   /** The count is random in case an earlier skip was lost, and leaves most numbers unused. */

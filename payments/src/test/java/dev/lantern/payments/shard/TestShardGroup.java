@@ -135,7 +135,7 @@ final class TestShardGroup {
       storage = new MemoryShardStorage(cluster.getProcess(store), disk);
       machine =
           shard == Topology.SYSTEM_SHARD
-              ? SystemShard.openStateMachine(cluster.getProcess(store), storage)
+              ? SystemShard.openStateMachine(cluster.getProcess(store), storage, _ -> {})
               : PaymentShard.createStateMachine(
                   shard,
                   storage,

@@ -56,7 +56,9 @@ public final class InitialState {
         .setActiveSite(rebuild.getCommand().getTarget())
         // The time distinguishes two restores with the same epoch.
         .setRecoveryId(firstNumber + rebuild.getTimeMillis())
-        .setRecoveryHold(true);
+        .setRecoveryHold(true)
+        .getSettingsBuilder()
+        .setReplacesStoredValues(rebuild.getCommand().getForgetsKeys());
     for (ShardConfiguration.Builder shard : state.getViewBuilder().getShardsBuilderList()) {
       shard
           .setEpoch(epoch)
@@ -78,7 +80,7 @@ public final class InitialState {
         .toList();
   }
 
-  private static ByteString encodeState(WitnessState state) {
+  static ByteString encodeState(WitnessState state) {
     Proposal.Builder proposal = Proposal.newBuilder().setState(state);
     return RecordFormat.encodeRecord(WitnessRecord.newBuilder().setAccepted(proposal).build());
   }

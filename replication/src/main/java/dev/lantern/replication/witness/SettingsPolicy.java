@@ -106,11 +106,26 @@ final class SettingsPolicy {
 
   private ClusterSettings electSettings(Inputs inputs) {
     ClusterSettings.Builder settings = inputs.settings().toBuilder();
+    restoreStoredValues(settings, inputs);
     updateGatewayValues(settings, inputs.voters(), inputs.activeSite());
     updateWorkerCounts(settings, inputs.voters(), inputs.activeSite());
     new AcquirerPolicy(topology, inputs.shards(), inputs.voters(), inputs.hasFormat3())
         .updateAcquirers(settings);
     return settings.build();
+  }
+
+  /** The values with which the data was written overrule what rebuilt witnesses have elected. */
+  private static void restoreStoredValues(ClusterSettings.Builder settings, Inputs inputs) {
+    String leader = inputs.shards().get(Topology.SYSTEM_SHARD).getLeader().getNode();
+    inputs.voters().stream()
+        .filter(voter -> voter.node().name().equals(leader) && !settings.getReplacesStoredValues())
+        .flatMap(voter -> voter.settings().getStoredGatewayValuesMap().entrySet().stream())
+        .forEach(stored -> {
+          settings.putGatewayValues(stored.getKey(), stored.getValue());
+          if (!settings.getPermanentNamesList().contains(stored.getKey())) {
+            settings.addPermanentNames(stored.getKey());
+          }
+        });
   }
 
   private void updateGatewayValues(

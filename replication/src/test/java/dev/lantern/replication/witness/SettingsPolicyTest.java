@@ -10,6 +10,7 @@ import dev.lantern.replication.gateway.Lease;
 import dev.lantern.replication.proto.AcquirerIdentity;
 import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.proto.NodeSettings;
+import dev.lantern.replication.proto.WitnessState;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 final class SettingsPolicyTest {
@@ -284,6 +286,24 @@ final class SettingsPolicyTest {
     restartNodes("", settings -> settings.putWorkerCounts("a-store-1", 7));
 
     assertNoFault();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, hmac", "true, other"})
+  void prefersTheStoredKeyToTheMajoritys(boolean forgetsKeys, String expectedValue) {
+    // Like rebuilt witnesses, new ones have no values.
+    WitnessState.Builder state = InitialState.createState(cluster.topology, 2).toBuilder();
+    state.getViewBuilder().getSettingsBuilder().setReplacesStoredValues(forgetsKeys);
+    cluster.getWitnessDisk("witness-1").setContent(InitialState.encodeState(state.build()));
+    changeSettings("a-store", settings -> settings.putStoredGatewayValues("hmac.key", "hmac"));
+    List.of("a-gateway-2", "b-gateway").forEach(prefix -> changeSettings(prefix, OTHER_HMAC_KEY));
+
+    cluster.startNodes("");
+    cluster.runFor(15_000);
+
+    assertThat(cluster.getView().getSettings().getGatewayValuesMap())
+        .containsEntry("hmac.key", expectedValue);
+    assertThat(cluster.findFault(GATEWAY).isEmpty()).isEqualTo(!forgetsKeys);
   }
 
   private void startCluster() {
