@@ -3,6 +3,7 @@ package dev.lantern.replication.witness;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.AuditRecord;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EpochPhase;
@@ -170,10 +171,11 @@ final class OperatorCommands {
     if (!isHeld && !shards.isEmpty()) {
       return refuseCommand("shards " + shards + " have not yet adopted a surviving log");
     }
-    if (!isHeld) {
-      next.getViewBuilder().clearRecoveryHold();
-    } else if (!next.getView().getRecoveryHold()) {
+    // A replica of format 2 forgets the id, and would record the gap again after its upgrade.
+    if (isHeld && !next.getView().getRecoveryHold() && ClusterFormat.hasFormat3(next.getView())) {
       startRecovery(next.getViewBuilder());
+    } else {
+      next.getViewBuilder().setRecoveryHold(isHeld);
     }
     return COMMITTED;
   }
