@@ -42,7 +42,7 @@ final class ShardDispatcher {
   /** A slow commit of another gateway can store a delivery before {@code lastDueKey}. */
   private static final long RESCAN_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  /** Bounds the size of a progress command. */
+  /** Bounds the size of a progress command. Retries do not use up the part of new events. */
   private static final int MAX_UNCOMMITTED_COUNT = 4_096;
 
   private record Recipient(int merchant, WebhookEndpoint endpoint, int eventIndex) {}
@@ -61,6 +61,7 @@ final class ShardDispatcher {
   private long commitNanos;
   private long rescanNanos;
   private int uncommittedCount;
+  private int uncommittedRetryCount;
   private boolean hasMoved;
   private boolean isReadingRetry;
   private boolean isStopped;
@@ -95,7 +96,7 @@ final class ShardDispatcher {
     }
     PollWebhookWork.Builder poll =
         PollWebhookWork.newBuilder().setAfter(lastDueKey).setRecoveryId(recoveryId);
-    if (uncommittedCount >= MAX_UNCOMMITTED_COUNT
+    if (uncommittedCount + uncommittedRetryCount >= MAX_UNCOMMITTED_COUNT
         || nowNanos - commitNanos >= COMMIT_INTERVAL_NANOS) {
       WebhookProgress.Builder progress = WebhookProgress.newBuilder().setPosition(position);
       deliveriesById.values().removeIf(delivery -> delivery.recordProgress(progress, shardTimeMs));
@@ -104,6 +105,7 @@ final class ShardDispatcher {
       }
       commitNanos = nowNanos;
       uncommittedCount = 0;
+      uncommittedRetryCount = 0;
       hasMoved = false;
     }
     callLeader(poll.build(), WebhookWork.getDefaultInstance(), this::handleWork);
@@ -180,12 +182,14 @@ final class ShardDispatcher {
             .setEndpointCreatedAtMs(recipient.endpoint().getCreatedAtMs())
             .setEventIndex(recipient.eventIndex());
     events.forEach(event -> record.addReferences(event.getOperation().getReference()));
+    uncommittedCount += events.size();
     trackDelivery(record.build()).sendEvents(queues, recipient.endpoint(), events);
   }
 
   private void enqueueRetry(PendingDelivery record) {
     lastDueKey = record.getKey();
     if (!deliveriesById.containsKey(record.getKey().getId())) {
+      uncommittedRetryCount += record.getReferencesCount();
       Delivery delivery = trackDelivery(record);
       waitingRetries.add(() -> retryDelivery(record, delivery));
     }
@@ -238,7 +242,6 @@ final class ShardDispatcher {
   private Delivery trackDelivery(PendingDelivery record) {
     Delivery delivery = new Delivery(record);
     deliveriesById.put(record.getKey().getId(), delivery);
-    uncommittedCount += record.getReferencesCount();
     return delivery;
   }
 

@@ -26,6 +26,7 @@ import dev.lantern.payments.webhook.proto.WebhookEndpoint;
 import dev.lantern.payments.webhook.proto.WebhookProgress;
 import dev.lantern.payments.webhook.proto.WebhookWork;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -228,6 +229,29 @@ final class WebhookDeliveryTest {
       commitProgress(shard, lateRetry);
     }
     cluster.runForSeconds(isCommitSlow ? 60 : 3);
+
+    assertThat(requests).map(Request::operation).containsExactly(sale);
+  }
+
+  @Test
+  void backlogOfDueRetriesDelaysNoNewEvent() {
+    registerEndpoints(HEALTHY_ID);
+    Operation sale = cluster.completeOperation(createSale("sale", 1)).getOperation();
+    for (int command = 0; command < 100; command++) {
+      WebhookProgress.Builder backlog = WebhookProgress.newBuilder();
+      for (int index = 0; index < 200; index++) {
+        backlog
+            .addAddedBuilder()
+            .setKey(DeliveryKey.newBuilder().setId(200 * command + index))
+            .setMerchant(MERCHANT + 1)
+            .addAllReferences(Collections.nCopies(32, sale.getReference()));
+      }
+      commitProgress(References.getShard(sale.getReference()), backlog.build());
+    }
+    cluster.runForSeconds(5);
+
+    startService();
+    cluster.runForSeconds(1);
 
     assertThat(requests).map(Request::operation).containsExactly(sale);
   }
