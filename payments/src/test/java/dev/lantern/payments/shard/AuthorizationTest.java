@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** P1 to P4 and R7, for one payment. */
 final class AuthorizationTest {
@@ -181,6 +182,18 @@ final class AuthorizationTest {
     cluster.runForSeconds(1);
 
     assertNeverSent();
+  }
+
+  @Test
+  @ExpectedToFail("2.7: an intent that commits after its send deadline fails the payment")
+  void retryAfterAStoreBacklogLongerThanTheSendDeadlineIsApproved() {
+    cluster.getProcess("a-store").pause();
+    var unused = cluster.startOperation(SALE);
+    cluster.runForSeconds(5);
+    cluster.getProcess("a-store").resume();
+    cluster.runForSeconds(2);
+
+    assertApprovedWithOneSend(cluster.submitOperation(SALE));
   }
 
   @Test
