@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 /** Turns the entries of a listing into one page, within the query's limit and a size limit. */
 final class PageAssembler {
   /** A page of 100 is full if its stored objects have at most 5 KiB each. */
-  private static final int MAX_PAGE_BYTES = 512 * 1024;
+  static final int MAX_PAGE_BYTES = 512 * 1024;
 
   private final int merchant;
   private final boolean isEventListing;

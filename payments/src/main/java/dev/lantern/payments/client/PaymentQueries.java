@@ -15,6 +15,7 @@ import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
+import dev.lantern.payments.proto.ReadOperations;
 import dev.lantern.payments.proto.WatchOperation;
 import dev.lantern.payments.proto.WatchOperationResponse;
 import dev.lantern.replication.gateway.ShardClient;
@@ -37,11 +38,13 @@ public final class PaymentQueries {
   private static final long WATCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final ShardClient shardClient;
+  private final PageQueue pages;
   private final int paymentShardCount;
   private final KeyHash keyHash = new KeyHash();
 
   public PaymentQueries(ShardClient shardClient, Topology topology) {
     this.shardClient = shardClient;
+    this.pages = new PageQueue(shardClient.getScheduler());
     this.paymentShardCount = topology.getPaymentShardCount();
   }
 
@@ -123,11 +126,26 @@ public final class PaymentQueries {
       Consumer<OperationPage> onPage,
       Runnable onTimeout) {
     PageAssembler assembler = new PageAssembler(query, entries);
-    callShards(
+    Map<Integer, ReadOperations> reads = assembler.createReads();
+    if (reads.isEmpty()) {
+      onPage.accept(assembler.mergeParts(List.of()));
+      return;
+    }
+    pages.submitPage(
         query.getMerchant(),
-        assembler.createReads(),
-        OperationPage.getDefaultInstance(),
-        parts -> onPage.accept(assembler.mergeParts(parts)),
+        releasePage ->
+            callShards(
+                query.getMerchant(),
+                reads,
+                OperationPage.getDefaultInstance(),
+                parts -> {
+                  releasePage.run();
+                  onPage.accept(assembler.mergeParts(parts));
+                },
+                () -> {
+                  releasePage.run();
+                  onTimeout.run();
+                }),
         onTimeout);
   }
 

@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class DetailQuota {
   /** For all shards together, since one store can have a replica of each. */
-  private static final long MAX_CLUSTER_BYTES = 64 << 20;
+  private static final long MAX_OPEN_BYTES = 64 << 20;
+
+  /** A quota of its own: they wait for as long as one acquirer is down, and the others are up. */
+  private static final long MAX_DEFERRED_BYTES = 32 << 20;
 
   /** The limits on the number of open and deferred operations cover details of this size. */
   private static final int UNCOUNTED_BYTES = 1 << 10;
@@ -30,15 +33,17 @@ final class DetailQuota {
     }
   }
 
-  private record PendingCharge(long reference, Charge charge) {}
+  private record PendingCharge(long reference, Charge charge, FairQuota quota) {}
 
   private final OperationTable operations;
-  private final FairQuota quota;
+  private final FairQuota openQuota;
+  private final FairQuota deferredQuota;
   private List<PendingCharge> pendingCharges = new ArrayList<>();
 
   DetailQuota(OperationTable operations, int paymentShardCount) {
     this.operations = operations;
-    this.quota = new FairQuota(MAX_CLUSTER_BYTES / paymentShardCount);
+    this.openQuota = new FairQuota(MAX_OPEN_BYTES / paymentShardCount);
+    this.deferredQuota = new FairQuota(MAX_DEFERRED_BYTES / paymentShardCount);
     operations.getOpenOperations().forEach(open -> inheritOperation(open.getIntent()));
     operations.getDeferredOperations().getOperations().forEach(this::inheritOperation);
   }
@@ -52,14 +57,20 @@ final class DetailQuota {
         hasPayment ? countDetailBytes(operations.getOperation(request.getPaymentReference())) : 0);
   }
 
-  /** Counts {@code charge} until {@link #recordApplied}, or returns false if it does not fit. */
-  boolean tryReserve(Charge charge) {
+  /**
+   * Counts {@code charge} until {@link #recordApplied}, or returns false if it does not fit.
+   *
+   * @param isDeferralLikely the operation's acquirer is draining or has deferred operations
+   */
+  boolean tryReserve(Charge charge, boolean isDeferralLikely) {
     if (charge.getByteCount() == 0) {
       return true;
     }
-    boolean hasCapacity = quota.hasCapacityFor(charge.merchant(), charge.getByteCount());
+    boolean hasCapacity =
+        openQuota.hasCapacityForAnySize(charge.merchant(), charge.getByteCount())
+            && (!isDeferralLikely || fitsDeferredQuota(charge));
     if (hasCapacity) {
-      quota.addBytes(charge.merchant(), charge.getByteCount());
+      openQuota.addBytes(charge.merchant(), charge.getByteCount());
     }
     return hasCapacity;
   }
@@ -67,7 +78,8 @@ final class DetailQuota {
   /** Moves a reserved {@code charge} to the operation that its proposal created, if any. */
   void recordApplied(Charge charge, @Nullable Operation operation) {
     if (charge.getByteCount() > 0) {
-      updateCharge(operation == null ? 0 : operation.getReference(), charge);
+      long reference = operation == null ? 0 : operation.getReference();
+      updateCharge(new PendingCharge(reference, charge, openQuota));
     }
   }
 
@@ -75,24 +87,38 @@ final class DetailQuota {
   void sweepCharges() {
     List<PendingCharge> charges = pendingCharges;
     pendingCharges = new ArrayList<>();
-    charges.forEach(pending -> updateCharge(pending.reference(), pending.charge()));
+    charges.forEach(this::updateCharge);
   }
 
   private void inheritOperation(Operation operation) {
     Charge charge = new Charge(operation.getMerchant(), countDetailBytes(operation), 0);
-    quota.addBytes(charge.merchant(), charge.getByteCount());
+    openQuota.addBytes(charge.merchant(), charge.getByteCount());
     recordApplied(charge, operation);
   }
 
-  private void updateCharge(long reference, Charge charge) {
-    Charge remainder = charge;
-    if (operations.findOpenOperation(reference) == null) {
-      boolean isDeferred = operations.getDeferredOperations().findOperation(reference) != null;
-      remainder = new Charge(charge.merchant(), isDeferred ? charge.ownBytes() : 0, 0);
-      quota.addBytes(charge.merchant(), remainder.getByteCount() - charge.getByteCount());
+  private boolean fitsDeferredQuota(Charge charge) {
+    return charge.ownBytes() == 0
+        || deferredQuota.hasCapacityForAnySize(charge.merchant(), charge.ownBytes());
+  }
+
+  /** An operation that was in flight and does not fit the deferred quota stays in the open one. */
+  private void updateCharge(PendingCharge pending) {
+    long reference = pending.reference();
+    if (operations.findOpenOperation(reference) != null) {
+      pendingCharges.add(pending);
+      return;
     }
-    if (remainder.getByteCount() > 0) {
-      pendingCharges.add(new PendingCharge(reference, remainder));
+    Charge charge = pending.charge();
+    pending.quota().addBytes(charge.merchant(), -charge.getByteCount());
+    if (charge.ownBytes() > 0
+        && operations.getDeferredOperations().findOperation(reference) != null) {
+      FairQuota quota =
+          pending.quota().equals(deferredQuota) || fitsDeferredQuota(charge)
+              ? deferredQuota
+              : openQuota;
+      quota.addBytes(charge.merchant(), charge.ownBytes());
+      pendingCharges.add(
+          new PendingCharge(reference, new Charge(charge.merchant(), charge.ownBytes(), 0), quota));
     }
   }
 

@@ -40,6 +40,12 @@ final class FairQuota {
         || merchantBytes + byteCount <= (freeBytes + reserveBytes) / RESERVE_SHARE_DIVISOR;
   }
 
+  /** The same, but a merchant that holds nothing may take any size from half of the reserve. */
+  boolean hasCapacityForAnySize(int merchant, long byteCount) {
+    return hasCapacityFor(merchant, byteCount)
+        || (!byteCountsByMerchant.containsKey(merchant) && usedBytes < maxBytes + reserveBytes / 2);
+  }
+
   /** Adds {@code byteCount} to the bytes of {@code merchant}. A negative count releases bytes. */
   void addBytes(int merchant, long byteCount) {
     long previousBytes = byteCountsByMerchant.getOrDefault(merchant, 0L);

@@ -161,7 +161,7 @@ final class IntentService {
         if (fences.findArrivalCheck(begin) instanceof BeginIntentResponse check) {
           responder.accept(check);
         } else if (refusal == null) {
-          proposeIntent(begin, slot, mustDefer(admitted), Rpc.removeResponseLimit(responder));
+          proposeIntent(begin, slot, admitted, Rpc.removeResponseLimit(responder));
         } else {
           responder.accept(createRefusal(refusal));
         }
@@ -314,9 +314,13 @@ final class IntentService {
   }
 
   private void proposeIntent(
-      BeginIntent begin, long slot, boolean isDeferred, Consumer<Message> responder) {
-    DetailQuota.Charge charge = detailQuota.computeCharge(begin.getOperation());
-    if (!detailQuota.tryReserve(charge)) {
+      BeginIntent begin, long slot, Operation admitted, Consumer<Message> responder) {
+    boolean isDeferred = mustDefer(admitted);
+    boolean hasBacklog =
+        isDeferrable(admitted)
+            && state.getDeferredOperations().containsAcquirer(admitted.getAcquirer());
+    DetailQuota.Charge charge = detailQuota.computeCharge(admitted);
+    if (!detailQuota.tryReserve(charge, isDeferred || hasBacklog)) {
       responder.accept(createRefusal(Status.DETAIL_QUOTA));
       return;
     }

@@ -96,9 +96,11 @@ final class EndpointDirectory {
 
   private void replaceEndpoints(MerchantWebhooks webhooks) {
     List<WebhookEndpoint> endpoints =
-        webhooks.getEndpointsList().stream().filter(endpoint -> !endpoint.getIsDisabled())
-// Delivery does not need these, which can take 1.6 MB for each merchant.
-.map(endpoint -> endpoint.toBuilder().clearMetadata().clearDescription().build()).toList();
+        webhooks.getEndpointsList().stream()
+            .filter(endpoint -> !endpoint.getIsDisabled())
+            // Delivery does not need these, which can take 1.6 MB for each merchant.
+            .map(endpoint -> endpoint.toBuilder().clearMetadata().clearDescription().build())
+            .toList();
     if (endpoints.isEmpty()) {
       endpointsByMerchant.remove(webhooks.getMerchant());
     } else {

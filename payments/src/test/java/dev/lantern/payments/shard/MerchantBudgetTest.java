@@ -7,6 +7,8 @@ import static dev.lantern.payments.shard.SimulatedShards.createSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.common.proto.RpcRequest;
+import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.client.SubmissionResult;
@@ -16,12 +18,14 @@ import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.ReadOperations;
 import dev.lantern.payments.webhook.proto.GetWebhooks;
 import dev.lantern.payments.webhook.proto.MerchantWebhooks;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +83,43 @@ final class MerchantBudgetTest {
   }
 
   @Test
+  void merchantThatHoldsNothingIsServedWhileOthersFillTheQuota() {
+    cluster.acquirers.nextStatus = () -> Status.UNKNOWN;
+    // The first merchant takes three quarters, and each of the next seven tries 100 payments.
+    for (int index = 0; index < 1_200; index++) {
+      Operation sale = addDetails(createSale("sale" + index, 100));
+      cluster.submitOperation(sale.toBuilder().setMerchant(100 + Math.max(4, index / 100)).build());
+    }
+    cluster.acquirers.nextStatus = () -> Status.APPROVED;
+
+    cluster.completeOperation(addDetails(createSale("other", 100)));
+  }
+
+  @Test
+  void largeDeferredRefundsLeaveTheQuotaOfPaymentsAlone() {
+    Operation[] sales = new Operation[1_000];
+    for (int index = 0; index < sales.length; index++) {
+      Operation.Builder sale = createSale("sale" + index, 100).toBuilder();
+      sales[index] =
+          cluster.completeOperation(sale.setMerchant(100 + index % 5).build()).getOperation();
+    }
+    cluster.shards.forEach(shard -> shard.getSettlement().drainingAcquirers.add("a"));
+    for (int index = 0; index < sales.length; index++) {
+      cluster.submitOperation(
+          addDetails(createFollowUp(OperationKind.REFUND, "r" + index, sales[index], 1)));
+    }
+
+    var answers =
+        IntStream.range(0, 100)
+            .mapToObj(index -> cluster.startOperation(addDetails(createSale("new" + index, 100))))
+            .toList();
+
+    assertThat(answers)
+        .map(cluster::awaitResult)
+        .hasOnlyElementsOfType(SubmissionResult.Completed.class);
+  }
+
+  @Test
   void refundsBeyondTheRecoveryCapacityAreDeferredAndNotSent() {
     Operation sale = cluster.completeOperation(createSale("sale", 100)).getOperation();
     cluster.getShardOf(sale.getReference()).getSettlement().maxOpenCount = 4 * 10;
@@ -118,20 +159,36 @@ final class MerchantBudgetTest {
 
   @Test
   void largeListsDoNotFillTheConnection() {
-    for (int index = 0; index < 8; index++) {
-      cluster.completeOperation(addDetails(createSale("sale" + index, 100)));
-    }
-    ListOperations query =
-        ListOperations.newBuilder()
-            .setMerchant(MERCHANT)
-            .addListings(Listing.PAYMENTS)
-            .setLimit(8)
-            .build();
+    ListOperations query = createLargeList();
     AtomicInteger pageCount = new AtomicInteger();
 
     runBurst(_ -> cluster.queries.listOperations(query, _ -> pageCount.addAndGet(1), () -> {}));
 
     assertThat(pageCount).hasValueGreaterThan(50);
+  }
+
+  @Test
+  void pagesThatWaitForASlowShardHoldBoundedMemory() {
+    ListOperations query = createLargeList();
+    int readTypeId = MessageTypes.getTypeId(ReadOperations.getDefaultInstance());
+    AtomicLong receivedBytes = new AtomicLong();
+    cluster.world.setLinkModel((_, _, message) -> {
+      receivedBytes.addAndGet(message.getSerializedSize());
+      return message instanceof RpcRequest request
+              && request.getTypeId() == readTypeId
+              && request.getScope() == 1
+          ? new long[0]
+          : new long[] {100_000};
+    });
+    AtomicInteger timeoutCount = new AtomicInteger();
+
+    for (int index = 0; index < 300; index++) {
+      cluster.queries.listOperations(query, _ -> {}, timeoutCount::incrementAndGet);
+    }
+    cluster.runForSeconds(5);
+
+    assertThat(timeoutCount).hasValue(300);
+    assertThat(receivedBytes).hasValueLessThan(16 << 20);
   }
 
   @Test
@@ -203,6 +260,17 @@ final class MerchantBudgetTest {
         createSale("other", 100).toBuilder().setMerchant(OTHER_MERCHANT).build());
     cluster.runForSeconds(5);
     assertThat(maxLinkBacklogBytes).isLessThan(MAX_LINK_BACKLOG_BYTES);
+  }
+
+  private ListOperations createLargeList() {
+    for (int index = 0; index < 16; index++) {
+      cluster.completeOperation(addDetails(createSale("sale" + index, 100)));
+    }
+    return ListOperations.newBuilder()
+        .setMerchant(MERCHANT)
+        .addListings(Listing.PAYMENTS)
+        .setLimit(16)
+        .build();
   }
 
   private long countPendingSales(int startIndex, int endIndex) {

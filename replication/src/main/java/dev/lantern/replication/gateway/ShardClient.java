@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * response, so its handler must be idempotent.
  *
  * <p>A merchant's large request or response waits for its turn in a {@link TransferQueue}. The
- * leader first reports only the size of a large response, and is then asked again.
+ * leader first reports only the size of a large response, and is then asked again. Payments share
+ * the connection, which drops messages when it is full.
  */
 public final class ShardClient {
   private static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -179,6 +180,10 @@ public final class ShardClient {
   public void expireRequests(Class<? extends Message> type) {
     timeOutRequests(
         openRequests.values().stream().filter(request -> request.type == type).toList());
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
   }
 
   public int getOpenRequestCount() {

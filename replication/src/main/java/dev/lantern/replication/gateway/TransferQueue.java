@@ -4,17 +4,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 
 /**
- * Bounds the bytes of the large requests and responses that are in flight between one gateway loop
- * and one store loop. They share a connection with every payment, and a full connection drops
- * messages. Merchants take turns, and none gets more than half of the bytes.
+ * Bounds the bytes of the large requests or responses that one gateway loop has in progress.
+ * Merchants take turns, and none gets more than half of the bytes.
  */
-final class TransferQueue {
+public final class TransferQueue {
   /** A request that waits for, and then holds, {@code byteCount} bytes. */
-  final class Transfer {
+  public final class Transfer {
     private final int merchant;
     private final int byteCount;
     private final Runnable onStart;
@@ -27,7 +27,7 @@ final class TransferQueue {
     }
 
     /** Leaves the queue or frees the bytes. Called exactly once. */
-    void release() {
+    public void release() {
       if (isStarted) {
         addOpenBytes(merchant, -byteCount);
         startTransfers();
@@ -49,12 +49,12 @@ final class TransferQueue {
   private long openBytes;
 
   /** The last transfer that starts can exceed {@code maxBytes}, so that any size has its turn. */
-  TransferQueue(long maxBytes) {
+  public TransferQueue(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 
   /** Queues a transfer, before the merchant's others if {@code isUrgent}, and starts what fits. */
-  Transfer addTransfer(int merchant, int byteCount, boolean isUrgent, Runnable onStart) {
+  public Transfer addTransfer(int merchant, int byteCount, boolean isUrgent, Runnable onStart) {
     Transfer transfer = new Transfer(merchant, byteCount, onStart);
     SequencedSet<Transfer> transfers =
         waitingByMerchant.computeIfAbsent(merchant, _ -> new LinkedHashSet<>());
@@ -77,7 +77,7 @@ final class TransferQueue {
       if (merchant == null) {
         return;
       }
-      SequencedSet<Transfer> transfers = waitingByMerchant.remove(merchant);
+      SequencedSet<Transfer> transfers = Objects.requireNonNull(waitingByMerchant.remove(merchant));
       Transfer transfer = transfers.removeFirst();
       if (!transfers.isEmpty()) {
         waitingByMerchant.putLast(merchant, transfers);
