@@ -176,7 +176,15 @@ public final class VoidSender {
           context.leader().proposeResult(entry.getReference(), result, () -> {});
           proposeResult(VoidResult.Status.COMPLETED);
         }
-        case MATCHED, DECLINED, REVERSED -> proposeResult(VoidResult.Status.COMPLETED);
+        case MATCHED, REVERSED -> proposeResult(VoidResult.Status.COMPLETED);
+        case DECLINED -> {
+          // An inquiry says so of the original, and a reversal of itself.
+          if (needsInquiry()) {
+            proposeResult(VoidResult.Status.COMPLETED);
+          } else {
+            handleFailure(true);
+          }
+        }
         case ALREADY_SETTLED -> proposeResult(VoidResult.Status.ALREADY_SETTLED);
         // It can hide that the void was too early, in which case nothing was blocked or reversed.
         case ACCEPTED -> handleUnprovenVoid(profile.recovery().minReversalAgeMs() > 0);
