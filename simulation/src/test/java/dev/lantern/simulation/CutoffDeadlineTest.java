@@ -14,6 +14,8 @@ import static dev.lantern.simulation.SettlementScenarios.findUnsettled;
 import static dev.lantern.simulation.SettlementScenarios.restartGateways;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.common.config.AcquirerProfile.Recovery;
+import dev.lantern.common.config.AcquirerProfile.ReversalKey;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
@@ -21,10 +23,12 @@ import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import dev.lantern.simulation.machine.Machine;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The drain and the voids of strays precede the cutoff, whichever other call fails. */
 class CutoffDeadlineTest {
@@ -60,6 +64,39 @@ class CutoffDeadlineTest {
 
     assertThat(fixture.readProgress().getBatchId()).isEqualTo(2);
     fixture.checkSettlement();
+  }
+
+  @Test
+  void voidsDuplicatesWhileTheDutyKeepsMoving() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1, TIME_TO_CUTOFF);
+    createDuplicatedSales(fixture);
+    fixture.runUntilMs(fixture.cutoffMs - DRAIN_MARGIN_MS);
+    // Each restart of the stores resets the wait for a complete list.
+    while (fixture.getNowMs() < fixture.cutoffMs - 50_000) {
+      restartGateways(fixture);
+      fixture.cluster.restartStores(List.of(fixture.acquirer.getProfile()));
+      fixture.runFor(Duration.ofSeconds(30));
+    }
+
+    runPastCutoff(fixture);
+
+    fixture.checkSettlement();
+  }
+
+  @ExpectedToFail("5.9: duplicates that only the list shows are not voided before the drain margin")
+  @Test
+  void voidsMoreDuplicatesThanTheReversalLimitAllowsInOneMargin() {
+    Recovery limits = new Recovery(50, 1, 10_000, ReversalKey.REFERENCE, 0, false);
+    SettlementFixture fixture =
+        new SettlementFixture(AcquirerContract.E, limits, 1, Duration.ofMinutes(18));
+    for (int round = 0; round < 9; round++) {
+      createDuplicatedSales(fixture);
+    }
+
+    runPastCutoff(fixture);
+
+    fixture.readOutcomes();
+    assertThat(countSettledStrays(fixture)).isZero();
   }
 
   @Test

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A host-capture acquirer refuses a void, its list or the close itself. */
 class HostCloseTest {
@@ -57,6 +58,19 @@ class HostCloseTest {
     assertThat(fixture.getSentCalls(CLOSE_BATCH).getFirst().timeMs())
         .isGreaterThan(fixture.cutoffMs);
     assertThatStraysAreRefunded(fixture);
+  }
+
+  @ExpectedToFail("1.1: a host that refuses every void settles the duplicates at its own cutoff")
+  @Test
+  void settlesNoDuplicateAtAHostThatRefusesEveryVoid() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1, Duration.ofMinutes(6));
+    rejectCalls(fixture, REVERSE);
+    createDuplicatedSales(fixture);
+
+    runPastCutoff(fixture);
+
+    fixture.readOutcomes();
+    assertThat(countSettledStrays(fixture)).isZero();
   }
 
   @ParameterizedTest

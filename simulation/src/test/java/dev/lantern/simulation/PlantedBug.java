@@ -90,7 +90,7 @@ enum PlantedBug {
 
   SKIP_RECONCILIATION(
       "outage",
-      "a stray is voided before the cutoff",
+      "a stray is voided before the cutoff|a close settles no stray that can be voided",
       new Edit(
           "payments.closing.BatchSubmission",
           "this.isListClean = !schedule.hasList();",

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A terminal-capture acquirer never accepts a batch, or one of its lines. */
 class RefusedBatchTest {
@@ -183,6 +184,35 @@ class RefusedBatchTest {
     fixture.closeBatch();
     fixture.checkSettlement();
     assertBalanceIsSettled(fixture);
+  }
+
+  @ExpectedToFail("1.10: a line that was left out waits for an operator's resubmission")
+  @Test
+  void settlesARejectedLineOnceTheAcquirerAcceptsIt() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    sendPayments(fixture);
+    fixture.acquirer.getRefusals().rejectLine(findUnsettled(fixture).getFirst().getId());
+    fixture.closeBatch();
+    fixture.acquirer.getRefusals().clear();
+
+    fixture.closeBatch();
+
+    assertThat(findUnsettled(fixture)).isEmpty();
+  }
+
+  @ExpectedToFail("3.2: at most three consecutive batch ids are skipped")
+  @Test
+  void settlesAfterFourRefusedBatchIds() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    List.of(1L, 2L, 3L, 4L).forEach(fixture.acquirer.getRefusals()::refuseBatch);
+    sendPayments(fixture);
+    for (int batchId = 1; batchId <= 4; batchId++) {
+      assertThat(resolveException(fixture, awaitRefusal(fixture), Action.RESUBMIT)).isEmpty();
+      awaitBatch(fixture, batchId + 1);
+    }
+
+    awaitBatch(fixture, 6);
+    assertEverythingSettled(fixture);
   }
 
   @Test

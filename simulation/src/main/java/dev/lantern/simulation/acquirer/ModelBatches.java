@@ -79,7 +79,7 @@ final class ModelBatches {
 
   /** Notes a call that a fault kept from this class, or whose result it replaced. */
   void recordFailedCall(AcquirerCall call) {
-    hasFailedUpload = true;
+    hasFailedUpload |= call.hasUploadBatchPart() || call.hasCloseBatch();
     if (call.hasUploadBatchPart()) {
       recordFirstItems(call.getUploadBatchPart());
     }
@@ -150,6 +150,7 @@ final class ModelBatches {
             "only live approvals settle, once", item + callDescriber.apply(item));
       }
       item.batchId = batchId;
+      item.isSettledByClose = !item.isSettled();
       item.markSettled(nowMs);
     }
     totalsByClosedBatch.put(batchId, computeTotals(items));

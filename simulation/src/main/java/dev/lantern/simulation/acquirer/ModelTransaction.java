@@ -20,6 +20,7 @@ public final class ModelTransaction {
   long batchId;
   long capturedAtMs;
   long settledAtMs;
+  boolean isSettledByClose;
   boolean isDelayed;
   String cardNumber = "";
 
@@ -85,6 +86,11 @@ public final class ModelTransaction {
     return Math.max(receivedAtMs, capturedAtMs);
   }
 
+  /** Returns 0 until a closed batch holds the transaction. */
+  public long getBatchId() {
+    return batchId;
+  }
+
   public long getSettledAtMs() {
     return settledAtMs;
   }
@@ -105,6 +111,11 @@ public final class ModelTransaction {
 
   public boolean isSettled() {
     return settledAtMs != 0;
+  }
+
+  /** Returns whether the processor's close settled the transaction, and not a host's cutoff. */
+  public boolean isSettledByClose() {
+    return isSettledByClose;
   }
 
   void markSettled(long nowMs) {

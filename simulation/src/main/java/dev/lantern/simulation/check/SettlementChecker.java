@@ -1,6 +1,7 @@
 package dev.lantern.simulation.check;
 
 import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -195,7 +196,8 @@ public final class SettlementChecker {
         acquirer.hasFailedCallAbout(transaction)
             || isInGap(transaction)
             || acquirer.getOmittedIds().contains(transaction.getId())
-            || acquirer.hasFailedBatchCall(transaction.getReceivedAtMs(), Long.MAX_VALUE),
+            || acquirer.hasFailedBatchCall(
+                KindCase.UPLOAD_BATCH_PART, transaction.getReceivedAtMs(), Long.MAX_VALUE),
         "only a fault leaves an approval to an exception",
         transaction);
   }
@@ -214,6 +216,15 @@ public final class SettlementChecker {
         refundedAmount == stray.getAmount() || hasOpenException(stray),
         isRefund ? "no refund is paid unasked" : "only approvals settle",
         stray);
+    requireInvariant(
+        !stray.isSettledByClose()
+            || stray.isPostdated()
+            || isInGap(stray)
+            || isWithheld(stray.getReference())
+            || history.isBeforeUpgrade(stray.getSettledAtMs())
+            || isClosedOnCommand(stray.getBatchId()),
+        "a close settles no stray that can be voided",
+        stray);
     // A close before the cutoff could have waited, so it gains no excuse by being early.
     long startMs =
         Math.min(
@@ -225,7 +236,8 @@ public final class SettlementChecker {
             || isInGap(stray)
             || isWithheld(stray.getReference())
             || acquirer.hasFailedCallAbout(stray)
-            || acquirer.hasFailedBatchCall(startMs, stray.getSettledAtMs())
+            || acquirer.hasFailedBatchCall(
+                KindCase.LIST_TRANSACTIONS, startMs, stray.getSettledAtMs())
             || history.isDisrupted(startMs, stray.getSettledAtMs()),
         "a stray is voided before the cutoff",
         stray);
@@ -235,6 +247,15 @@ public final class SettlementChecker {
             || findExceptions(stray).noneMatch(e -> e.getRemedy() == Remedy.REFUND_FAILED),
         "a stray's refund fails only if it is refused",
         stray);
+  }
+
+  /** Returns whether an operator has ordered the close of {@code batchId} despite its strays. */
+  private boolean isClosedOnCommand(long batchId) {
+    return exceptions.stream()
+        .anyMatch(exception ->
+            exception.getIsClosed()
+                && exception.getKey().getKind() == ExceptionKind.VOIDS_OVERDUE
+                && exception.getKey().getSubject() == batchId);
   }
 
   private void checkOperation(Operation operation) {
