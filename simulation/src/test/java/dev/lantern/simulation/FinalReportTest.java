@@ -14,16 +14,19 @@ import static dev.lantern.simulation.SettlementScenarios.resolveException;
 import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Empty;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.settlement.CorrectedBatches;
+import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ListSettledBatches;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettledBatch;
 import dev.lantern.payments.settlement.proto.SettledBatches;
+import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import java.time.Duration;
@@ -43,6 +46,12 @@ class FinalReportTest {
     fixture.startPayments(20);
     fixture.startClose();
     fixture.runFor(Duration.ofSeconds(80));
+    fixture.callShard(
+        Transactions.HOME_SHARD,
+        SettlementCommand.newBuilder()
+            .setCloseException(findOpenExceptions(fixture).getFirst().getKey())
+            .build(),
+        Empty.getDefaultInstance());
     List<SettlementException> exceptions = findOpenExceptions(fixture);
     assertThat(exceptions)
         .extracting(exception -> exception.getKey().getKind())

@@ -18,6 +18,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.simulation.acquirer.ModelRefusals;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import java.time.Duration;
 import java.util.List;
@@ -123,6 +124,28 @@ class RefusedBatchTest {
     assertThat(resolveException(fixture, awaitRefusal(fixture), Action.RESUBMIT)).isEmpty();
     awaitBatch(fixture, 2);
     acceptCalls.run();
+
+    awaitBatch(fixture, 3);
+    assertEverythingSettled(fixture);
+  }
+
+  @Test
+  void uploadsPastAnUnfencedBatchIdOnlyOnTheOperatorsCommand() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    ModelRefusals refusals = fixture.acquirer.getRefusals();
+    fixture.setCallListener(call -> {
+      Runnable acceptUploads = refusals.forceStatus(UPLOAD_BATCH_PART, Status.REJECTED);
+      if (call.getUploadBatchPart().getBatchId() != 1) {
+        acceptUploads.run();
+      }
+    });
+    sendPayments(fixture);
+    assertThat(resolveException(fixture, awaitRefusal(fixture), Action.RESUBMIT)).isEmpty();
+    awaitBatch(fixture, 2);
+    SettlementException refusal = awaitRefusal(fixture);
+    assertThat(fixture.getSentCalls(CLOSE_BATCH)).isEmpty();
+
+    assertThat(resolveException(fixture, refusal, Action.MARK_APPROVED)).isEmpty();
 
     awaitBatch(fixture, 3);
     assertEverythingSettled(fixture);

@@ -92,7 +92,9 @@ final class SettlementViews {
     }
     List<String> actions = new ArrayList<>();
     OperatorRemedies.listActions(exception).forEach(action -> actions.add(formatLabel(action)));
-    if (!exception.getIsClosed() && !OperatorRemedies.needsDecision(exception)) {
+    if (!exception.getIsClosed()
+        && !OperatorRemedies.needsDecision(exception)
+        && !OperatorRemedies.blocksBatch(key.getKind())) {
       actions.add("close");
     }
     return new ExceptionView(

@@ -2,10 +2,8 @@ package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.resolution.AcquirerSession;
-import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
-import dev.lantern.payments.settlement.proto.SettlementCommand;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -46,24 +44,7 @@ final class ReportWatchdog {
             onHandled.run();
           }
         },
-        () -> endRead(() -> closeException(onEnd)));
-  }
-
-  /** An earlier coordinator may have raised the exception. */
-  private void closeException(Runnable onDone) {
-    shards.readBatchException(
-        ExceptionKind.REPORT_MISSING,
-        batchId,
-        exception -> {
-          if (exception.hasKey() && !exception.getIsClosed()) {
-            shards.commitCommand(
-                Transactions.HOME_SHARD,
-                SettlementCommand.newBuilder().setCloseException(exception.getKey()),
-                onDone);
-          } else {
-            onDone.run();
-          }
-        });
+        () -> endRead(onEnd));
   }
 
   private void endRead(Runnable nextStep) {

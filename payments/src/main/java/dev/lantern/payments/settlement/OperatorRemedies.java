@@ -103,8 +103,9 @@ public final class OperatorRemedies {
   }
 
   /**
-   * Has no effect on an exception that {@link #needsDecision}, on that of a pending capture or
-   * refund (S6), or on a lost refund whose exception keeps a pending one from being paid again.
+   * Has no effect on an exception that {@link #needsDecision}, on that of a stuck batch or a
+   * pending capture or refund (S6), or on a lost refund whose exception keeps a pending one from
+   * being paid again.
    */
   void closeException(ExceptionKey key) {
     SettlementException exception = exceptions.findException(key);
@@ -114,9 +115,21 @@ public final class OperatorRemedies {
     } else if (exception == null
         || (!needsDecision(exception)
             && !guardsPendingRefund(exception)
+            && !isBatchBlocked(key)
             && !settlement.getStuckItems().hasPendingOperation(key))) {
       exceptions.closeException(key, Remedy.NO_REMEDY);
     }
+  }
+
+  /** Returns whether an exception of {@code kind} stays open for as long as its batch is stuck. */
+  public static boolean blocksBatch(ExceptionKind kind) {
+    return kind == ExceptionKind.BATCH_REFUSED || kind == ExceptionKind.REPORT_MISSING;
+  }
+
+  private boolean isBatchBlocked(ExceptionKey key) {
+    return shard.hasFormat3()
+        && blocksBatch(key.getKind())
+        && key.getSubject() == settlement.getBatches(key.getAcquirer()).getOldestBatchId();
   }
 
   private boolean guardsPendingRefund(SettlementException exception) {

@@ -475,6 +475,12 @@ public final class ShardSettlement implements SettlementState {
           RefusedBatches.createExceptionKey(step.getAcquirer(), step.getBatchId()),
           batches.captureState().getIsSkipped() ? Remedy.RESUBMITTED : Remedy.RESOLVED);
     }
+    if (step.hasSettle()) {
+      exceptions.closeException(
+          Transactions.createKey(
+              step.getAcquirer(), ExceptionKind.REPORT_MISSING, step.getBatchId()),
+          Remedy.RESOLVED);
+    }
   }
 
   private void applyResolution(ResolutionCommand command) {
