@@ -31,6 +31,16 @@ final class FormatUpgradeTest {
   }
 
   @Test
+  void assignsNoRecoveryIdThatAnOldReplicaWouldForget() {
+    startOldCluster("b-");
+
+    cluster.executeCommand(OperatorAction.OPERATOR_ACTION_SET_HOLD, "");
+
+    assertThat(cluster.getView().getRecoveryHold()).isTrue();
+    assertThat(cluster.getView().getRecoveryId()).isZero();
+  }
+
+  @Test
   void doesNotWaitForARetiredSite() {
     startOldCluster("b-");
     cluster.killNodes("b-");
