@@ -17,7 +17,7 @@ public record CallFault(
   public enum Effect {
     /** HTTP 400: the call has no effect. */
     REJECTION,
-    /** A decline of an authorization, capture or refund. Any other call is rejected. */
+    /** A decline of an authorization, capture, refund or reversal. Other calls are rejected. */
     DECLINE,
     /** An authorization is approved for half of its amount. Any other call is unaffected. */
     PARTIAL_APPROVAL,
