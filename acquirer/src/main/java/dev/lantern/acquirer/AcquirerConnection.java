@@ -130,6 +130,10 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     return link.isExpiring();
   }
 
+  long getMaxOpenCallCount() {
+    return link.getMaxOpenCallCount();
+  }
+
   boolean isNearCapacity() {
     return link.isNearCapacity();
   }

@@ -54,9 +54,16 @@ final class AcquirerConnector {
     return pool.isReachable();
   }
 
-  /** Returns whether a payment that is routed here now can expect to be sent. */
-  boolean acceptsPayment() {
-    return pool.isReachable() && !hasWaitingCalls && pool.hasCapacity();
+  /**
+   * Returns whether a payment that is routed here now can expect to be sent.
+   *
+   * @param inFlightCount the unanswered payments, including those that still await their intent
+   */
+  boolean acceptsPayment(int inFlightCount) {
+    return pool.isReachable()
+        && !hasWaitingCalls
+        && inFlightCount < pool.getMaxOpenCallCount()
+        && pool.hasCapacity();
   }
 
   /** Queues {@code call}, so that all calls of one turn of the loop share one socket write. */

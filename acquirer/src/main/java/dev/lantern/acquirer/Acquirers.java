@@ -105,7 +105,7 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
 
   private boolean acceptsPayment(String acquirer) {
     AcquirerConnector connector = connectors.get(acquirer);
-    return connector != null && connector.acceptsPayment();
+    return connector != null && connector.acceptsPayment(router.getInFlightCount(acquirer));
   }
 
   private void deliverLate(String acquirer, long reference, AcquirerResult result) {

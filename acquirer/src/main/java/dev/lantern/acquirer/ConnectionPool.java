@@ -83,6 +83,15 @@ final class ConnectionPool {
     return !hasLastAttemptFailed && canAddConnection();
   }
 
+  /** Counts a connection that is being replaced, but none that the acquirer may yet refuse. */
+  long getMaxOpenCallCount() {
+    long count = 0;
+    for (AcquirerConnection connection : activeConnections) {
+      count += connection.getMaxOpenCallCount();
+    }
+    return count;
+  }
+
   /** Returns whether a response or a new connection can be expected to make room for a call. */
   boolean expectsCapacity() {
     return !isClosed

@@ -47,6 +47,11 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
   }
 
   @Override
+  public long getMaxOpenCallCount() {
+    return getPeerStreamLimit();
+  }
+
+  @Override
   public boolean isNearCapacity() {
     return 2L * getStreamCount() >= getPeerStreamLimit() || lifetimeLimit.isNear(requestCount);
   }

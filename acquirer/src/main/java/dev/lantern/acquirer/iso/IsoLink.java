@@ -52,6 +52,11 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
   }
 
   @Override
+  public long getMaxOpenCallCount() {
+    return Integer.MAX_VALUE;
+  }
+
+  @Override
   public boolean isNearCapacity() {
     return false;
   }

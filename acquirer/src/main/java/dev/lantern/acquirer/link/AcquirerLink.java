@@ -34,6 +34,9 @@ public interface AcquirerLink {
   /** Returns false while the acquirer permits no further call on this connection. */
   boolean hasCapacity();
 
+  /** Returns the number of calls that the acquirer permits to be open on this connection. */
+  long getMaxOpenCallCount();
+
   /** Returns true while half of the calls that the acquirer permits on this connection are open. */
   boolean isNearCapacity();
 

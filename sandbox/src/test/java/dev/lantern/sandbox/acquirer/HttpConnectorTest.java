@@ -1,5 +1,6 @@
 package dev.lantern.sandbox.acquirer;
 
+import java.util.concurrent.Callable;
 import static dev.lantern.sandbox.acquirer.AcquirerFixture.waitUntil;
 import static dev.lantern.sandbox.acquirer.Calls.createOperation;
 import static dev.lantern.sandbox.acquirer.Calls.createSale;
@@ -119,6 +120,18 @@ final class HttpConnectorTest {
 
     assertThat(results).extracting(CompletableFuture::join).containsOnly(Status.DECLINED);
     assertThat(requestCount).hasValue(callCount);
+  }
+
+  @Test
+  void reservesNoMorePaymentsThanItHasStreams() throws Exception {
+    Callable<Long> reserveBurst =
+        () ->
+            Stream.generate(() -> acquirers.getRouter().reserveAcquirer(_ -> false))
+                .limit(8 * MAX_STREAM_COUNT)
+                .filter("b"::equals)
+                .count();
+
+    assertThat(loop.submit(reserveBurst).get()).isEqualTo(MAX_STREAM_COUNT);
   }
 
   @Test
