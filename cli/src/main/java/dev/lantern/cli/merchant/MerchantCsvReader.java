@@ -29,6 +29,7 @@ final class MerchantCsvReader {
   private static final int MAX_REPORTED_ERROR_COUNT = 20;
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
   private static final Pattern NON_LETTERS = Pattern.compile("[^a-z]");
+  private static final Pattern QUOTED_TEXT = Pattern.compile("\"[^\"]*\"");
   private static final Pattern WHITESPACE = Pattern.compile("[\\h\\v]+");
   private static final Pattern EXPONENT_NOTATION = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
 
@@ -63,12 +64,7 @@ final class MerchantCsvReader {
   private final Map<String, Long> rowNumbersByReference = new HashMap<>();
 
   private MerchantCsvReader(CSVRecord header, char separator, String text) {
-    this.hasSpacedSeparators =
-        text.substring((int) header.getCharacterPosition())
-            .lines()
-            .findFirst()
-            .orElse("")
-            .contains(separator + " ");
+    this.hasSpacedSeparators = QUOTED_TEXT.matcher(text).replaceAll("x").contains(separator + " ");
     this.header = header;
     this.separator = separator;
     for (int index = 0; index < header.size(); index++) {

@@ -109,4 +109,12 @@ final class MerchantCsvReaderTest {
     assertThatThrownBy(() -> MerchantCsvReader.parseMerchants("reference,name\n1E+11,Acme\n"))
         .hasMessageContaining("was rounded");
   }
+
+  @Test
+  void refusesAnUnclosedQuoteAmongRowsThatHaveSpacesUnlikeTheHeader() {
+    String text = "reference,name,notes\nm1, Acme, \"a note\nm2, Bar, none\nm3, Baz, 5\"\n";
+
+    assertThatThrownBy(() -> MerchantCsvReader.parseMerchants(text))
+        .hasMessageContaining("is not closed");
+  }
 }

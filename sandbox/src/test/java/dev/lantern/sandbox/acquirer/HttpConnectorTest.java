@@ -1,6 +1,5 @@
 package dev.lantern.sandbox.acquirer;
 
-import java.util.concurrent.Callable;
 import static dev.lantern.sandbox.acquirer.AcquirerFixture.waitUntil;
 import static dev.lantern.sandbox.acquirer.Calls.createOperation;
 import static dev.lantern.sandbox.acquirer.Calls.createSale;
@@ -51,6 +50,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
