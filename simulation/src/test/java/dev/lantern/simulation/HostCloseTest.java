@@ -12,9 +12,11 @@ import static dev.lantern.simulation.RecoveryScenarios.submitFollowUps;
 import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
 import static dev.lantern.simulation.SettlementScenarios.findRefundedIds;
 import static dev.lantern.simulation.SettlementScenarios.resolveException;
+import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedCall;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
@@ -103,6 +105,33 @@ class HostCloseTest {
     fixture.checkSettlement();
     assertThat(findOpenExceptions(fixture)).isEmpty();
     assertBalanceIsSettled(fixture);
+  }
+
+  @Test
+  void settlesNoLaterSaleByADelayedCloseOfASkippedId() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1, Duration.ofMinutes(6));
+    Runnable acceptCloses = fixture.acquirer.getRefusals().forceStatus(CLOSE_BATCH, Status.UNKNOWN);
+    fixture.startPayments(20);
+    runPastCutoff(fixture);
+    assertThat(fixture.readProgress().getBatchId()).isEqualTo(1);
+    var delayedClose = fixture.getSentCalls(CLOSE_BATCH).getLast().call().toBuilder();
+    delayedClose.getCloseBatchBuilder().setIgnoreTotals(true);
+    var refusal = findOpenExceptions(fixture).getFirst();
+    assertThat(resolveException(fixture, refusal, Action.RESUBMIT)).isEmpty();
+    fixture.waitUntil(
+        "batch 1 is skipped",
+        () -> fixture.readProgress().getBatchId() == 2,
+        Duration.ofMinutes(1));
+    acceptCloses.run();
+    fixture.waitUntil(
+        "batch 2 settles", () -> fixture.readProgress().getBatchId() == 3, Duration.ofMinutes(2));
+    fixture.startPayments(10);
+
+    assertThat(sendUnrecordedCall(fixture, delayedClose).getStatus()).isEqualTo(Status.DUPLICATE);
+
+    fixture.closeBatch();
+    fixture.checkSettlement();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
   }
 
   @Test

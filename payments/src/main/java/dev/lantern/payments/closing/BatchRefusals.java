@@ -82,19 +82,19 @@ final class BatchRefusals {
    * gets no operations while it drains, so its batch is also skipped once the host has settled it
    * at its own cutoff, or on an operator's command.
    *
-   * @param isAvailable whether the acquirer answers other calls
+   * @param mayHaveCloseInFlight whether a close may lack its response. At a host it would settle
+   *     later operations unreconciled, so only an operator's command then skips the id.
    */
-  void checkSkip(BatchProgress progress, boolean isAvailable, Consumer<Boolean> onAnswer) {
+  void checkSkip(BatchProgress progress, boolean mayHaveCloseInFlight, Consumer<Boolean> onAnswer) {
     BatchState state = progress.getStatus(Transactions.HOME_SHARD).getState();
     long nowMs = clock.getNowMs();
     if (!isRefused || !RefusedBatches.canSkip(state)) {
       onAnswer.accept(false);
-    } else if (state.getRequestedBatchId() > state.getBatchId()
-        || schedule.isCloseDue(state.getDrainedAtMs(), nowMs)) {
+    } else if (state.getRequestedBatchId() > state.getBatchId()) {
       onAnswer.accept(true);
     } else if (!schedule.isHostCapture()) {
-      onAnswer.accept(false);
-    } else if (isAvailable && nowMs >= getHostSkipTimeMs(state)) {
+      onAnswer.accept(schedule.isCloseDue(state.getDrainedAtMs(), nowMs));
+    } else if (!mayHaveCloseInFlight && nowMs >= getHostSkipTimeMs(state)) {
       onAnswer.accept(true);
     } else {
       readApproval(onAnswer);

@@ -228,7 +228,7 @@ final class BatchSubmission {
                     () ->
                         shards.readStatuses(current ->
                             refusals.checkSkip(
-                                current, true, mustSkip -> onDecision.accept(!mustSkip)))));
+                                current, isResumed, mustSkip -> onDecision.accept(!mustSkip)))));
     BatchUpload.uploadBatch(
         session,
         progress,
@@ -345,7 +345,7 @@ final class BatchSubmission {
           } else if (result.getStatus() == Status.DUPLICATE) {
             acceptEarlierClose(result.getTotalsList());
           } else if (result.getStatus() == Status.OK) {
-            markSubmitted();
+            finishClose(progress);
           } else {
             hasUnknownClose |= result.getStatus() == Status.UNKNOWN;
             retryStep(
@@ -432,10 +432,9 @@ final class BatchSubmission {
       step.accept(progress);
       return;
     }
-    deadlines.measureWait();
     refusals.checkSkip(
         progress,
-        deadlines.isAcquirerAvailable(),
+        isResumed || hasUnknownClose,
         mustSkip -> {
           if (mustSkip) {
             skipBatch(progress);
@@ -473,7 +472,7 @@ final class BatchSubmission {
         deadlines.measureWait();
         repeatCheck.run();
       } else if (progress.findSettledShard().isPresent() || coversBatch(acquirerTotals, progress)) {
-        markSubmitted();
+        finishClose(progress);
       } else if (progress.hasFormat2()) {
         shards.markRecovered(state.getBatchId(), this::markSubmitted);
       } else {
@@ -494,6 +493,17 @@ final class BatchSubmission {
     return hasUnknownClose
         || (isResumed && !progress.hasGap())
         || countTransactions(acquirerTotals) >= countTransactions(ledgerTotals);
+  }
+
+  /** After a close by a lost history, a host may hold transactions that no pass has checked. */
+  private void finishClose(BatchProgress progress) {
+    boolean mayBeLostClose =
+        isClosed && (progress.isRecovered() || progress.isHeld() || progress.hasUnsearchedGap());
+    if (schedule.isHostCapture() && !mayBeLostClose) {
+      skippedBatches.closeHostIds(state, this::markSubmitted);
+    } else {
+      markSubmitted();
+    }
   }
 
   private void markSubmitted() {

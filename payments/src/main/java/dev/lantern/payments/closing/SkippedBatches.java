@@ -1,5 +1,8 @@
 package dev.lantern.payments.closing;
 
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.CloseBatchCall;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.settlement.BatchProgress;
 import dev.lantern.payments.settlement.Transactions;
@@ -7,11 +10,14 @@ import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.ListSettledBatches;
 import dev.lantern.payments.settlement.proto.SettledBatch;
 import dev.lantern.payments.settlement.proto.SettledBatches;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
 
 /**
@@ -20,6 +26,9 @@ import org.agrona.collections.LongHashSet;
  * lines of a closed id are left out of the upload, and its report is matched with the later one.
  */
 final class SkippedBatches {
+  private static final int MAX_CLOSE_ATTEMPT_COUNT = 6;
+  private static final long CLOSE_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final AcquirerSession session;
   private final LongHashSet settledTransactionIds = new LongHashSet();
 
@@ -63,16 +72,48 @@ final class SkippedBatches {
    * whether none of them can settle any more.
    */
   void fenceIds(BatchProgress progress, Consumer<Boolean> onResult) {
-    BatchState state = progress.getState();
     List<Long> uncheckedIds =
-        LongStream.range(state.getBatchId() - state.getSkippedCount(), state.getBatchId())
-            .boxed()
+        listSkippedIds(progress.getState())
             .filter(batchId -> !checkedIds.contains(batchId))
             .toList();
     ConcurrentSteps.runAll(
         uncheckedIds,
         (batchId, onDone) -> fenceId(progress, batchId, onDone),
         () -> onResult.accept(checkedIds.containsAll(uncheckedIds)));
+  }
+
+  /**
+   * Closes the skipped ids directly before {@code state}'s batch at a host, which has just closed
+   * that batch and still drains. They are empty, and a delayed close then ends with DUPLICATE in
+   * place of settling a later batch.
+   */
+  void closeHostIds(BatchState state, Runnable onDone) {
+    ConcurrentSteps.runAll(
+        listSkippedIds(state).toList(),
+        (batchId, onClosed) -> closeHostId(batchId, 1, onClosed),
+        onDone);
+  }
+
+  /** An id that the host keeps refusing must not prolong the drain. */
+  private void closeHostId(long batchId, int attemptNumber, Runnable onDone) {
+    session.callAcquirer(
+        AcquirerCall.newBuilder().setCloseBatch(CloseBatchCall.newBuilder().setBatchId(batchId)),
+        EnumSet.complementOf(EnumSet.of(Status.NOT_SENT)),
+        result -> {
+          if (result.getStatus() == Status.OK
+              || result.getStatus() == Status.DUPLICATE
+              || attemptNumber == MAX_CLOSE_ATTEMPT_COUNT) {
+            onDone.run();
+          } else {
+            session.schedule(
+                CLOSE_RETRY_DELAY_NANOS, () -> closeHostId(batchId, attemptNumber + 1, onDone));
+          }
+        });
+  }
+
+  private static Stream<Long> listSkippedIds(BatchState state) {
+    return LongStream.range(state.getBatchId() - state.getSkippedCount(), state.getBatchId())
+        .boxed();
   }
 
   private void fenceId(BatchProgress progress, long batchId, Runnable onDone) {
