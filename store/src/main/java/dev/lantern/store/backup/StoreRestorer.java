@@ -91,7 +91,7 @@ public final class StoreRestorer {
       DurableFiles.syncPath(dataDirectory);
       DurableFiles.deleteRecursively(marker);
     } catch (UncheckedIOException e) {
-      throw new OperationException("Cannot write the journal in " + dataDirectory, e.getCause());
+      throw new OperationException("Cannot write the journal in " + dataDirectory, e);
     }
   }
 
