@@ -2,6 +2,7 @@ package dev.lantern.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.FormatVersions;
@@ -99,6 +100,34 @@ class SurvivorAdoptionTest {
     startAllNodes();
     adoptSurvivors();
     waiter.requireCondition("every replica joins", cluster::isFullyRedundant);
+  }
+
+  /** The store starts without a view, so it meets the leader first. */
+  @ParameterizedTest
+  @ValueSource(strings = {LOG_REPLICAS, "a-store-2"})
+  void haltsANodeThatReturnsAfterTheAdoptionWithANewerLog(String lateNodes) {
+    killNodes("b-");
+    runFor(2);
+    stopPayments();
+    wipeNodes("a-store-1", lateNodes.equals(LOG_REPLICAS) ? "a-store-2" : LOG_REPLICAS);
+    killNodes(lateNodes);
+    cluster.getMachines().stream()
+        .filter(machine -> !findNodes(lateNodes).contains(machine))
+        .forEach(Machine::start);
+    runFor(5);
+    declareLostAfter("b-store-1");
+    adoptSurvivors();
+    waiter.requireCondition("a site serves", () -> isServedBy(""));
+    if (!lateNodes.equals(LOG_REPLICAS)) {
+      killNodes(WITNESSES);
+    }
+
+    assertThatThrownBy(
+            () -> {
+              findNodes(lateNodes).forEach(Machine::start);
+              runFor(5);
+            })
+        .hasMessageContaining("adopted a surviving log that ends at");
   }
 
   @ParameterizedTest

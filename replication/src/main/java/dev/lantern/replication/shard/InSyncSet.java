@@ -3,6 +3,7 @@ package dev.lantern.replication.shard;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.proto.Adoption;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.Member;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ final class InSyncSet {
   private final ShardContext context;
   private final Location otherSite;
   private final LogPosition conservativeBase;
+  private final LogPosition adoptedEnd;
   private ShardConfiguration configuration;
   private boolean isOtherSiteRetired;
   private @Nullable MembershipChange pendingChange;
@@ -30,6 +33,7 @@ final class InSyncSet {
   InSyncSet(ShardContext context, ClusterView view, LogPosition conservativeBase) {
     this.conservativeBase = conservativeBase;
     this.context = context;
+    this.adoptedEnd = context.log().getLast();
     this.otherSite = context.getLocation(context.getSelf().getNode()).getOtherSite();
     this.configuration = view.getShards(context.shard());
     updateView(view);
@@ -55,6 +59,14 @@ final class InSyncSet {
   /** Returns the installed base, or the one to propose if the other site's last member leaves. */
   @Nullable LogPosition getBase() {
     return base;
+  }
+
+  /** Returns the adoption of survivors that this leader performs, or else the shard's last one. */
+  Optional<Adoption> findAdoption() {
+    return configuration.getAdoptSurvivors()
+        ? Optional.of(
+            Adoption.newBuilder().setTerm(configuration.getTerm()).setEnd(adoptedEnd).build())
+        : Optional.of(configuration.getAdoption()).filter(_ -> configuration.hasAdoption());
   }
 
   /** Returns the union of the installed set and the pending one, whose result is unknown (R3). */
@@ -156,6 +168,7 @@ final class InSyncSet {
     if (isInstalled() && Set.copyOf(members).equals(Set.copyOf(configuration.getInSyncList()))) {
       return null;
     }
+    findAdoption().filter(_ -> configuration.getAdoptSurvivors()).ifPresent(change::setAdoption);
     pendingChange = change.addAllInSync(members).build();
     return pendingChange;
   }

@@ -3,6 +3,7 @@ package dev.lantern.replication.shard;
 import com.google.protobuf.ByteString;
 import dev.lantern.replication.journal.EncodedEntries;
 import dev.lantern.replication.journal.ShardLog;
+import dev.lantern.replication.proto.Adoption;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.LogSummary;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class ReplicatedLog {
   /** Above this, even entries that are not yet applied leave memory and are read back from disk. */
   private static final long MAX_CACHE_BYTES = 64L << 20;
+
+  private static final String ONLY_COPY_ADVICE =
+      "This node has entries that the adopted log lacks, and may hold the only copy of approvals."
+          + " Move its data directory aside, keep it, and restart the node";
 
   private final int shard;
   private final ShardLog log;
@@ -124,12 +129,47 @@ final class ReplicatedLog {
     log.releaseThrough(log.getCacheBytes() > MAX_CACHE_BYTES ? log.getLastIndex() : index);
   }
 
+  /**
+   * Halts a node that was absent from {@code adoption} and has a newer log. Following the cluster
+   * would overwrite or discard those entries, although they may have been committed.
+   */
+  void requireNoAbandonedEntries(Adoption adoption) {
+    if (adoption.getTerm() == 0 || log.getLast().getTerm() >= adoption.getTerm()) {
+      return;
+    }
+    LogPosition last = findLastCommandPosition();
+    if (LogPositions.isAfter(last, adoption.getEnd())) {
+      throw new IllegalStateException(
+          ("Shard %d adopted a surviving log that ends at index=%d term=%d, but this node's log ends"
+                  + " at index=%d term=%d. "
+                  + ONLY_COPY_ADVICE)
+              .formatted(
+                  shard,
+                  adoption.getEnd().getIndex(),
+                  adoption.getEnd().getTerm(),
+                  last.getIndex(),
+                  last.getTerm()));
+    }
+  }
+
+  /** A term's first entry has no commands, and is all that a failed candidate leaves. */
+  private LogPosition findLastCommandPosition() {
+    LogPosition position = log.getLast();
+    while (position.getIndex() > log.getStart().getIndex()) {
+      LogPosition previous = log.getPositionAt(position.getIndex() - 1);
+      if (previous.getTerm() == position.getTerm()) {
+        break;
+      }
+      position = previous;
+    }
+    return position;
+  }
+
   private void requireUncommitted(long index) {
     if (index <= commitIndex) {
       throw new IllegalStateException(
-          ("Shard %d conflicts with the cluster at index=%d, which is within commitIndex=%d. This"
-                  + " node has committed entries that the adopted log lacks, and may hold the only"
-                  + " copy of approvals. Move its data directory aside, keep it, and restart it")
+          ("Shard %d conflicts with the cluster at index=%d, which is within commitIndex=%d. "
+                  + ONLY_COPY_ADVICE)
               .formatted(shard, index, commitIndex));
     }
   }

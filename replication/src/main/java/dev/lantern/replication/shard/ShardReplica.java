@@ -47,6 +47,7 @@ final class ShardReplica {
   void updateView(ClusterView newView) {
     view = newView;
     configuration = newView.getShards(context.shard());
+    context.replicatedLog().requireNoAbandonedEntries(configuration.getAdoption());
     promiseTerm(configuration.getTerm());
     if (snapshots != null) {
       snapshots.updateView(newView);
@@ -181,6 +182,7 @@ final class ShardReplica {
 
   private void handleCurrentTermMessage(String senderNode, ShardMessage message) {
     if (message.hasAppend() && role instanceof Follower follower) {
+      context.replicatedLog().requireNoAbandonedEntries(message.getAppend().getAdoption());
       if (follower.handleAppend(senderNode, message.getAppend()) && snapshots != null) {
         snapshots.handleAcceptedRange(message.getAppend().getRange());
       }

@@ -41,6 +41,9 @@ final class MembershipRules {
           .clearAdoptSurvivors()
           .clearAdoptionTarget()
           .clearBase();
+      if (change.hasAdoption()) {
+        next.setAdoption(change.getAdoption());
+      }
       if (change.hasBase()) {
         next.setBase(change.getBase());
       }
