@@ -20,6 +20,9 @@ final class Relay {
   /** How long a server has to read what a client sent before it closed. */
   private static final long LINGER_MILLIS = 2_000;
 
+  /** The same for a server that has never responded. Nodes abort thousands of probes a second. */
+  private static final long PROBE_LINGER_MILLIS = 100;
+
   private final LinkConditions conditions;
   private final Host clientHost;
   private final Route route;
@@ -136,7 +139,7 @@ final class Relay {
             scheduleRelease();
           }
         },
-        LINGER_MILLIS,
+        wasReleasable && lastResponseNanos != Long.MIN_VALUE ? LINGER_MILLIS : PROBE_LINGER_MILLIS,
         TimeUnit.MILLISECONDS);
   }
 
