@@ -11,7 +11,7 @@ public final class Recoveries {
    * witness of format 2 sets the hold without a new id, so such a hold counts in every term.
    */
   public static boolean hasUnrecordedRecovery(ClusterView view, long recordedId) {
-    return view.getRecoveryId() != recordedId
+    return (view.getRecoveryId() != 0 && view.getRecoveryId() != recordedId)
         || (view.getRecoveryHold()
             && (view.getRecoveryId() == 0 || !ClusterFormat.hasFormat3(view)));
   }

@@ -14,6 +14,9 @@ record FormatUpgrade(Topology topology, ClusterHealth health) {
     boolean isDue =
         next.getFormatVersion() < ClusterFormat.CURRENT && findBlockingNodes(next).isEmpty();
     if (isDue) {
+      if (!ClusterFormat.hasFormat3(next) && next.getRecoveryId() != 0) {
+        replaceRecoveryId(next);
+      }
       next.setFormatVersion(ClusterFormat.CURRENT);
     }
     return isDue;
@@ -39,5 +42,14 @@ record FormatUpgrade(Topology topology, ClusterHealth health) {
     return version.isPresent()
         ? version.getAsInt() < ClusterFormat.CURRENT
         : !node.location().getLabel().equals(retiredSite);
+  }
+
+  /** A replica of format 2 has forgotten the id, and would record its gap again in a later term. */
+  private static void replaceRecoveryId(ClusterView.Builder next) {
+    if (next.getRecoveryHold()) {
+      OperatorCommands.startRecovery(next);
+    } else {
+      next.clearRecoveryId();
+    }
   }
 }

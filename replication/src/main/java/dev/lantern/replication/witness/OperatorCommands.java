@@ -157,8 +157,10 @@ final class OperatorCommands {
   }
 
   /** Sets the hold, and obliges every shard to record one more gap. */
-  private static void startRecovery(ClusterView.Builder next) {
-    next.setRecoveryHold(true).setRecoveryId(next.getRecoveryId() + 1);
+  static void startRecovery(ClusterView.Builder next) {
+    // The revision exceeds every id that FormatUpgrade has cleared.
+    next.setRecoveryHold(true)
+        .setRecoveryId(Math.max(next.getRecoveryId(), next.getRevision()) + 1);
   }
 
   private boolean hasCandidate(ClusterView view, ShardConfiguration shard) {
@@ -171,7 +173,7 @@ final class OperatorCommands {
     if (!isHeld && !shards.isEmpty()) {
       return refuseCommand("shards " + shards + " have not yet adopted a surviving log");
     }
-    // A replica of format 2 forgets the id, and would record the gap again after its upgrade.
+    // Nothing is lost, and under format 2 each leader that sees the hold records a gap.
     if (isHeld && !next.getView().getRecoveryHold() && ClusterFormat.hasFormat3(next.getView())) {
       startRecovery(next.getViewBuilder());
     } else {

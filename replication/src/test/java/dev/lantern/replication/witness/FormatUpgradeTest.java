@@ -40,6 +40,28 @@ final class FormatUpgradeTest {
     assertThat(cluster.getView().getRecoveryId()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replacesTheRecoveryIdOfAnAdoptionWhenTheUpgradeEnds(boolean isHeld) {
+    startOldCluster("a-gateway-1");
+    cluster.killNodes("a-");
+    cluster.startNodes("b-");
+    cluster.runFor(10_000);
+    cluster.executeCommand(OperatorAction.OPERATOR_ACTION_ADOPT_SURVIVORS, "");
+    cluster.waitUntilServing("b", 3_000);
+    long oldId = cluster.getView().getRecoveryId();
+    if (!isHeld) {
+      cluster.executeCommand(OperatorAction.OPERATOR_ACTION_RELEASE_HOLD, "");
+    }
+
+    cluster.oldReleaseNodes.clear();
+    cluster.startNodes("a-");
+    cluster.waitUntil(() -> ClusterFormat.hasFormat3(cluster.getView()), 3_000);
+
+    assertThat(oldId).isPositive();
+    assertThat(cluster.getView().getRecoveryId()).matches(id -> isHeld ? id > oldId : id == 0);
+  }
+
   @Test
   void doesNotWaitForARetiredSite() {
     startOldCluster("b-");

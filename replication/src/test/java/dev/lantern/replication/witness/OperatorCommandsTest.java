@@ -118,8 +118,9 @@ class OperatorCommandsTest {
   @Test
   void changesTheRecoveryIdOnceForEachPossibleLoss() {
     assertCommitted(OperatorAction.OPERATOR_ACTION_SET_HOLD, "");
+    long firstId = cluster.getView().getRecoveryId();
     assertCommitted(OperatorAction.OPERATOR_ACTION_SET_HOLD, "");
-    assertThat(cluster.getView().getRecoveryId()).isEqualTo(1);
+    assertThat(cluster.getView().getRecoveryId()).isEqualTo(firstId).isPositive();
 
     cluster.killNodes("a-");
     cluster.startNodes("b-");
@@ -128,7 +129,7 @@ class OperatorCommandsTest {
     cluster.waitUntilServing("b", 3000);
     assertCommitted(OPERATOR_ACTION_RELEASE_HOLD, "");
 
-    assertThat(cluster.getView().getRecoveryId()).isEqualTo(2);
+    assertThat(cluster.getView().getRecoveryId()).isGreaterThan(firstId);
   }
 
   @Test
