@@ -261,10 +261,14 @@ final class ShardReplica {
     election.start();
   }
 
-  /** R4: the view excludes this node, and is newer than any change that could still add it. */
+  /**
+   * R4: the view excludes this node, and is newer than any change that could still add it. During
+   * an adoption of survivors, any node's log can be the one to adopt.
+   */
   private boolean isExcluded() {
     String node = context.getSelf().getNode();
-    return configuration.getVersion() > log.getAcceptedVersion()
+    return !configuration.getAdoptSurvivors()
+        && configuration.getVersion() > log.getAcceptedVersion()
         && configuration.getInSyncList().stream().noneMatch(m -> m.getNode().equals(node));
   }
 
