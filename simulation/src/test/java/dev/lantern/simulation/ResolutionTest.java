@@ -1,5 +1,6 @@
 package dev.lantern.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.AUTHORIZE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REVERSE;
@@ -32,6 +33,19 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** In-doubt payments and the void queue, in simulated time. */
 class ResolutionTest {
+  @Test
+  @ExpectedToFail("1.9: nothing reveals the copy of an approved request at an acquirer without a list")
+  void voidsTheCopyOfAnApprovedRequestAtAnAcquirerWithoutAList() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.C, 1);
+    Operation payment = fixture.createAuthorizations(3).getFirst();
+    long copyId = SettlementScenarios.sendUnrecordedSale(fixture, payment.getReference());
+
+    fixture.closeBatch();
+    fixture.runFor(Duration.ofMinutes(2));
+
+    assertThat(fixture.acquirer.getTransaction(copyId).isLive()).isFalse();
+  }
+
   @Test
   void voidsTheApprovedCopyOfARejectedRequestAtAnAcquirerWithoutAList() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.C, 1);

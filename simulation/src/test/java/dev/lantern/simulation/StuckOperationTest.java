@@ -1,5 +1,6 @@
 package dev.lantern.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CAPTURE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REFUND;
@@ -139,6 +140,31 @@ class StuckOperationTest {
     assertThat(findRefundedIds(fixture)).hasSize(1);
     fixture.readOutcomes();
     assertThat(findApprovals(fixture, OperationKind.REFUND)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("1.8: a host that accepts older requests than its profile states pays both attempts")
+  void paysARefundOnceAtAHostThatIgnoresItsAgeLimit() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1);
+    createSales(fixture);
+    fixture.setCallListener(call -> {
+      if (call.hasRefund()) {
+        fixture.world.schedule(1, fixture.cluster.getAcquirerLinks().addCut(_ -> true, false));
+      }
+    });
+    submitRefund(fixture);
+    fixture.runFor(Duration.ofSeconds(1));
+    fixture.setCallListener(_ -> {});
+    fixture.runFor(Duration.ofMinutes(2));
+    fixture.closeBatch();
+    // A current creation time makes the host accept the first attempt.
+    var lateCall = fixture.getSentCalls(REFUND).getFirst().call().toBuilder();
+    lateCall.getRefundBuilder().getOperationBuilder().setCreatedAtMs(fixture.getNowMs());
+
+    SettlementScenarios.sendUnrecordedCall(fixture, lateCall);
+    fixture.acquirer.runCutoff();
+
+    assertThat(findRefundedIds(fixture)).hasSize(1);
   }
 
   private static AcquirerProfile createProfileWithoutAgeLimit(

@@ -1,5 +1,6 @@
 package dev.lantern.payments.shard;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.lantern.payments.shard.SimulatedShards.MERCHANT;
 import static dev.lantern.payments.shard.SimulatedShards.STORES;
 import static dev.lantern.payments.shard.SimulatedShards.createSale;
@@ -87,6 +88,25 @@ final class ListPollingTest {
     for (int index = 0; index < 12; index++) {
       cluster.completeOperation(createSale("key" + index, 100));
     }
+
+    assertThat(listNewest(query)).hasSize(12);
+  }
+
+  @Test
+  @ExpectedToFail("2.5: a shard with a slower clock adds entries behind an id until a list uses it")
+  void putsNothingBehindAnIdBeforeItsFirstUseAsACursor() {
+    Operation first = cluster.completeOperation(createSale("first", 100)).getOperation();
+    cluster.getProcess(STORES.getLast()).setWallClockErrorMillis(-1_900);
+    cluster.changeLeaders(STORES.getLast(), false);
+    for (int index = 0; index < 12; index++) {
+      var unused = cluster.startOperation(createSale("key" + index, 100));
+    }
+    cluster.runForSeconds(5);
+
+    ListOperations.Builder query =
+        createQuery(Listing.PAYMENTS)
+            .setNewerThan(Operations.getCursor(first, Listing.PAYMENTS))
+            .setMinJournalTimeMs(first.getCreatedAtMs() + 1);
 
     assertThat(listNewest(query)).hasSize(12);
   }
