@@ -1,6 +1,5 @@
 package dev.lantern.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CAPTURE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REFUND;
@@ -29,6 +28,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A capture or refund that cannot finish keeps an open exception that a command ends (S6). */
 class StuckOperationTest {
@@ -143,7 +143,8 @@ class StuckOperationTest {
   }
 
   @Test
-  @ExpectedToFail("1.8: a host that accepts older requests than its profile states pays both attempts")
+  @ExpectedToFail(
+      "1.8: a host that accepts older requests than its profile states pays both attempts")
   void paysARefundOnceAtAHostThatIgnoresItsAgeLimit() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1);
     createSales(fixture);

@@ -1,6 +1,5 @@
 package dev.lantern.payments.shard;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.lantern.payments.shard.SimulatedShards.MERCHANT;
 import static dev.lantern.payments.shard.SimulatedShards.STORES;
 import static dev.lantern.payments.shard.SimulatedShards.createSale;
@@ -18,6 +17,7 @@ import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A merchant polls a list with the newest item that it has seen as the cursor. */
 final class ListPollingTest {
