@@ -1,6 +1,7 @@
 package dev.lantern.simulation;
 
 import dev.lantern.replication.proto.OperatorAction;
+import dev.lantern.simulation.check.FaultHistory;
 import dev.lantern.simulation.check.InvariantViolation;
 import dev.lantern.simulation.machine.ReplicaMachine;
 import java.util.List;
@@ -19,6 +20,7 @@ final class ClusterWaiter {
 
   private final SimulatedCluster cluster;
   private boolean hasAdoptedSurvivors;
+  private long reviewedRecoveryId;
 
   ClusterWaiter(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -28,7 +30,7 @@ final class ClusterWaiter {
     return hasAdoptedSurvivors;
   }
 
-  /** Returns when every shard has all of its replicas, and no recovery hold is in force. */
+  /** Returns when every shard has all of its replicas, and the last recovery is reviewed. */
   void restoreRedundancy() {
     if (!waitUntil(cluster::isFullyRedundant, OPERATOR_DELAY_NANOS)) {
       // The witness refuses this command unless R6 leaves no other way. Damage is confined to one
@@ -38,6 +40,10 @@ final class ClusterWaiter {
       requireRedundancy();
     }
     requireCondition("the hold is released", this::releaseHold);
+    if (cluster.getView().getRecoveryId() != reviewedRecoveryId) {
+      reviewedRecoveryId = cluster.getView().getRecoveryId();
+      new SimulatedOperator(cluster, new FaultHistory()).decideSuspendedRefunds();
+    }
   }
 
   /**

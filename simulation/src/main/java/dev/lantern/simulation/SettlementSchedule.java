@@ -267,13 +267,9 @@ public final class SettlementSchedule {
 
   private void runDisruption(Runnable disruption) {
     long startMs = getNowMs();
-    long recoveryId = cluster.getView().getRecoveryId();
     world.setCoarseTicks(false);
     disruption.run();
     waiter.restoreRedundancy();
-    if (cluster.getView().getRecoveryId() != recoveryId) {
-      operator.decideSuspendedRefunds();
-    }
     world.setCoarseTicks(hasCoarseFaultyDays);
     history.addDisruption(startMs, getNowMs());
   }
