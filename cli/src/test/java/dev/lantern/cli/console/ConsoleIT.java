@@ -123,6 +123,9 @@ final class ConsoleIT extends ConsoleTestBase {
     browser.waitForPanel("summary", "Unreachable acquirers");
     postForm("/v1/refunds", "refund", "amount=250&payment_intent=" + id);
     browser.waitForPanel("payment", "refund queued 2.50 USD");
+    browser.waitForPanel("backlog", " " + acquirer + " \\d+ \\S+ 1 \\d");
+    assertThat(cluster.runCommand("settlement", "status"))
+        .containsPattern("(?m)^" + acquirer + " +\\d+ +\\w+ +\\d+ +1 ");
     cluster.injectFault("acquirer " + acquirer + " normal");
     browser.waitForPanel("payment", "refund attempt approved 2.50 USD", "refund approved 2.50 USD");
     assertThat(showPayment(id).settled()).isFalse();
