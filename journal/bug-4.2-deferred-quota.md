@@ -1,0 +1,17 @@
+# 4.2: a few merchants fill the deferred queue for all
+
+**Found.** By an earlier model-run review. Five merchants could fill a shard's 16 MiB, and every capture or refund at
+that acquirer then got 503.
+
+**Cause.** Each merchant could take three quarters of what was free, which reaches zero after a few merchants.
+
+**Fix.** `FairQuota` adds a reserve of a quarter, of which a merchant may hold 1/128 of what is left.
+
+**Test.** `DeferredQuotaTest.severalMerchantsThatFillTheQuotaLeaveRoomForOrdinaryRefunds`, which failed without the
+reserve.
+
+**Rerun.** The bug has no script.
+
+**Cost.** Up to 4 MiB more for each shard and acquirer.
+
+**Limits.** Hundreds of merchants can still fill the reserve, as they can any bounded queue.
