@@ -1,0 +1,19 @@
+# A node that returned after an adoption lost its newer log
+
+**Found by:** The developer's review of the fix of F23.
+
+**How it showed:** In the simulator, a log replica that was down during `adopt-survivors` discarded its 108 entries when
+it returned. By reading, a store overwrote the entries after its checkpoint.
+
+**Cause:** Nothing told a returning node that its entries were given up, and not merely uncommitted.
+
+**Fix:** The view and every append name the term and the end of the last adopted log. A node with commands beyond that
+end halts before it changes its log, and says to keep its directory. Only the last adoption is recorded, so a node that
+misses two is not protected.
+
+**Test:** `SurvivorAdoptionTest.haltsANodeThatReturnsAfterTheAdoptionWithANewerLog`.
+
+**Rerun:** Not run on real processes.
+
+**Cost:** Such a node needs an operator even if its extra entries were never committed. After an adoption, each append
+has one more small field.
