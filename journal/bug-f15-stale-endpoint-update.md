@@ -16,5 +16,8 @@ recent keys inside the merchant's record was rejected: it would expire, and ever
 **Cost.** A new table in the system shard, with one record for each change, kept for good. An update that changes
 nothing is now written. The fix starts when the upgrade to format 3 has finished.
 
+A repeated creation through an edge is written too, so that its own delayed attempt revives nothing. A tester measured
+3.7 s for 20 simultaneous repeats.
+
 **Limits.** A direct request without a key has no identity, and neither has a direct deletion. Its client got no answer,
 so it may take effect late.

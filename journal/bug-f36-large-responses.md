@@ -22,4 +22,7 @@ none, and 401 of 401 got 200. The slowest took 5.1 s and 3.4 s, on a machine wit
 **Cost.** A response above 4 KiB takes a second request, and a second replication round if it is a confirmed read. Two
 new optional fields in the RPC envelope; a store of 0.2.0 ignores the limit.
 
+A tester measured 77 to 85% 503s for one merchant that read its 75 KB payments 400 times a second. By reading, each
+retrieval counts four times against the store's budget of [F35](bug-f35-refund-lists.md). That was not changed.
+
 **Limits.** The responses that a gateway forwards to the other site during a switchover have no such budget.
