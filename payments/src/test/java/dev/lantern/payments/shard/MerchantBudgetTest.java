@@ -29,6 +29,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one merchant with the largest metadata can make a store keep, read and send. */
 final class MerchantBudgetTest {
@@ -155,6 +156,24 @@ final class MerchantBudgetTest {
 
     assertThat(otherMillis).isLessThan(100);
     assertThat(listCount).hasValueBetween(5, 25);
+  }
+
+  @Test
+  @ExpectedToFail("A large retrieval counts four times against the store's read budget")
+  void retrievalsOfUnderHalfOfTheReadBudgetAreServed() {
+    Operation sale = cluster.completeOperation(addDetails(createSale("sale", 100))).getOperation();
+    FindOperation query =
+        FindOperation.newBuilder().setMerchant(MERCHANT).setReference(sale.getReference()).build();
+    AtomicInteger responseCount = new AtomicInteger();
+
+    // 25 MB a second.
+    for (int index = 0; index < 2_500; index++) {
+      cluster.queries.findOperation(query, _ -> responseCount.incrementAndGet(), () -> {});
+      cluster.runForSeconds(0.004);
+    }
+    cluster.runForSeconds(5);
+
+    assertThat(responseCount).hasValue(2_500);
   }
 
   @Test
