@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeated and delayed changes of webhook endpoints, against the system shard's registry. */
 final class WebhookEditTest {
@@ -139,6 +140,20 @@ final class WebhookEditTest {
     sendRequest(createRequest("POST", PATH, "create", CREATION_FORM));
     sendRequest(deletion);
     assertThat(retrieveEndpoint().getStatus()).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail("Each repeated creation commits a record, and they conflict with each other")
+  void simultaneousRepeatsOfACreationAllSucceed() {
+    List<MerchantResponse> responses = new ArrayList<>();
+
+    for (int index = 0; index < 20; index++) {
+      gateway.api.handleRequest(
+          createRequest("POST", PATH, "create", CREATION_FORM), responses::add);
+    }
+    world.runFor(TimeUnit.SECONDS.toNanos(1));
+
+    assertThat(responses).map(MerchantResponse::getStatus).hasSize(20).containsOnly(200);
   }
 
   @Test
