@@ -15,4 +15,4 @@ transaction id, amount, currency) and the merchants' records. A restore that see
 Only a synchronous archive would keep these, and then the archiver's loss would stop payments.
 
 **Possible, and not tried for lack of time:** finding a cancellation whose void was sent, by an inquiry about every open authorization; adopting a captured duplicate in place
-of the approval that the ledger holds; and posting an adopted refund in the batch that settled it. No test shows these.
+of the approval that the ledger holds; and posting an adopted refund in the batch that settled it. No test shows these three, or 4.4. `AdoptionTest` has expected failures for the authorized amount and for 2.4.

@@ -6,7 +6,7 @@
 
 **Fix.** A reference from the first gap onward that the ledger lacks gets 503 during the hold, while any acquirer is searched, and while
 an `unrecorded_transaction` under it is open. That covers reads too, and during the hold the lookup of an unknown key. An exception that release
-0.2.0 raised is not in the index by reference, so it does not have this effect.
+0.2.0 raised is not in the index by reference, so it does not have this effect; `LostRefundsTest` has that as an expected failure.
 
 **Tests.** `AdoptionTest.rejectsNoRefundOfALostPaymentBeforeTheOperatorDecides`, `LostObjectTest`.
 

@@ -10,4 +10,4 @@ decision contradicts a final answer in one of them (P2), so only the merchant's 
 not name its payment, so a lost refund may belong to any older payment of its shard and acquirer. Sending the request can pay twice.
 The fix of [1.3](bug-1.3-search-resumes.md) makes the wait longer at an acquirer without a list.
 
-The tests of these waits are in `LostDecisionTest`, `RetryAfterGapTest` and `FollowUpAfterGapTest`.
+The tests of these waits are in `LostDecisionTest`, `RetryAfterGapTest` and `FollowUpAfterGapTest`. `AdoptionTest` has a test of each that is expected to fail.

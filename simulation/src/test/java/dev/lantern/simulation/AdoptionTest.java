@@ -240,6 +240,59 @@ class AdoptionTest {
         .containsExactly(Verdict.UNKNOWN_REFERENCE);
   }
 
+  @ExpectedToFail("1.11: the line of a captured payment has only the captured amount")
+  @Test
+  void keepsTheAuthorizedAmountOfAPaymentThatWasCapturedInPart() {
+    Operation authorization = lostHistory.sendAuthorization();
+    lostHistory.sendCapture(authorization, 700);
+    resolveException(fixture, searchGap(fixture).getFirst(), createAdoption());
+
+    assertThat(findByReference(authorization.getReference()).getView().getOperation().getAmount())
+        .isEqualTo(900);
+  }
+
+  @ExpectedToFail("2.4: the first response to an adopted key is lost")
+  @Test
+  void replaysTheApprovalOfAnAdoptedKey() {
+    lostHistory.sendSale();
+    SettlementException sale = searchGap(fixture).getFirst();
+    resolveException(fixture, sale, createAdoption().setIdempotencyKey(key));
+    releaseHold(fixture);
+
+    assertThat(submitRequest(createSale())).isInstanceOf(SubmissionResult.Completed.class);
+  }
+
+  @ExpectedToFail("3.3: only an operator decides a payment that was open at a gap")
+  @Test
+  void decidesAPaymentThatWasOpenAtAGapWithoutAnyInquiryResult() {
+    rejectCalls(fixture, KindCase.INQUIRE);
+    fixture.acquirer.setMode(ModelAcquirer.Mode.DROP_RESPONSES);
+    fixture.startPayments(1);
+    LostHistoryTest.setHold(fixture);
+    fixture.acquirer.setMode(ModelAcquirer.Mode.NORMAL);
+    releaseHold(fixture);
+    fixture.runFor(Duration.ofMinutes(10));
+
+    assertThat(fixture.readOutcomes()).hasSize(1);
+  }
+
+  @ExpectedToFail("3.6: a lost refund stops every full refund of its shard and acquirer")
+  @Test
+  void acceptsAFullRefundWhileALostRefundOfAnotherPaymentIsOpen() {
+    Operation sale = createApprovedSale();
+    Operation otherSale =
+        findApprovals(fixture, OperationKind.SALE).stream()
+            .filter(other -> References.getShard(other.getReference()) == 1 && !other.equals(sale))
+            .findFirst()
+            .orElseThrow();
+    lostHistory.sendRefund(otherSale, 20);
+    searchGap(fixture);
+    releaseHold(fixture);
+
+    assertThat(submitRequest(createRefundRequest(sale, 0)))
+        .isInstanceOf(SubmissionResult.Completed.class);
+  }
+
   private void assertKeyIsAdopted(Operation.Builder retry) {
     assertThat(submitRequest(retry))
         .isEqualTo(new SubmissionResult.Rejected(Rejection.KEY_ADOPTED));

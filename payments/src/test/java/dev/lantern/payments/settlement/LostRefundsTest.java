@@ -1,5 +1,7 @@
 package dev.lantern.payments.settlement;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.payments.acquirer.proto.TransactionKind;
@@ -59,5 +61,18 @@ final class LostRefundsTest {
     LostRefunds lostRefunds = settlement.getExceptions().getLostRefunds();
     assertThat(lostRefunds.containsAmount("e", 500)).isEqualTo(!isClosed);
     assertThat(lostRefunds.sumAmounts("e")).isEqualTo(isClosed ? 0 : 500);
+  }
+
+  @ExpectedToFail("2.1: format 2 does not index an unrecorded transaction by its reference")
+  @Test
+  void findsAnUnrecordedTransactionOfThePreviousReleaseByItsReference() {
+    ExceptionTable exceptions = new ExceptionTable(shard, SettlementImage.getDefaultInstance());
+    SettlementException.Builder exception =
+        SettlementException.newBuilder()
+            .setKey(Transactions.createKey("e", ExceptionKind.UNRECORDED_TRANSACTION, 7));
+    exception.getTransactionBuilder().setReference(4_097);
+    exceptions.raiseException(exception);
+
+    assertThat(exceptions.findUnrecordedExceptions(4_097)).hasSize(1);
   }
 }
