@@ -9,4 +9,5 @@ The leader decides that, because replicas can have different configurations.
 
 **Test.** `GapSearchTest.refusesACaptureWhileAnotherAcquirerCanStillExtendTheGap`. It was not repeated on real processes.
 
-**Cost.** Availability: one acquirer that is down after a recovery also delays these requests at an acquirer without a list.
+**Cost.** Availability: one acquirer that is down after a recovery also delays these requests at an acquirer without a list. By reading, so does an
+acquirer that is added after a gap, until its own search has ended.

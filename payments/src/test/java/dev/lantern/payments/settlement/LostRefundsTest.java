@@ -1,7 +1,5 @@
 package dev.lantern.payments.settlement;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.payments.acquirer.proto.TransactionKind;
@@ -16,8 +14,10 @@ import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Release 0.1.0 stored {@code stray_refund} exceptions, and did not count them. */
 final class LostRefundsTest {
