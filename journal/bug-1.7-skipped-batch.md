@@ -19,5 +19,7 @@ In the script's rerun, 0 of 9 approvals settled twice.
 
 ## Cost
 
-Each withdrawal sends part id 0. A model-run tester showed the price: an acquirer that rejects every upload under one id also rejects its fence, so the next batch waits for
-`mark-approved`, where 0.2.0 settled it. `uploadsPastAnUnfencedBatchIdOnlyOnTheOperatorsCommand` tests that command. A restore that loses the skip finds the id fenced, and skips it again at the next close.
+Each withdrawal sends part id 0. A model-run tester showed a regression of the first version: an acquirer that rejects every upload under one id also rejects its fence, so the next batch
+waited for `mark-approved`. A terminal-capture close is now announced in the journal first (format 3, one more commit), and an id without that needs no fence:
+`needsNoFenceForABatchIdThatNeverHadACloseCall`. The tester's script was not rerun. If a close was sent and the fence is refused, the next batch still waits for that command.
+A restore that loses the skip finds the id fenced, and skips it again at the next close.

@@ -130,20 +130,28 @@ class RefusedBatchTest {
   }
 
   @Test
+  void needsNoFenceForABatchIdThatNeverHadACloseCall() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    rejectUploadsOfFirstBatch(fixture);
+    sendPayments(fixture);
+
+    assertThat(resolveException(fixture, awaitRefusal(fixture), Action.RESUBMIT)).isEmpty();
+
+    awaitBatch(fixture, 3);
+    assertEverythingSettled(fixture);
+  }
+
+  @Test
   void uploadsPastAnUnfencedBatchIdOnlyOnTheOperatorsCommand() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
-    ModelRefusals refusals = fixture.acquirer.getRefusals();
-    fixture.setCallListener(call -> {
-      Runnable acceptUploads = refusals.forceStatus(UPLOAD_BATCH_PART, Status.REJECTED);
-      if (call.getUploadBatchPart().getBatchId() != 1) {
-        acceptUploads.run();
-      }
-    });
+    fixture.acquirer.getRefusals().refuseBatch(1);
     sendPayments(fixture);
-    assertThat(resolveException(fixture, awaitRefusal(fixture), Action.RESUBMIT)).isEmpty();
+    SettlementException firstRefusal = awaitRefusal(fixture);
+    rejectUploadsOfFirstBatch(fixture);
+    assertThat(resolveException(fixture, firstRefusal, Action.RESUBMIT)).isEmpty();
     awaitBatch(fixture, 2);
     SettlementException refusal = awaitRefusal(fixture);
-    assertThat(fixture.getSentCalls(CLOSE_BATCH)).isEmpty();
+    assertThat(fixture.getSentCalls(CLOSE_BATCH)).allMatch(sent -> sent.call().getCloseBatch().getBatchId() == 1);
 
     assertThat(resolveException(fixture, refusal, Action.MARK_APPROVED)).isEmpty();
 
@@ -290,6 +298,16 @@ class RefusedBatchTest {
         .extracting(sent -> sent.call().getCloseBatch().getBatchId())
         .containsExactly(closedBatchId + 1L);
     assertEverythingSettled(fixture);
+  }
+
+  private static void rejectUploadsOfFirstBatch(SettlementFixture fixture) {
+    ModelRefusals refusals = fixture.acquirer.getRefusals();
+    fixture.setCallListener(call -> {
+      Runnable acceptUploads = refusals.forceStatus(UPLOAD_BATCH_PART, Status.REJECTED);
+      if (call.getUploadBatchPart().getBatchId() != 1) {
+        acceptUploads.run();
+      }
+    });
   }
 
   private static void sendPayments(SettlementFixture fixture) {

@@ -1,5 +1,6 @@
 package dev.lantern.payments.closing;
 
+import dev.lantern.payments.settlement.Transactions;
 import com.google.protobuf.TextFormat;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
@@ -333,6 +334,13 @@ final class BatchSubmission {
   }
 
   private void closeBatch(BatchProgress progress) {
+    if (!schedule.isHostCapture()
+        && progress.getStatus(Transactions.HOME_SHARD).getState().getIsCloseUnsent()) {
+      // The read ends this submission if the id was skipped before the announcement.
+      shards.commitAtHome(
+          createStep().setAnnounceClose(true), () -> readProgress(this::closeBatch));
+      return;
+    }
     if (schedule.isHostCapture() && !hasReconciled) {
       closeCall.clearTotals().addAllTotals(progress.getTotals());
     }

@@ -32,7 +32,7 @@ final class SkippedBatches {
   private final AcquirerSession session;
   private final LongHashSet settledTransactionIds = new LongHashSet();
 
-  /** The skipped ids that are fenced, or whose lines are in settledTransactionIds. */
+  /** The skipped ids that cannot close, or whose lines are in settledTransactionIds. */
   private final Set<Long> checkedIds = new HashSet<>();
 
   SkippedBatches(AcquirerSession session) {
@@ -72,6 +72,11 @@ final class SkippedBatches {
    * whether none of them can settle any more.
    */
   void fenceIds(BatchProgress progress, Consumer<Boolean> onResult) {
+    // An id that never had a close call needs no fence, unless a lost history sent one.
+    if (!progress.hasGap()) {
+      checkedIds.addAll(
+          progress.getStatus(Transactions.HOME_SHARD).getState().getUnsentSkippedIdsList());
+    }
     List<Long> uncheckedIds =
         listSkippedIds(progress.getState())
             .filter(batchId -> !checkedIds.contains(batchId))

@@ -215,6 +215,8 @@ final class ShardBatches {
       state.setIsRecovered(true);
     } else if (command.hasMarkSkipped()) {
       state.setIsRecovered(true).setIsSkipped(true);
+    } else if (command.hasAnnounceClose()) {
+      state.clearIsCloseUnsent();
     } else if (command.hasDrain() && stage == BatchStage.OPEN) {
       startDrain(command.getDrain());
     } else if (command.hasVoidOpenOperations() && stage == BatchStage.DRAINING) {
@@ -277,6 +279,7 @@ final class ShardBatches {
   private void startDrain(BatchCommand.Drain drain) {
     state
         .setStage(BatchStage.DRAINING)
+        .setIsCloseUnsent(shard.hasFormat3() && shard.getShard() == Transactions.HOME_SHARD)
         .setEndSequence(shard.getNextSequence())
         .setDrainedAtMs(drain.getDrainedAtMs())
         .setCutoffAtMs(drain.getCutoffAtMs());
@@ -299,6 +302,11 @@ final class ShardBatches {
             .clearLedgerCorrections()
             .addAllLedgerCorrections(state.getLedgerCorrectionsList()));
     voids.endWatches(acquirer, batchId);
+    if (!state.getIsSkipped()) {
+      state.clearUnsentSkippedIds();
+    } else if (state.getIsCloseUnsent()) {
+      state.addUnsentSkippedIds(batchId);
+    }
     state
         .setBatchId(batchId + 1)
         .setStage(BatchStage.OPEN)
@@ -307,6 +315,7 @@ final class ShardBatches {
         .clearIsRecovered()
         .setSkippedCount(state.getIsSkipped() ? state.getSkippedCount() + 1 : 0)
         .clearIsSkipped()
+        .clearIsCloseUnsent()
         .clearLedgerCorrections()
         .clearAutomaticRefundCount();
     digest = nextDigest;
