@@ -17,6 +17,8 @@ close still settles unreconciled sales; its report is matched with the next batc
 batch without an exception. It is now refused.
 
 **Still open:** a fourth consecutive refused id is not skipped, because a restore searches only three ids ahead for a closed one. Its exception stays open until the acquirer accepts. No other search was tried.
+The delayed close that precedes the next batch is open too (`HostCloseTest.settlesNoDuplicateByADelayedCloseThatPrecedesTheNextBatch`): a host has no call that cancels an id,
+so the only alternative is to keep draining, and that choice is the operator's. The same holds after the next batch if the host refuses six closes of the skipped id.
 
 ## Tests
 

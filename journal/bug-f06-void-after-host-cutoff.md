@@ -10,6 +10,7 @@ A model-run tester found this on real processes. After an outage across a host's
 
 The close voids open operations only while the acquirer answers, and at a host only if the voids can end before its cutoff. Otherwise the resolver decides them.
 The same rule covers a host that returns seconds before its cutoff with more sales in doubt than it can void by then.
+A model-run tester read that the estimate lacked the minimum reversal age and the inquiry before a void by id. It now counts both (`CutoffScheduleTest`).
 
 ## Tests
 

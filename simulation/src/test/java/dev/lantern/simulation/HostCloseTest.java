@@ -134,6 +134,29 @@ class HostCloseTest {
     assertThat(findOpenExceptions(fixture)).isEmpty();
   }
 
+  @ExpectedToFail("3.2: a host's skipped id stays open until the next batch has closed")
+  @Test
+  void settlesNoDuplicateByADelayedCloseThatPrecedesTheNextBatch() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
+    Runnable acceptCloses = fixture.acquirer.getRefusals().forceStatus(CLOSE_BATCH, Status.UNKNOWN);
+    fixture.startClose();
+    fixture.runFor(Duration.ofMinutes(3));
+    var delayedClose = fixture.getSentCalls(CLOSE_BATCH).getLast().call().toBuilder();
+    // This stands for a host that compares no totals.
+    delayedClose.getCloseBatchBuilder().setIgnoreTotals(true);
+    var refusal = findOpenExceptions(fixture).getFirst();
+    assertThat(resolveException(fixture, refusal, Action.MARK_APPROVED)).isEmpty();
+    fixture.runFor(Duration.ofSeconds(30));
+    acceptCloses.run();
+    createDuplicatedSales(fixture);
+
+    sendUnrecordedCall(fixture, delayedClose);
+
+    fixture.closeBatch();
+    fixture.readOutcomes();
+    assertThat(countSettledStrays(fixture)).isZero();
+  }
+
   @Test
   void refundsStraysAfterALostResponseToTheCloseOfABatchThatLacksLines() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1, Duration.ofMinutes(6));

@@ -128,7 +128,7 @@ final class CloseDeadlines {
     if (!isAcquirerAvailable()
         || (schedule.isHostCapture()
             && !schedule.canVoidBeforeCutoff(
-                voidableCount + chargeVoidCount, cutoffMs, clock.getNowMs()))) {
+                voidableCount + chargeVoidCount, idleMs, cutoffMs, clock.getNowMs()))) {
       return false;
     }
     long inquiryTimeMs =

@@ -1,5 +1,7 @@
 package dev.lantern.payments.closing;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.CloseBatchCall;
@@ -26,6 +28,7 @@ import org.agrona.collections.LongHashSet;
  * lines of a closed id are left out of the upload, and its report is matched with the later one.
  */
 final class SkippedBatches {
+  private static final Logger LOG = LoggerFactory.getLogger(SkippedBatches.class);
   private static final int MAX_CLOSE_ATTEMPT_COUNT = 6;
   private static final long CLOSE_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -105,9 +108,14 @@ final class SkippedBatches {
         AcquirerCall.newBuilder().setCloseBatch(CloseBatchCall.newBuilder().setBatchId(batchId)),
         EnumSet.complementOf(EnumSet.of(Status.NOT_SENT)),
         result -> {
-          if (result.getStatus() == Status.OK
-              || result.getStatus() == Status.DUPLICATE
-              || attemptNumber == MAX_CLOSE_ATTEMPT_COUNT) {
+          if (result.getStatus() == Status.OK || result.getStatus() == Status.DUPLICATE) {
+            onDone.run();
+          } else if (attemptNumber == MAX_CLOSE_ATTEMPT_COUNT) {
+            LOG.error(
+                "The host does not close a skipped batch id: acquirer={} batch={} status={}",
+                session.getProfile().name(),
+                batchId,
+                result.getStatus());
             onDone.run();
           } else {
             session.schedule(

@@ -96,9 +96,15 @@ public record CutoffSchedule(AcquirerProfile profile) {
     return (long) (voidSeconds * 1_000);
   }
 
-  /** Returns whether {@code operationCount} voids that start at {@code nowMs} end in time. */
-  public boolean canVoidBeforeCutoff(long operationCount, long cutoffMs, long nowMs) {
-    return nowMs + estimateVoidTimeMs(operationCount) + CLOCK_ERROR_MS < cutoffMs;
+  /**
+   * Returns whether the voids of {@code operationCount} operations, which are at least {@code
+   * ageMs} old, end in time if they are queued at {@code nowMs}.
+   */
+  public boolean canVoidBeforeCutoff(long operationCount, long ageMs, long cutoffMs, long nowMs) {
+    AcquirerProfile.Recovery limits = profile.recovery();
+    long inquiryMs = limits.reversalKey() == ReversalKey.TRANSACTION_ID ? profile.maxLatencyMs() : 0;
+    long delayMs = Math.max(0, limits.minReversalAgeMs() - ageMs) + inquiryMs;
+    return nowMs + delayMs + estimateVoidTimeMs(operationCount) + CLOCK_ERROR_MS < cutoffMs;
   }
 
   /**

@@ -68,11 +68,32 @@ class CutoffScheduleTest {
     assertThat(schedule.isCloseDue(0, parseMs("01T22:01:00"))).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "REFERENCE, 0, 0, 21:59:57, true",
+    "TRANSACTION_ID, 0, 0, 21:59:57, false",
+    "REFERENCE, 60000, 10000, 21:59:30, false",
+    "REFERENCE, 60000, 40000, 21:59:30, true"
+  })
+  void countsTheInquiryAndTheMinimumAgeBeforeAVoid(
+      ReversalKey key, long minAgeMs, long ageMs, String time, boolean expected) {
+    CutoffSchedule host =
+        createSchedule("22:00", "UTC", new Recovery(50, 60, 10_000, key, minAgeMs, false));
+
+    assertThat(host.canVoidBeforeCutoff(1, ageMs, parseMs("01T22:00:00"), parseMs("01T" + time)))
+        .isEqualTo(expected);
+  }
+
   private static long parseMs(String dayAndTime) {
     return Instant.parse("2027-06-" + dayAndTime + "Z").toEpochMilli();
   }
 
   private static CutoffSchedule createSchedule(String time, String zone) {
+    return createSchedule(
+        time, zone, new Recovery(50, 60, 10_000, ReversalKey.REFERENCE, 0, false));
+  }
+
+  private static CutoffSchedule createSchedule(String time, String zone, Recovery recovery) {
     Endpoint endpoint = new Endpoint("acquirer.test", 443);
     return new CutoffSchedule(
         new AcquirerProfile(
@@ -85,7 +106,7 @@ class CutoffScheduleTest {
                 Map.of(Location.A, endpoint, Location.B, endpoint),
                 "acquirer.test",
                 Path.of("ca.pem")),
-            new Recovery(50, 60, 10_000, ReversalKey.REFERENCE, 0, false),
+            recovery,
             new Settlement(
                 CaptureKind.HOST,
                 ReportKind.TRANSACTION_LIST,
