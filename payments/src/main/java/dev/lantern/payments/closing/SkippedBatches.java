@@ -35,7 +35,7 @@ final class SkippedBatches {
   private final AcquirerSession session;
   private final LongHashSet settledTransactionIds = new LongHashSet();
 
-  /** The skipped ids that cannot close, or whose lines are in settledTransactionIds. */
+  /** The skipped ids that are fenced, or whose lines are in settledTransactionIds. */
   private final Set<Long> checkedIds = new HashSet<>();
 
   SkippedBatches(AcquirerSession session) {
@@ -72,14 +72,14 @@ final class SkippedBatches {
 
   /**
    * Fences the skipped ids directly before the oldest batch of {@code progress}, and reports
-   * whether none of them can settle any more.
+   * whether no delayed close can settle any of them.
    */
   void fenceIds(BatchProgress progress, Consumer<Boolean> onResult) {
-    // An id that never had a close call needs no fence, unless a lost history sent one.
-    if (!progress.hasGap()) {
-      checkedIds.addAll(
-          progress.getStatus(Transactions.HOME_SHARD).getState().getUnsentSkippedIdsList());
-    }
+    // An id that never had a close call may stay unfenced, unless a lost history sent one.
+    List<Long> unsentIds =
+        progress.hasGap()
+            ? List.of()
+            : progress.getStatus(Transactions.HOME_SHARD).getState().getUnsentSkippedIdsList();
     List<Long> uncheckedIds =
         listSkippedIds(progress.getState())
             .filter(batchId -> !checkedIds.contains(batchId))
@@ -87,7 +87,7 @@ final class SkippedBatches {
     ConcurrentSteps.runAll(
         uncheckedIds,
         (batchId, onDone) -> fenceId(progress, batchId, onDone),
-        () -> onResult.accept(checkedIds.containsAll(uncheckedIds)));
+        () -> onResult.accept(uncheckedIds.stream().allMatch(id -> checkedIds.contains(id) || unsentIds.contains(id))));
   }
 
   /**
