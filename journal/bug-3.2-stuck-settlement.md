@@ -19,6 +19,8 @@ batch without an exception. It is now refused.
 **Still open:** a fourth consecutive refused id is not skipped, because a restore searches only three ids ahead for a closed one. Its exception stays open until the acquirer accepts. No other search was tried.
 The delayed close that precedes the next batch is open too (`HostCloseTest.settlesNoDuplicateByADelayedCloseThatPrecedesTheNextBatch`): a host has no call that cancels an id,
 so the only alternative is to keep draining, and that choice is the operator's. The same holds after the next batch if the host refuses six closes of the skipped id.
+Only the first read of a final report has a deadline, as a model-run tester found by reading. If the call starts to fail during the second read of a batch with differences, or for a
+skipped id that closed late, the batch waits without an exception, and `mark-approved` on an earlier `report_missing` has no effect (`FinalReportTest.reportsAFinalReportThatFailsWhenItIsReadAgain`).
 
 ## Tests
 

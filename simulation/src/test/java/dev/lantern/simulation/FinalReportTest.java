@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A final report that is missing, and the ledger totals beside one that differs. */
 class FinalReportTest {
@@ -66,6 +67,27 @@ class FinalReportTest {
     fixture.waitUntil("the batch settles", fixture::isCloseFinished, Duration.ofSeconds(20));
     assertThat(findOpenExceptions(fixture)).isEmpty();
     assertBalanceIsSettled(fixture);
+  }
+
+  @ExpectedToFail("3.2: only the first read of a final report has a deadline")
+  @Test
+  void reportsAFinalReportThatFailsWhenItIsReadAgain() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    fixture.startPayments(20);
+    fixture.runFor(Duration.ofSeconds(3));
+    fixture.acquirer.getOmittedIds().add(findUnsettled(fixture).getFirst().getId());
+    fixture.setCallListener(call -> {
+      if (call.hasListSettled() && fixture.getSentCalls(LIST_SETTLED).size() == 2) {
+        rejectCalls(fixture, LIST_SETTLED);
+      }
+    });
+
+    fixture.startClose();
+    fixture.runFor(Duration.ofSeconds(80));
+
+    assertThat(findOpenExceptions(fixture))
+        .extracting(exception -> exception.getKey().getKind())
+        .contains(ExceptionKind.REPORT_MISSING);
   }
 
   @Test

@@ -151,7 +151,8 @@ class RefusedBatchTest {
     assertThat(resolveException(fixture, firstRefusal, Action.RESUBMIT)).isEmpty();
     awaitBatch(fixture, 2);
     SettlementException refusal = awaitRefusal(fixture);
-    assertThat(fixture.getSentCalls(CLOSE_BATCH)).allMatch(sent -> sent.call().getCloseBatch().getBatchId() == 1);
+    assertThat(fixture.getSentCalls(CLOSE_BATCH))
+        .allMatch(sent -> sent.call().getCloseBatch().getBatchId() == 1);
 
     assertThat(resolveException(fixture, refusal, Action.MARK_APPROVED)).isEmpty();
 

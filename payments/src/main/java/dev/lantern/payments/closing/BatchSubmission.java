@@ -1,6 +1,5 @@
 package dev.lantern.payments.closing;
 
-import dev.lantern.payments.settlement.Transactions;
 import com.google.protobuf.TextFormat;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
@@ -10,6 +9,7 @@ import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.resolution.Backoff;
 import dev.lantern.payments.settlement.BatchProgress;
 import dev.lantern.payments.settlement.CutoffSchedule;
+import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;

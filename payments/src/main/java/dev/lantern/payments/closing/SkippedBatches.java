@@ -1,7 +1,5 @@
 package dev.lantern.payments.closing;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.CloseBatchCall;
@@ -21,6 +19,8 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a delayed close of a skipped batch id from settling the lines that have moved to a later
@@ -87,7 +87,10 @@ final class SkippedBatches {
     ConcurrentSteps.runAll(
         uncheckedIds,
         (batchId, onDone) -> fenceId(progress, batchId, onDone),
-        () -> onResult.accept(uncheckedIds.stream().allMatch(id -> checkedIds.contains(id) || unsentIds.contains(id))));
+        () ->
+            onResult.accept(
+                uncheckedIds.stream()
+                    .allMatch(id -> checkedIds.contains(id) || unsentIds.contains(id))));
   }
 
   /**

@@ -102,7 +102,8 @@ public record CutoffSchedule(AcquirerProfile profile) {
    */
   public boolean canVoidBeforeCutoff(long operationCount, long ageMs, long cutoffMs, long nowMs) {
     AcquirerProfile.Recovery limits = profile.recovery();
-    long inquiryMs = limits.reversalKey() == ReversalKey.TRANSACTION_ID ? profile.maxLatencyMs() : 0;
+    long inquiryMs =
+        limits.reversalKey() == ReversalKey.TRANSACTION_ID ? profile.maxLatencyMs() : 0;
     long delayMs = Math.max(0, limits.minReversalAgeMs() - ageMs) + inquiryMs;
     return nowMs + delayMs + estimateVoidTimeMs(operationCount) + CLOCK_ERROR_MS < cutoffMs;
   }
