@@ -48,6 +48,23 @@ class ResolutionTest {
   }
 
   @Test
+  void queuesAboutAMinuteOfVoidsForRejectedPayments() {
+    Recovery recovery = new Recovery(100, 1, 15_000, ReversalKey.REFERENCE, 60_000, false);
+    SettlementFixture fixture =
+        new SettlementFixture(AcquirerContract.C, recovery, 1, Duration.ofHours(12));
+    fixture.acquirer.addCallFault(
+        new CallFault(CallFault.Effect.REJECTION, Set.of(AUTHORIZE), 1, false));
+
+    for (int round = 0; round < 25; round++) {
+      IntStream.range(0, 6).forEach(_ -> fixture.submitPayment());
+      fixture.runFor(Duration.ofSeconds(2));
+    }
+
+    assertThat(fixture.getSentCalls(AUTHORIZE)).hasSize(150);
+    assertThat(fixture.readProgress().getSum(BatchStatus::getVoidCount)).isBetween(30L, 80L);
+  }
+
+  @Test
   void voidsTheApprovedCopyOfARejectedRequestAtAnAcquirerWithoutAList() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.C, 1);
     Runnable removeFault =

@@ -2,6 +2,7 @@ package dev.lantern.payments.settlement;
 
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
+import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.config.AcquirerProfile.CaptureKind;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
@@ -151,6 +152,18 @@ final class SettlementService implements SettlementLeader {
   @Override
   public double computeMaxOpenCount(String acquirer) {
     return RecoveryCapacity.computeMaxOpenCount(profiles.getProfile(acquirer));
+  }
+
+  @Override
+  public boolean shouldVoidRejectedPayment(String acquirer) {
+    if (!profiles.isConfigured(acquirer)) {
+      return false;
+    }
+    AcquirerProfile profile = profiles.getProfile(acquirer);
+    long paymentShardCount = leader.getLeadership().getClusterView().getShardsCount() - 1L;
+    long reversalsPerMinute = 60L * profile.recovery().reversalsPerSecond();
+    return profile.settlement().reportKind() == AcquirerProfile.ReportKind.NONE
+        && state.getVoids().getEntries().size() * paymentShardCount < reversalsPerMinute;
   }
 
   @Override

@@ -1,7 +1,6 @@
 package dev.lantern.payments.shard;
 
 import com.google.protobuf.Message;
-import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.payments.acquirer.CallResults;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
@@ -22,11 +21,8 @@ import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.shard.OperationTable.KeySlot;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
-import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +39,7 @@ final class OutcomeService {
   private final Proposer proposer;
   private final InDoubtTracker inDoubtTracker;
   private final IntentService intents;
-  private final Set<String> acquirersWithoutList;
+  private final SettlementLeader settlement;
   private final long firstSequenceOfTerm;
   private final Long2ObjectHashMap<AcquirerResult> proposedReports = new Long2ObjectHashMap<>();
 
@@ -53,17 +49,13 @@ final class OutcomeService {
       Proposer proposer,
       InDoubtTracker inDoubtTracker,
       IntentService intents,
-      List<AcquirerProfile> acquirers) {
+      SettlementLeader settlement) {
     this.operations = operations;
     this.leadership = leadership;
     this.proposer = proposer;
     this.inDoubtTracker = inDoubtTracker;
     this.intents = intents;
-    this.acquirersWithoutList =
-        acquirers.stream()
-            .filter(profile -> profile.settlement().reportKind() == AcquirerProfile.ReportKind.NONE)
-            .map(AcquirerProfile::name)
-            .collect(Collectors.toSet());
+    this.settlement = settlement;
     this.firstSequenceOfTerm = operations.getNextSequence();
   }
 
@@ -121,11 +113,10 @@ final class OutcomeService {
           .getDecisionBuilder()
           .setDeclineReason(DeclineReason.DECLINE_REASON_INVALID_OPERATION);
     }
-    // The acquirer may have approved a copy of the request, and no reconciliation would find it.
     if (result.getStatus() == AcquirerResult.Status.REJECTED
         && open != null
         && Operations.isPayment(open.getIntent().getKind())
-        && acquirersWithoutList.contains(open.getIntent().getAcquirer())) {
+        && settlement.shouldVoidRejectedPayment(open.getIntent().getAcquirer())) {
       command.setOutcome(Outcome.VOIDED);
     }
     if (outcome == Outcome.NOT_SENT

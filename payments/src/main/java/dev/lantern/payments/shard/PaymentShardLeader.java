@@ -87,12 +87,7 @@ final class PaymentShardLeader implements ShardLeader {
             topology.getPaymentShardCount());
     this.outcomes =
         new OutcomeService(
-            state.getOperations(),
-            leadership,
-            proposer,
-            inDoubtTracker,
-            intents,
-            environment.acquirers());
+            state.getOperations(), leadership, proposer, inDoubtTracker, intents, settlement);
     this.watchers = new DecisionWatchers(state.getOperations());
     this.expirer = new AuthorizationExpirer(scheduler, state, leadership, proposer);
     this.usageTracker = new AcquirerUsageTracker(state, environment, proposer);

@@ -16,6 +16,15 @@ public interface SettlementLeader {
     return false;
   }
 
+  /**
+   * Returns whether a payment that {@code acquirer} rejects is to be voided. It may have approved a
+   * copy of the request, which only a list would reveal. These voids are a precaution, so they stop
+   * while the queue is long.
+   */
+  default boolean shouldVoidRejectedPayment(String acquirer) {
+    return false;
+  }
+
   boolean isConfigured(String acquirer);
 
   /** Returns how many operations of all shards the configured {@code acquirer} can resolve (P7). */
