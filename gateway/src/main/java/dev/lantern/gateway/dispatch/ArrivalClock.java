@@ -1,6 +1,7 @@
 package dev.lantern.gateway.dispatch;
 
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.gateway.http.MerchantRequest;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -30,12 +31,15 @@ public final class ArrivalClock {
     scheduler.schedulePeriodically(TICK_NANOS, this::runTick);
   }
 
-  /** Returns the bound for a request that another node passed on after an unknown delay. */
+  /** Returns the bound for a request that has waited for an unknown time. */
   public static long getUnknownArrivalNanos(Scheduler scheduler) {
     return scheduler.getMonotonicNanos() - UNKNOWN_AGE_NANOS;
   }
 
-  public long getEarliestArrivalNanos() {
+  public long getEarliestArrivalNanos(MerchantRequest request) {
+    if (request.isPipelined()) {
+      return getUnknownArrivalNanos(scheduler);
+    }
     // A loop that resumes can read its sockets before it runs its timers.
     runTick();
     return lastTickNanos - backlogEndNanos < 0 ? pauseStartNanos : lastTickNanos;

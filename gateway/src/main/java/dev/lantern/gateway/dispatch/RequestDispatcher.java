@@ -225,7 +225,7 @@ public final class RequestDispatcher implements MerchantHandler {
     request.setEarliestArrivalNanos(
         isForwarded
             ? ArrivalClock.getUnknownArrivalNanos(scheduler)
-            : arrivalClock.getEarliestArrivalNanos());
+            : arrivalClock.getEarliestArrivalNanos(request));
     long timeoutNanos = isForwarded ? FORWARDED_HOLD_TIMEOUT_NANOS : HOLD_TIMEOUT_NANOS;
     HeldRequests.Entry entry =
         new HeldRequests.Entry(

@@ -147,7 +147,7 @@ public final class EdgeDispatcher implements MerchantHandler {
   }
 
   private void startCall(MerchantRequest request, Consumer<MerchantResponse> responder) {
-    request.setEarliestArrivalNanos(arrivalClock.getEarliestArrivalNanos());
+    request.setEarliestArrivalNanos(arrivalClock.getEarliestArrivalNanos(request));
     UUID id = new UUID(instanceId, scheduler.getRandom().nextLong());
     MerchantCall call =
         new MerchantCall(callCount++, id, request, responder, scheduler.getMonotonicNanos());

@@ -180,8 +180,9 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     if (refusal != null) {
       refuseRequest(refusal);
     } else if (isLast) {
-      group.dispatchRequest(
-          current.startProcessing(), isRetired, response -> writeResponse(current, response));
+      MerchantRequest request = current.startProcessing();
+      request.setPipelined(decoder.wasLastRequestPipelined());
+      group.dispatchRequest(request, isRetired, response -> writeResponse(current, response));
     }
   }
 

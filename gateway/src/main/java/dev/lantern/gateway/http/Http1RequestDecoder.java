@@ -33,6 +33,8 @@ final class Http1RequestDecoder extends HttpRequestDecoder {
 
   private final Supplier<InputMode> mode;
   private boolean hasPartialRequest;
+  private boolean hasPipelinedInput;
+  private boolean wasLastRequestPipelined;
   private int headerCount;
   private int textBytes;
 
@@ -50,6 +52,11 @@ final class Http1RequestDecoder extends HttpRequestDecoder {
   /** Returns whether a request has begun to arrive, and is not complete. */
   boolean hasPartialRequest() {
     return hasPartialRequest;
+  }
+
+  /** Returns whether the last complete request waited for the response to an earlier one. */
+  boolean wasLastRequestPipelined() {
+    return wasLastRequestPipelined;
   }
 
   long getRetainedBytes() {
@@ -87,7 +94,10 @@ final class Http1RequestDecoder extends HttpRequestDecoder {
       throws Exception {
     switch (mode.get()) {
       case DECODE -> decodePart(context, input, messages);
-      case PAUSE -> context.channel().config().setAutoRead(false);
+      case PAUSE -> {
+        hasPipelinedInput = hasRequestBytes(input);
+        context.channel().config().setAutoRead(false);
+      }
       case DISCARD -> input.skipBytes(input.readableBytes());
     }
   }
@@ -100,8 +110,7 @@ final class Http1RequestDecoder extends HttpRequestDecoder {
 
   private void decodePart(ChannelHandlerContext context, ByteBuf input, List<Object> messages)
       throws Exception {
-    // Some clients send an empty line after a body (RFC 9112, 2.2).
-    hasPartialRequest = hasPartialRequest || input.forEachByte(ByteProcessor.FIND_NON_CRLF) >= 0;
+    hasPartialRequest = hasPartialRequest || hasRequestBytes(input);
     int startIndex = input.readerIndex();
     super.decode(context, input, messages);
     Object lastMessage = messages.isEmpty() ? null : messages.getLast();
@@ -112,6 +121,13 @@ final class Http1RequestDecoder extends HttpRequestDecoder {
       hasPartialRequest = false;
       headerCount = 0;
       textBytes = 0;
+      wasLastRequestPipelined = hasPipelinedInput;
+      hasPipelinedInput = hasPipelinedInput && hasRequestBytes(input);
     }
+  }
+
+  /** Some clients send an empty line after a body (RFC 9112, 2.2). */
+  private static boolean hasRequestBytes(ByteBuf input) {
+    return input.forEachByte(ByteProcessor.FIND_NON_CRLF) >= 0;
   }
 }

@@ -20,6 +20,7 @@ public final class MerchantRequest {
   private final Object connectionKey;
   private final byte[] body;
   private long earliestArrivalNanos;
+  private boolean isPipelined;
 
   /**
    * The request line and the headers that the API reads, decoded as ISO 8859-1.
@@ -126,6 +127,15 @@ public final class MerchantRequest {
 
   public void setEarliestArrivalNanos(long earliestArrivalNanos) {
     this.earliestArrivalNanos = earliestArrivalNanos;
+  }
+
+  /** Returns whether the request waited unread behind another on its HTTP/1.1 connection. */
+  public boolean isPipelined() {
+    return isPipelined;
+  }
+
+  void setPipelined(boolean isPipelined) {
+    this.isPipelined = isPipelined;
   }
 
   public Head getHead() {

@@ -121,6 +121,21 @@ final class BufferLimitTest {
     }
   }
 
+  @Test
+  void marksOnlyTheRequestsThatWaitedBehindAnother() throws IOException {
+    try (Socket socket = server.openSocket("http/1.1")) {
+      writeText(socket, REQUEST.replace("echo", "defer") + REQUEST.repeat(2));
+      await().until(() -> !server.deferredResponses.isEmpty());
+      server.deferredResponses.remove().run();
+      await().until(() -> server.pipelinedFlags.size() == 3);
+
+      writeText(socket, REQUEST);
+
+      await().until(() -> server.pipelinedFlags.size() == 4);
+      assertThat(server.pipelinedFlags).containsExactly(false, true, true, false);
+    }
+  }
+
   private void startHolder(Holder holder) throws IOException, Http2Exception {
     Socket plainSocket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
     sockets.add(plainSocket);

@@ -31,6 +31,9 @@ final class EchoServer implements AutoCloseable {
   /** The responses to requests for {@code /defer}, which the test sends by running them. */
   final Queue<Runnable> deferredResponses = new ConcurrentLinkedQueue<>();
 
+  /** Whether each request was pipelined, in the order of their arrival. */
+  final Queue<Boolean> pipelinedFlags = new ConcurrentLinkedQueue<>();
+
   final SSLContext clientContext;
   private final EventLoopGroup loops;
   private final MerchantListener listener;
@@ -94,6 +97,7 @@ final class EchoServer implements AutoCloseable {
 
     @Override
     public void handleRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
+      pipelinedFlags.add(request.isPipelined());
       Runnable respond = () -> responder.accept(new MerchantResponse(200, request.getBody()));
       if (request.getHead().getPath().equals("/overload")) {
         control.recordDecision(true);
