@@ -23,6 +23,12 @@ which is watched if it matches nothing.
 
 Each such rejection costs a reversal, and usually a watch until the next batch has settled.
 
+A model-run tester saw, by reading, that 30% of rejections at the peak would exceed the reversal limit, and the queue
+would grow without a bound. The leader therefore queues these voids only while the shard's queue is below its share of
+one minute of reversals, 9,000 for `c`. `queuesAboutAMinuteOfVoidsForRejectedPayments` tests that. Watched voids
+and those of other acquirers count too. Beyond that many rejections in a day or two, or during such a backlog, copies
+are again not voided.
+
 ## Still open
 
 Nothing reveals the copy of a request that was approved or declined, if the copy's response does not arrive. Finding

@@ -52,6 +52,15 @@ of 9 bytes, and gets 503 while the journal is at its quota. Every capture, cance
 entry. A marked key costs a further round trip, and gets a 503 if it was held across a change of leader, was forwarded
 in a switchover, or shares one of 4,096 buckets with a key that was just rejected. Three messages have new fields.
 
+## Review of the fix
+
+A model-run tester saw, by reading, that a pipelined HTTP/1.1 request was dated when it was parsed. Its age now counts
+as unknown, so it gets 503 for a marked key. `BufferLimitTest.marksOnlyTheRequestsThatWaitedBehindAnother` tests the
+detection; it was not shown on real processes.
+
+The tester also asked whether a marked key always gets 503 behind an edge of 0.2.0, which sends no arrival time. By
+reading, the two never meet: an older edge keeps the cluster below format 3, and afterwards no node accepts it.
+
 ## Limits
 
 A request that waits before Lantern can see it looks like a new one: in the merchant's network, in a load balancer, in
