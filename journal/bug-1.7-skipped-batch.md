@@ -21,5 +21,5 @@ In the script's rerun, 0 of 9 approvals settled twice.
 
 Each withdrawal sends part id 0. A model-run tester showed a regression of the first version: an acquirer that rejects every upload under one id also rejects its fence, so the next batch
 waited for `mark-approved`. A terminal-capture close is now announced in the journal first (format 3, one more commit), and for an id without that a refused fence is ignored, unless the ledger has ever had a gap. Such an id keeps any parts that it had, so a later close by hand could still settle them. The test is
-`needsNoFenceForABatchIdThatNeverHadACloseCall`. The tester's script was not rerun. If a close was sent and the fence is refused, the next batch still waits for that command.
+`needsNoFenceForABatchIdThatNeverHadACloseCall`. In the rerun of the tester's script, the next batch settled without a command. If a close was sent and the fence is refused, the next batch still waits for that command.
 A restore that loses the skip finds the id fenced, and skips it again at the next close.
