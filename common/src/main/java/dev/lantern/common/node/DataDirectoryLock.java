@@ -73,8 +73,11 @@ public final class DataDirectoryLock implements AutoCloseable {
     }
     if (!names.isEmpty() && Collections.disjoint(names, expectedNames)) {
       throw new OperationException(
-          ("Directory %s belongs to another cluster: it has the markers %s, but %s matches %s."
-                  + " Check secrets_directory and data_directory, or move the directory aside")
+          ("Directory %s belongs to another cluster, or the certificate authority was replaced: it"
+                  + " has the markers %s, but %s matches %s. Do not erase it: it may hold the only"
+                  + " copy of approvals. After a replacement, add the old certificate to the end of"
+                  + " ca.crt for one start, or delete only those markers. Otherwise check"
+                  + " secrets_directory, and give the node another data_directory")
               .formatted(directory, names, secrets.getCaCertificateFile(), expectedNames));
     }
     for (String name : expectedNames) {

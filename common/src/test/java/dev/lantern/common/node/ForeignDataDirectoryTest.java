@@ -40,7 +40,8 @@ class ForeignDataDirectoryTest {
 
     createNewSecrets();
 
-    assertThatThrownBy(() -> openNode(node)).hasMessageContaining("belongs to another cluster");
+    assertThatThrownBy(() -> openNode(node))
+        .hasMessageContainingAll("belongs to another cluster", "Do not erase it");
   }
 
   @Test
