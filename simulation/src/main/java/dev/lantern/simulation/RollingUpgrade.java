@@ -78,7 +78,7 @@ final class RollingUpgrade {
 
   private void awaitCurrentFormat() {
     ClusterView view = cluster.getView();
-    boolean isCurrent = ClusterFormat.hasFormat2(view);
+    boolean isCurrent = view.getFormatVersion() == ClusterFormat.CURRENT;
     if (isCurrent) {
       upgradeRevision = Math.min(upgradeRevision, view.getRevision());
     }

@@ -27,7 +27,7 @@ final class FormatUpgradeTest {
 
     cluster.oldReleaseNodes.clear();
     cluster.startNodes(node);
-    cluster.waitUntil(() -> ClusterFormat.hasFormat2(cluster.getView()), 3_000);
+    cluster.waitUntil(this::hasCurrentFormat, 3_000);
   }
 
   @Test
@@ -70,7 +70,7 @@ final class FormatUpgradeTest {
 
     cluster.executeCommand(OperatorAction.OPERATOR_ACTION_RETIRE_SITE, "b");
 
-    cluster.waitUntil(() -> ClusterFormat.hasFormat2(cluster.getView()), 1_000);
+    cluster.waitUntil(this::hasCurrentFormat, 1_000);
   }
 
   @Test
@@ -82,7 +82,7 @@ final class FormatUpgradeTest {
     cluster.topology.updateNodes(
         nodes.stream().filter(node -> !node.name().equals("b-gateway-2")).toList());
 
-    cluster.waitUntil(() -> ClusterFormat.hasFormat2(cluster.getView()), 2_000);
+    cluster.waitUntil(this::hasCurrentFormat, 2_000);
     assertThat(cluster.getStatus().nodes())
         .hasSize(nodes.size() - 1)
         .allMatch(node -> node.fault() == null);
@@ -103,6 +103,10 @@ final class FormatUpgradeTest {
     assertThat(cluster.getView().getFormatVersion()).isEqualTo(ClusterFormat.CURRENT);
     assertThat(cluster.getGateway("a-gateway-1").client.isReady()).isFalse();
     assertThat(cluster.findFault("a-gateway-1")).contains("older release");
+  }
+
+  private boolean hasCurrentFormat() {
+    return cluster.getView().getFormatVersion() == ClusterFormat.CURRENT;
   }
 
   private void startOldCluster(String oldNodePrefix) {
