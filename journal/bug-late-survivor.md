@@ -10,6 +10,8 @@ it returned. By reading, a store overwrote the entries after its checkpoint.
 **Fix:** The view and every append name the term and the end of the last adopted log. A node with commands beyond that
 end halts before it changes its log, and says to keep its directory. Only the last adoption is recorded, so a node that
 misses two is not protected.
+A tester found by reading that the empty entry of a failed candidate defeated the first version, because its term
+ordered the adopted log after the node's. The recorded end now leaves such entries out.
 
 **Test:** `SurvivorAdoptionTest.haltsANodeThatReturnsAfterTheAdoptionWithANewerLog`.
 

@@ -1,5 +1,7 @@
 package dev.lantern.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.lantern.replication.proto.MembershipChange;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -102,32 +104,19 @@ class SurvivorAdoptionTest {
     waiter.requireCondition("every replica joins", cluster::isFullyRedundant);
   }
 
-  /** The store starts without a view, so it meets the leader first. */
+  /**
+   * The store starts without a view, so it meets the leader first. While the membership changes are
+   * blocked, each candidate leaves an entry of a later term.
+   */
   @ParameterizedTest
-  @ValueSource(strings = {LOG_REPLICAS, "a-store-2"})
-  void haltsANodeThatReturnsAfterTheAdoptionWithANewerLog(String lateNodes) {
-    killNodes("b-");
-    runFor(2);
-    stopPayments();
-    wipeNodes("a-store-1", lateNodes.equals(LOG_REPLICAS) ? "a-store-2" : LOG_REPLICAS);
-    killNodes(lateNodes);
-    cluster.getMachines().stream()
-        .filter(machine -> !findNodes(lateNodes).contains(machine))
-        .forEach(Machine::start);
-    runFor(5);
-    declareLostAfter("b-store-1");
-    adoptSurvivors();
-    waiter.requireCondition("a site serves", () -> isServedBy(""));
+  @CsvSource({LOG_REPLICAS + ", 0", LOG_REPLICAS + ", 20", "a-store-2, 0", "a-store-2, 20"})
+  void haltsANodeThatReturnsAfterTheAdoptionWithANewerLog(String lateNodes, int blockedSeconds) {
+    adoptWithout(lateNodes, blockedSeconds);
     if (!lateNodes.equals(LOG_REPLICAS)) {
       killNodes(WITNESSES);
     }
 
-    assertThatThrownBy(
-            () -> {
-              findNodes(lateNodes).forEach(Machine::start);
-              runFor(5);
-            })
-        .hasMessageContaining("adopted a surviving log that ends at");
+    assertHaltsOnReturn(lateNodes);
   }
 
   @ParameterizedTest
@@ -175,6 +164,37 @@ class SurvivorAdoptionTest {
           sent.toBuilder().setShard(99).build();
       default -> message;
     };
+  }
+
+  private void adoptWithout(String lateNodes, int blockedSeconds) {
+    killNodes("b-");
+    runFor(2);
+    stopPayments();
+    wipeNodes("a-store-1", lateNodes.equals(LOG_REPLICAS) ? "a-store-2" : LOG_REPLICAS);
+    killNodes(lateNodes);
+    cluster.getMachines().stream()
+        .filter(machine -> !findNodes(lateNodes).contains(machine))
+        .forEach(Machine::start);
+    runFor(5);
+    declareLostAfter("b-store-1");
+    cluster
+        .getWorld()
+        .setMessageRewriter(message ->
+            message instanceof MembershipChange change
+                ? change.toBuilder().clearExpectedTerm().build()
+                : message);
+    adoptSurvivors();
+    runFor(blockedSeconds);
+    cluster.getWorld().setMessageRewriter(message -> message);
+    waiter.requireCondition("a site serves", () -> isServedBy(""));
+  }
+
+  private void assertHaltsOnReturn(String lateNodes) {
+    assertThatThrownBy(() -> {
+          findNodes(lateNodes).forEach(Machine::start);
+          runFor(5);
+        })
+        .hasMessageContaining("adopted a surviving log that ends at");
   }
 
   private void rebuildWitnesses(String wipedNodes) {

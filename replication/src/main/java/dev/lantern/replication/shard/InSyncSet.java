@@ -33,7 +33,9 @@ final class InSyncSet {
   InSyncSet(ShardContext context, ClusterView view, LogPosition conservativeBase) {
     this.conservativeBase = conservativeBase;
     this.context = context;
-    this.adoptedEnd = context.log().getLast();
+    // A committed entry is never left out, because another replica's log can start at it.
+    this.adoptedEnd =
+        context.replicatedLog().findLastCommandPosition(context.replicatedLog().getCommitIndex());
     this.otherSite = context.getLocation(context.getSelf().getNode()).getOtherSite();
     this.configuration = view.getShards(context.shard());
     updateView(view);

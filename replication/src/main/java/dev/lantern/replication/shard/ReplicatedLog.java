@@ -137,7 +137,7 @@ final class ReplicatedLog {
     if (adoption.getTerm() == 0 || log.getLast().getTerm() >= adoption.getTerm()) {
       return;
     }
-    LogPosition last = findLastCommandPosition();
+    LogPosition last = findLastCommandPosition(log.getStart().getIndex());
     if (LogPositions.isAfter(last, adoption.getEnd())) {
       throw new IllegalStateException(
           ("Shard %d adopted a surviving log that ends at index=%d term=%d, but this node's log ends"
@@ -152,10 +152,13 @@ final class ReplicatedLog {
     }
   }
 
-  /** A term's first entry has no commands, and is all that a failed candidate leaves. */
-  private LogPosition findLastCommandPosition() {
+  /**
+   * Returns the last position above {@code minIndex} that can have commands, or else that index's.
+   * A term's first entry has none, and is all that a failed candidate leaves.
+   */
+  LogPosition findLastCommandPosition(long minIndex) {
     LogPosition position = log.getLast();
-    while (position.getIndex() > log.getStart().getIndex()) {
+    while (position.getIndex() > minIndex) {
       LogPosition previous = log.getPositionAt(position.getIndex() - 1);
       if (previous.getTerm() == position.getTerm()) {
         break;
