@@ -1,5 +1,6 @@
 package dev.lantern.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junit.jupiter.params.provider.CsvSource;
 import dev.lantern.replication.proto.MembershipChange;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -117,6 +118,42 @@ class SurvivorAdoptionTest {
     }
 
     assertHaltsOnReturn(lateNodes);
+  }
+
+  @Test
+  @ExpectedToFail("Only the last adoption is recorded, so a node that misses two loses its log")
+  void haltsANodeThatReturnsAfterTwoAdoptions() {
+    adoptWithout(LOG_REPLICAS, 0);
+    waiter.requireCondition("every replica joins", cluster::isFullyRedundant);
+    rebuildWitnesses(WITNESSES);
+    findNodes(WITNESSES).forEach(Machine::start);
+    waiter.requireCondition("a site serves", () -> isServedBy(""));
+
+    assertHaltsOnReturn(LOG_REPLICAS);
+  }
+
+  @Test
+  @ExpectedToFail("F10: only the certificate authority tells two clusters' directories apart")
+  void admitsNoDiskOfAnEarlierClusterWithTheSameSecrets() {
+    stopPayments();
+    ReplicaMachine store = (ReplicaMachine) findNodes("b-store-1").getFirst();
+    long oldDiskId = store.createReport().getMember().getDiskId();
+    store.kill();
+    wipeNodes("a-", "b-store-2", "b-gateway", "third-");
+    runFor(4);
+    List.of(0, SHARD).forEach(shard -> cluster.getJournalChecker(shard).truncateHistory(0));
+    cluster
+        .getMachines(WitnessMachine.class)
+        .getFirst()
+        .setContent(InitialState.createContent(cluster.getTopology(), 2));
+    findNodes("a-", "b-store-2", "b-gateway", "third-").forEach(Machine::start);
+    waiter.requireCondition("site a serves", () -> isServedBy("a-"));
+
+    // The journal checkers throw when the store applies or serves the other cluster's entries.
+    startAllNodes();
+
+    assertThat(cluster.getView().getShards(SHARD).getInSyncList())
+        .noneMatch(member -> member.getDiskId() == oldDiskId);
   }
 
   @ParameterizedTest

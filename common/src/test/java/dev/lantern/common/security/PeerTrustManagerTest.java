@@ -1,5 +1,8 @@
 package dev.lantern.common.security;
 
+import java.nio.file.StandardCopyOption;
+import java.nio.file.Files;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +59,19 @@ class PeerTrustManagerTest {
         .isInstanceOf(CertificateException.class);
     assertThatThrownBy(() -> checkPeer(secrets.getMerchantIdentity(), createClock(errorDays)))
         .isInstanceOf(CertificateException.class);
+  }
+
+  @Test
+  @ExpectedToFail("F49: an unconfirmed clock counts until the node's own certificate has expired")
+  void acceptsANodeWhoseCertificateExpiresBeforeItsOwnByAWrongClock() throws IOException {
+    // The authority's certificate serves as one that expires later.
+    Files.copy(
+        secrets.getCaCertificateFile(),
+        secrets.getNodeIdentity("witness-1").certificateFile(),
+        StandardCopyOption.REPLACE_EXISTING);
+
+    assertThatCode(() -> checkPeer(secrets.getNodeIdentity("b-store"), createClock(1000)))
+        .doesNotThrowAnyException();
   }
 
   private void checkPeer(TlsIdentity peer, WallClock clock) throws CertificateException {

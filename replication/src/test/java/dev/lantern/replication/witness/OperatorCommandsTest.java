@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.lantern.replication.proto.OperatorAction.OPERATOR_ACTION_ADD_STORE;
 import static dev.lantern.replication.proto.OperatorAction.OPERATOR_ACTION_ADOPT_SURVIVORS;
 import static dev.lantern.replication.proto.OperatorAction.OPERATOR_ACTION_REINSTATE_SITE;
@@ -173,6 +174,21 @@ class OperatorCommandsTest {
 
     assertThat(cluster.getStatus().movingReplicas()).isFalse();
     assertThat(getStoresOfSiteA().getLast().replicaCount()).isGreaterThanOrEqualTo(6);
+  }
+
+  @Test
+  @ExpectedToFail("F51: a move off a running store waits for the shard's lost replica")
+  void finishesTheMovesOffARetiredStoreWhileAnotherIsLost() {
+    cluster.killNodes("a-store-2");
+    cluster.topology.addNodes(List.of(new Topology.Node("a-store-4", Role.STORE, Location.A, 1)));
+    cluster.startNodes("a-store-4");
+    cluster.runFor(3000);
+
+    assertCommitted(OPERATOR_ACTION_ADD_STORE, "a-store-4");
+    assertCommitted(OPERATOR_ACTION_RETIRE_STORE, "a-store-1");
+    cluster.runFor(60_000);
+
+    assertThat(cluster.getStatus().movingReplicas()).isFalse();
   }
 
   @Test
