@@ -1,5 +1,7 @@
 package dev.lantern.simulation;
 
+import dev.lantern.replication.proto.ReplicaReport;
+import dev.lantern.simulation.machine.ReplicaMachine;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,10 +16,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The standby returns after a long absence, just as the active site is destroyed (R4, R5). */
 class StaleSiteTakeoverTest {
-  @ParameterizedTest(name = "shardCount={0} diskNanosPerByte={1} cpuNanosPerByte={2} seed={3}")
-  @CsvSource({"128, 20000, 0, 2", "72, 25000, 20000, 3"})
+  @ParameterizedTest(name = "shardCount={0} diskNanosPerByte={1} cpuNanosPerByte={2} seed={3} minTailBytes={4}")
+  @CsvSource({"128, 20000, 0, 2, 150000", "72, 25000, 20000, 3, 120000"})
   void copiesATailThatTakesSecondsInOneTerm(
-      int shardCount, long diskNanosPerByte, long cpuNanosPerByte, long seed) {
+      int shardCount, long diskNanosPerByte, long cpuNanosPerByte, long seed, long minTailBytes) {
     SimulatedWorld world = new SimulatedWorld(seed);
     SimulatedCluster cluster = new SimulatedCluster(world, _ -> {}, shardCount);
     ClusterWaiter waiter = new ClusterWaiter(cluster);
@@ -26,6 +28,10 @@ class StaleSiteTakeoverTest {
     Merchants merchants = new Merchants(cluster);
     merchants.start();
     world.runFor(SECONDS.toNanos(90));
+    // The number of payments is random, and the copy's duration depends on the tail's size.
+    if (measureTailBytes(cluster) < minTailBytes) {
+      waiter.requireCondition("the tail has grown", () -> measureTailBytes(cluster) >= minTailBytes);
+    }
     merchants.stop();
     ClusterView before = cluster.getView();
 
@@ -44,6 +50,15 @@ class StaleSiteTakeoverTest {
         .allMatch(shard -> shard.getTerm() == before.getShards(shard.getShard()).getTerm() + 1);
     merchants.replayAllKeys();
     waiter.requireCondition("every key is replayed", merchants::isFinished);
+  }
+
+  private static long measureTailBytes(SimulatedCluster cluster) {
+    return cluster.getMachines(ReplicaMachine.class).stream()
+        .filter(machine -> machine.getNode().location() == Location.THIRD)
+        .limit(1)
+        .flatMap(logReplica -> logReplica.createReport().getReplicasList().stream())
+        .mapToLong(ReplicaReport::getJournalBytes)
+        .sum();
   }
 
   private static List<Machine> findMachines(SimulatedCluster cluster, Location site) {
