@@ -1,14 +1,14 @@
 package dev.lantern.simulation;
 
-import dev.lantern.replication.proto.ReplicaReport;
-import dev.lantern.simulation.machine.ReplicaMachine;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.simulation.machine.Machine;
 import dev.lantern.simulation.machine.MachineSpeed;
+import dev.lantern.simulation.machine.ReplicaMachine;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The standby returns after a long absence, just as the active site is destroyed (R4, R5). */
 class StaleSiteTakeoverTest {
-  @ParameterizedTest(name = "shardCount={0} diskNanosPerByte={1} cpuNanosPerByte={2} seed={3} minTailBytes={4}")
+  @ParameterizedTest(
+      name = "shardCount={0} diskNanosPerByte={1} cpuNanosPerByte={2} seed={3} minTailBytes={4}")
   @CsvSource({"128, 20000, 0, 2, 150000", "72, 25000, 20000, 3, 120000"})
   void copiesATailThatTakesSecondsInOneTerm(
       int shardCount, long diskNanosPerByte, long cpuNanosPerByte, long seed, long minTailBytes) {
@@ -30,7 +31,8 @@ class StaleSiteTakeoverTest {
     world.runFor(SECONDS.toNanos(90));
     // The number of payments is random, and the copy's duration depends on the tail's size.
     if (measureTailBytes(cluster) < minTailBytes) {
-      waiter.requireCondition("the tail has grown", () -> measureTailBytes(cluster) >= minTailBytes);
+      waiter.requireCondition(
+          "the tail has grown", () -> measureTailBytes(cluster) >= minTailBytes);
     }
     merchants.stop();
     ClusterView before = cluster.getView();

@@ -1,8 +1,5 @@
 package dev.lantern.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.lantern.replication.proto.MembershipChange;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +8,7 @@ import com.google.protobuf.Message;
 import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.replication.proto.AuditRecord;
+import dev.lantern.replication.proto.MembershipChange;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.replication.proto.ShardConfiguration;
@@ -27,7 +25,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The recovery commands compare every surviving log. The journal checkers fail a test in which a
@@ -227,10 +227,11 @@ class SurvivorAdoptionTest {
   }
 
   private void assertHaltsOnReturn(String lateNodes) {
-    assertThatThrownBy(() -> {
-          findNodes(lateNodes).forEach(Machine::start);
-          runFor(5);
-        })
+    assertThatThrownBy(
+            () -> {
+              findNodes(lateNodes).forEach(Machine::start);
+              runFor(5);
+            })
         .hasMessageContaining("adopted a surviving log that ends at");
   }
 

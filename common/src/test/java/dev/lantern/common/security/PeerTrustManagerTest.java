@@ -1,8 +1,5 @@
 package dev.lantern.common.security;
 
-import java.nio.file.StandardCopyOption;
-import java.nio.file.Files;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,7 +7,9 @@ import dev.lantern.common.TestConfigurations;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.runtime.WallClock;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PeerTrustManagerTest {
   @TempDir private Path directory;

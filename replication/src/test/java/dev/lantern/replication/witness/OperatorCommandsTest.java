@@ -1,6 +1,5 @@
 package dev.lantern.replication.witness;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.lantern.replication.proto.OperatorAction.OPERATOR_ACTION_ADD_STORE;
 import static dev.lantern.replication.proto.OperatorAction.OPERATOR_ACTION_ADOPT_SURVIVORS;
 import static dev.lantern.replication.proto.OperatorAction.OPERATOR_ACTION_REINSTATE_SITE;
@@ -24,6 +23,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OperatorCommandsTest {
   private final WitnessCluster cluster = WitnessCluster.startCluster(4);
