@@ -15,7 +15,8 @@ ordered the adopted log after the node's. The recorded end now leaves such entri
 
 **Test:** `SurvivorAdoptionTest.haltsANodeThatReturnsAfterTheAdoptionWithANewerLog`.
 
-**Rerun:** Not run on real processes.
+**Rerun:** On real processes, a tester's script with a stalled adoption erased the late log replica's tail in 2 of 2 runs
+of the first version, and passed its one run with the correction.
 
 **Cost:** Such a node needs an operator even if its extra entries were never committed. After an adoption, each append
 has one more small field.
