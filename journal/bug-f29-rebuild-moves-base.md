@@ -12,6 +12,10 @@ index for the base.
 which a sealed log replica's tail starts. No node trims during the adoption. If the leader was itself rebuilt during the
 absence, its log can start too late; the standby then cannot take over until it has caught up.
 
+The first version took the start of the log even where the witnesses still had an installed base. Replication seed 2351
+then moved the base beyond the absent site, after `adopt-survivors` under a rebuilt leader. An installed base that the
+adopted log includes now stays. The seed, which `SimulatorTest` runs, passes. No tester has read this correction.
+
 **Test:** `SurvivorAdoptionTest.keepsTheStandbysTailWholeWhenWitnessesAreRebuiltInItsAbsence`.
 
 **Rerun:** Site b took over with all 60 approvals.

@@ -78,14 +78,14 @@ final class Election implements ShardRole {
 
   /**
    * Returns the latest base that is safe without knowing what the other site holds (R4): the start
-   * of this log, or an earlier term's base that this log includes. Every site has fsynced such a
-   * base, and a sealed log replica's tail starts at one.
+   * of this log, unless there is an installed base that this log includes. That one must not move,
+   * although a rebuilt log starts after it. A sealed log replica's tail starts at an earlier base.
    */
   private LogPosition findConservativeBase() {
-    long index = context.log().getStart().getIndex();
-    if (context.holdsBase(configuration)) {
-      index = Math.max(index, configuration.getBase().getIndex());
+    if (configuration.getInstalledTerm() > 0 && context.holdsBase(configuration)) {
+      return configuration.getBase();
     }
+    long index = context.log().getStart().getIndex();
     for (Map.Entry<Member, LogSummary> sealed : sealedLogs.entrySet()) {
       if (context.isLogReplica(sealed.getKey().getNode())) {
         index = Math.max(index, sealed.getValue().getStartIndex());
