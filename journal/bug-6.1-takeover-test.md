@@ -6,7 +6,12 @@
 nothing about the seconds before it, so "no following second was timely" misdescribed the failure. `assertServedAgain` keeps only the payments that were due before
 the repair, so that last second has the faster part of 200 payments. With fewer than 100, one payment with over 500 ms added fails the test.
 
-**Not established.** What delayed that payment, about 5 s after the takeover. It has never been reproduced, and its logs are gone. The failure's message prints the
-late count and the generator's scheduling lag for each second, which would separate a starved generator from a fault of the product.
+**A recurrence, at 68f75d02.** The case `disk a full` failed. Site b was activated 1.8 s after the fault, and every first request after it was approved or declined.
+From the fourth second on, 4 to 6 payments a second had over 500 ms added, at most 646 ms. The generator's scheduling lag was under 30 ms. The cluster was slow
+before the fault too, with a median of 185 to 353 ms added and a p99 of up to 556 ms, over a floor of 150 ms. The other cases of that run had gaps of 1.6 to 4.9 s,
+against 1.4 to 2.0 s in the run at f4709f6d, 45 minutes earlier on the same machine.
+
+**Not established.** Why those clusters were slow. The host withheld up to 40% of the CPU time earlier that day, but neither that nor the disk's latency was sampled
+during the failure. The commits between the two runs were not ruled out by a measurement.
 
 **Fix.** None. The test is unchanged.
