@@ -1,17 +1,19 @@
-# 6.1: `TakeoverIT` fails now and then (open)
+# 6.1: `TakeoverIT` failed now and then
 
-**Found by.** CI, before a7cef10: site b took over, but the test found no takeover gap.
+**Found by.** CI, before a7cef10 and again at 432ae673, where `StandbyLossIT` also had 1,886 ms added against its limit of 1,645.
 
-**What is established, by reading.** `Timeline.getTakeoverGap` returns nothing exactly when the *last* second of the history is not timely. It says
-nothing about the seconds before it, so "no following second was timely" misdescribed the failure. `assertServedAgain` keeps only the payments that were due before
-the repair, so that last second has the faster part of 200 payments. With fewer than 100, one payment with over 500 ms added fails the test.
+**How it showed.** The standby took over, but payments still had over 500 ms added in the last second that the test judges.
 
-**A recurrence, at 68f75d02.** The case `disk a full` failed. Site b was activated 1.8 s after the fault, and every first request after it was approved or declined.
-From the fourth second on, 4 to 6 payments a second had over 500 ms added, at most 646 ms. The generator's scheduling lag was under 30 ms. The cluster was slow
-before the fault too, with a median of 185 to 353 ms added and a p99 of up to 556 ms, over a floor of 150 ms. The other cases of that run had gaps of 1.6 to 4.9 s,
-against 1.4 to 2.0 s in the run at f4709f6d, 45 minutes earlier on the same machine.
+**Cause.** The suite ran three clusters at once, on a machine that they nearly saturate. At 200 payments/s a cluster of 19 JVMs uses 5.6 to 6.8 cores, and its start takes 135 to 175 s
+of CPU time. The run queue of 32 cores reached 166. A host that supplied less CPU time than usual then slowed the cluster whose latency was being judged.
 
-**Not established.** Why those clusters were slow. The host withheld up to 40% of the CPU time earlier that day, but neither that nor the disk's latency was sampled
-during the failure. The commits between the two runs were not ruled out by a measurement.
+| `takesOverFromAFailedSite` at 432ae673, on 16 cores | Result |
+| --- | --- |
+| Three clusters at once | The first six cases failed. The three whose output was read had the symptom of CI |
+| One cluster | The first four cases passed, with gaps of 1.6 to 2.0 s |
 
-**Fix.** None. The test is unchanged.
+The two runs were simultaneous, on different cores, and were stopped after four minutes. The fixes since a7cef10 are not the cause: under that load its cluster used 5.7 to 6.4 cores.
+
+**Fix.** `TakeoverIT`, `StandbyLossIT` and `NodeFailureIT`, the classes with a latency limit, run alone. No limit, wait, load or seed changed.
+
+**Cost.** The suite takes longer. The other cluster tests still share the machine.

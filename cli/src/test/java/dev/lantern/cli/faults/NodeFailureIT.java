@@ -18,8 +18,10 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** The loss of one node is repaired in its own location, without a new epoch. */
+@Isolated("Its latency limits would also measure the CPU demand of other tests' clusters")
 final class NodeFailureIT extends FaultTestBase {
   /** Faults and their repairs, with %s for the node. */
   private static final List<List<String>> NODE_FAULTS =

@@ -13,10 +13,12 @@ import dev.lantern.sandbox.scenario.Scenario.Outcome;
 import dev.lantern.sandbox.verify.Check;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Without the standby, the log replica holds the second copy (R2, R4). */
+@Isolated("Its latency limits would also measure the CPU demand of other tests' clusters")
 final class StandbyLossIT extends FaultTestBase {
   @ParameterizedTest
   @CsvSource({"kill b, restart b", "cut-sites, heal", "cut-sites --from b, heal"})

@@ -14,11 +14,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dead or partly dead site loses the epoch, and returns as the standby (E1 to E3). */
+@Isolated("Its latency limits would also measure the CPU demand of other tests' clusters")
 final class TakeoverIT extends FaultTestBase {
   @ParameterizedTest
   @CsvSource({
