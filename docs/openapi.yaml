@@ -48,6 +48,7 @@ paths:
         "200": {$ref: "#/components/responses/PaymentIntent"}
         "202": {$ref: "#/components/responses/PendingPaymentIntent"}
         "402": {$ref: "#/components/responses/CardError"}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -70,6 +71,7 @@ paths:
                 $ref: "#/components/schemas/List"
                 properties:
                   data: {items: {$ref: "#/components/schemas/PaymentIntent"}}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -83,6 +85,7 @@ paths:
         - {name: "expand[]", in: query, schema: {const: payment_method}}
       responses:
         "200": {$ref: "#/components/responses/PaymentIntent"}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -105,6 +108,7 @@ paths:
         "200": {$ref: "#/components/responses/PaymentIntent"}
         "202": {$ref: "#/components/responses/PendingPaymentIntent"}
         "402": {$ref: "#/components/responses/CardError"}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -124,6 +128,7 @@ paths:
             schema: {$ref: "#/components/schemas/CancelRequest"}
       responses:
         "200": {$ref: "#/components/responses/PaymentIntent"}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -135,6 +140,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/Id"
       responses:
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -151,6 +157,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Charge"}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -171,6 +178,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/PaymentMethod"}
         "402": {$ref: "#/components/responses/CardError"}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -183,6 +191,7 @@ paths:
         - $ref: "#/components/parameters/Id"
       responses:
         "200": {$ref: "#/components/responses/PaymentMethod"}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -211,6 +220,7 @@ paths:
             application/json:
               schema: {$ref: "#/components/schemas/Refund"}
         "402": {$ref: "#/components/responses/CardError"}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -233,6 +243,7 @@ paths:
                 $ref: "#/components/schemas/List"
                 properties:
                   data: {items: {$ref: "#/components/schemas/Refund"}}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -245,6 +256,7 @@ paths:
         - $ref: "#/components/parameters/Id"
       responses:
         "200": {$ref: "#/components/responses/Refund"}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -259,6 +271,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Balance"}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -282,6 +295,7 @@ paths:
                 $ref: "#/components/schemas/List"
                 properties:
                   data: {items: {$ref: "#/components/schemas/BalanceTransaction"}}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -298,6 +312,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/BalanceTransaction"}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -322,6 +337,7 @@ paths:
                 $ref: "#/components/schemas/List"
                 properties:
                   data: {items: {$ref: "#/components/schemas/Event"}}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -338,6 +354,7 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Event"}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -356,6 +373,7 @@ paths:
             schema: {$ref: "#/components/schemas/WebhookEndpointRequest"}
       responses:
         "200": {$ref: "#/components/responses/WebhookEndpoint"}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -375,6 +393,7 @@ paths:
                 $ref: "#/components/schemas/List"
                 properties:
                   data: {items: {$ref: "#/components/schemas/WebhookEndpoint"}}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -387,6 +406,7 @@ paths:
         - $ref: "#/components/parameters/Id"
       responses:
         "200": {$ref: "#/components/responses/WebhookEndpoint"}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -404,6 +424,7 @@ paths:
             schema: {$ref: "#/components/schemas/WebhookEndpointRequest"}
       responses:
         "200": {$ref: "#/components/responses/WebhookEndpoint"}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -425,6 +446,7 @@ paths:
                   id: {type: string}
                   object: {const: webhook_endpoint}
                   deleted: {const: true}
+        "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
@@ -440,18 +462,18 @@ components:
       name: Idempotency-Key
       in: header
       required: true
-      schema: {type: string, minLength: 1, maxLength: 255}
+      schema: {type: string, minLength: 1, maxLength: 255, description: At most 255 bytes.}
     OptionalKey:
       name: Idempotency-Key
       in: header
-      schema: {type: string, minLength: 1, maxLength: 255}
+      schema: {type: string, minLength: 1, maxLength: 255, description: At most 255 bytes.}
     Prefer:
       name: Prefer
       in: header
       description: >-
         `wait=N` lets an unresolved request wait for its outcome until N seconds after its arrival, at
         most 70, before it gets 202. The default is 60 for the call that submitted a payment, 10 for a
-        capture or refund, and 0 for a repeat. Only an edge reads it.
+        capture or refund, and 0 for a repeat or a deferred operation. Only an edge reads it.
       schema: {type: string}
       example: wait=0
     Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 10}}
@@ -543,7 +565,9 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/ErrorResponse"}
     Refusal:
-      description: The request is invalid. It has not used its key.
+      description: >-
+        The request is invalid, and this attempt had no effect. With idempotency_error, an earlier
+        request has used the key, and with request_already_succeeded it has succeeded.
       content:
         application/json:
           schema: {$ref: "#/components/schemas/ErrorResponse"}
@@ -559,7 +583,11 @@ components:
           schema: {$ref: "#/components/schemas/ErrorResponse"}
 
   schemas:
-    Amount: {type: integer, minimum: 1, maximum: 999999999999}
+    Amount:
+      description: A payment must also reach its currency's minimum; see api.md.
+      type: integer
+      minimum: 1
+      maximum: 999999999999
     Currency: {type: string, pattern: "^[a-z]{3}$"}
     Text: {type: [string, "null"]}
     Outcome: {enum: [approved, declined, pending, failed]}
