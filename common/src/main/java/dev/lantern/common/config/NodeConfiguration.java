@@ -27,7 +27,7 @@ public record NodeConfiguration(
     ServiceAddress peer,
     ServiceAddress admin,
     @Nullable ServiceAddress merchant) {
-  private static final int MAX_WORKER_COUNT = 256;
+  public static final int MAX_WORKER_COUNT = 256;
 
   public NodeConfiguration {
     requireName("name", name);

@@ -1,5 +1,6 @@
 package dev.lantern.common.transport;
 
+import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Role;
@@ -61,6 +62,10 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
     }
     if (preamble.destinationLoopIndex() >= transport.getLoopCount()) {
       throw new CorruptedFrameException("This node has no loop " + preamble.destinationLoopIndex());
+    }
+    // Each source gets a permanent link. The peer's own worker_count can differ during a change.
+    if (preamble.sourceLoopIndex() > NodeConfiguration.MAX_WORKER_COUNT) {
+      throw new CorruptedFrameException("No node has a loop " + preamble.sourceLoopIndex());
     }
     return preamble;
   }

@@ -232,6 +232,19 @@ class PeerTransportTest {
   }
 
   @Test
+  void rejectsSourceLoopIndexThatNoNodeCanHave() throws Exception {
+    startNode(RECEIVER.node());
+    Endpoint endpoint = configuration.getNode(RECEIVER.node()).peer().listen();
+    try (Socket socket = new Socket(endpoint.host(), endpoint.port())) {
+      socket.setSoTimeout(10_000);
+      ByteBuf preamble = new Preamble(configuration.paymentShardCount(), 257, 0).encodePreamble();
+      preamble.readBytes(socket.getOutputStream(), Preamble.BYTES);
+
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
   void rejectsPeerWithoutCertificate() throws Exception {
     startNode(RECEIVER.node());
     Endpoint endpoint = configuration.getNode(RECEIVER.node()).peer().listen();
