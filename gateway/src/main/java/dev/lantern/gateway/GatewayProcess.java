@@ -235,6 +235,11 @@ public final class GatewayProcess {
     }
 
     @Override
+    public boolean isSaturated() {
+      return workers.stream().allMatch(GatewayWorker::isLagging);
+    }
+
+    @Override
     public int getInFlightCount() {
       return workers.stream().mapToInt(worker -> worker.getStatistics().inFlightCount()).sum();
     }

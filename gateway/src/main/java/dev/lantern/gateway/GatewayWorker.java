@@ -65,6 +65,7 @@ public final class GatewayWorker {
   private final RequestDispatcher dispatcher;
   private final EdgeService edges;
   private final ConnectionGroup connections;
+  private final LoopActivity activity = new LoopActivity(System.nanoTime());
   private volatile Statistics statistics = new Statistics(0, 0, 0, 0, 0);
 
   GatewayWorker(NodeRuntime runtime, NodeLoop loop, GatewayProcess process) {
@@ -148,6 +149,11 @@ public final class GatewayWorker {
   }
 
   /** Callable from any thread. */
+  boolean isLagging() {
+    return activity.isLagging(System.nanoTime());
+  }
+
+  /** Callable from any thread. */
   double getMerchantRateLimit() {
     return admission.getRateLimiter().getRateLimit();
   }
@@ -182,6 +188,7 @@ public final class GatewayWorker {
   }
 
   private void publishStatistics() {
+    activity.recordTick(System.nanoTime());
     statistics =
         new Statistics(
             dispatcher.getRequestCount(),

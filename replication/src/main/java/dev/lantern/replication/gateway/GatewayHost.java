@@ -24,6 +24,11 @@ public interface GatewayHost {
     return ResponseCounts.getDefaultInstance();
   }
 
+  /** Returns whether every worker loop has recently been too busy to answer the edges on time. */
+  default boolean isSaturated() {
+    return false;
+  }
+
   /** Returns the operations that this gateway has admitted and whose outcome is not committed. */
   int getInFlightCount();
 

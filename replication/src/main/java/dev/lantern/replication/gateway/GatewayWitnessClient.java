@@ -136,6 +136,7 @@ public final class GatewayWitnessClient {
                     .setIsDrained(hasStoppedAdmitting && host.getInFlightCount() == 0)
                     .addAllUnreachableStores(storeResponses.getSilentNodes())
                     .addAllReachableAcquirers(host.getReachableAcquirers())
+                    .setIsSaturated(host.isSaturated())
                     .setResponses(host.getResponseCounts())
                     .setMerchantRequestCount(host.getMerchantRequestCount())));
   }

@@ -27,6 +27,7 @@ final class ClusterHealth {
   private static final long MAX_STEP_MILLIS = 2 * TICK_MILLIS;
   private static final long OBSERVATION_LIFETIME_MILLIS = 600;
   private static final long MERCHANT_SILENCE_MILLIS = 700;
+  private static final long OVERLOAD_SILENCE_MILLIS = 2000;
   private static final double DIVERTED_TRAFFIC_RATIO = 10;
   private static final long STEADY_MILLIS = 1500;
 
@@ -135,7 +136,10 @@ final class ClusterHealth {
     return failedProbeCount < 2 || (receivesRequests(site) && !isTrafficDiverted(site));
   }
 
-  /** Returns whether more than half of the running edges reach no gateway of {@code site} (I6). */
+  /**
+   * Returns whether more than half of the running edges reach no gateway of {@code site} (I6), and
+   * no overload explains that.
+   */
   boolean isCutOffFromEdges(Location site) {
     if (topology.getNodes(Role.EDGE).isEmpty()) {
       return false;
@@ -147,7 +151,15 @@ final class ClusterHealth {
         reports.stream()
             .filter(report -> Collections.disjoint(report.getReachableGatewaysList(), gateways))
             .count();
-    return 2 * cutOffCount > reports.size();
+    return 2 * cutOffCount > reports.size() && gateways.stream().noneMatch(this::isOverloaded);
+  }
+
+  /** A gateway whose loops hang, or that is cut off as well, stops receiving requests. */
+  private boolean isOverloaded(String gateway) {
+    NodeHealth node = getNode(gateway);
+    return node.getReport().getGateway().getIsSaturated()
+        && getCondition(gateway) == NodeCondition.HEALTHY
+        && nowMillis - node.getMerchantRequestMillis() < OVERLOAD_SILENCE_MILLIS;
   }
 
   private List<EdgeReport> listEdgeReports() {

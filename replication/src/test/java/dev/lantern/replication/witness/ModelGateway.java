@@ -21,6 +21,7 @@ final class ModelGateway implements GatewayHost {
   List<String> reachableAcquirers = ACQUIRERS;
   ClusterView view = ClusterView.getDefaultInstance();
   boolean receivesRequests;
+  boolean isSaturated;
   int requestsPerReport = 1;
   int inFlightCount;
   int servedPerReport;
@@ -77,6 +78,11 @@ final class ModelGateway implements GatewayHost {
         .setDecidedAuthorizationCount(decidedAuthorizationCount)
         .setUndecidedAuthorizationCount(undecidedAuthorizationCount)
         .build();
+  }
+
+  @Override
+  public boolean isSaturated() {
+    return isSaturated;
   }
 
   @Override

@@ -69,6 +69,31 @@ class TakeoverTest {
   }
 
   @Test
+  void announcesNoTakeoverWhileASaturatedGatewayMissesTheEdgesProbesButGetsRequests() {
+    WitnessCluster withEdges = WitnessCluster.startCluster(4, 2);
+    ModelGateway gateway = withEdges.getGateway("a-gateway-1");
+    gateway.receivesRequests = true;
+    gateway.isSaturated = true;
+    gateway.modes.clear();
+    withEdges.cutBothWays("edge", "a-");
+
+    withEdges.runFor(10_000);
+    assertThat(gateway.modes).isEmpty();
+
+    gateway.receivesRequests = false;
+    withEdges.waitUntilServing("b", 4_000);
+  }
+
+  @Test
+  void takesOverWhenTheEdgesMissAGatewayThatGetsRequestsAndIsNotSaturated() {
+    WitnessCluster withEdges = WitnessCluster.startCluster(4, 2);
+    withEdges.getGateway("a-gateway-1").receivesRequests = true;
+    withEdges.cutBothWays("edge", "a-");
+
+    withEdges.waitUntilServing("b", 2_000);
+  }
+
+  @Test
   void takesOverWhenIngressIsCutButNotWhileRequestsArrive() {
     cluster.getGateway("a-gateway-1").receivesRequests = true;
     cluster
