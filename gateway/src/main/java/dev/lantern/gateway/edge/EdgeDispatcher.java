@@ -94,6 +94,10 @@ public final class EdgeDispatcher implements MerchantHandler {
 
   private long epoch;
   private long lastServingNanos;
+
+  /** When the epoch last changed, or no gateway served. Earlier refusals no longer count. */
+  private long lastInterruptionNanos;
+
   private long callCount;
   private long replayCount;
   private int waitingCount;
@@ -115,6 +119,7 @@ public final class EdgeDispatcher implements MerchantHandler {
             this::handleStatus,
             this::sendQueuedCalls);
     this.lastServingNanos = scheduler.getMonotonicNanos();
+    this.lastInterruptionNanos = lastServingNanos;
     this.queuedCalls = new EdgeQueue<>(scheduler, this::refuseQueuedCall);
     scheduler.schedulePeriodically(SWEEP_PERIOD_NANOS, this::sweepCalls);
   }
@@ -211,6 +216,7 @@ public final class EdgeDispatcher implements MerchantHandler {
     headers.updateActiveSite(session.getStatus().getActiveSite(), session.getStatus().getEpoch());
     if (session.getStatus().getEpoch() > epoch) {
       epoch = session.getStatus().getEpoch();
+      lastInterruptionNanos = scheduler.getMonotonicNanos();
       // The new active site is cold, and must get the backlog at the pace that it grants.
       holdQueuedCalls();
     }
@@ -254,7 +260,8 @@ public final class EdgeDispatcher implements MerchantHandler {
       return;
     }
     long nowNanos = scheduler.getMonotonicNanos();
-    if (call.retryDelayNanos == 0) {
+    if (call.retryDelayNanos == 0 || call.firstRefusalNanos - lastInterruptionNanos < 0) {
+      call.retryDelayNanos = 0;
       call.firstRefusalNanos = nowNanos;
     }
     if (nowNanos - call.firstRefusalNanos < REFUSAL_TIMEOUT_NANOS || call.pendingResponse != null) {
@@ -276,8 +283,11 @@ public final class EdgeDispatcher implements MerchantHandler {
     long nowNanos = scheduler.getMonotonicNanos();
     if (gateways.hasServingSession()) {
       lastServingNanos = nowNanos;
-    } else if (nowNanos - lastServingNanos >= OUTAGE_NANOS) {
-      holdQueuedCalls();
+    } else {
+      lastInterruptionNanos = nowNanos;
+      if (nowNanos - lastServingNanos >= OUTAGE_NANOS) {
+        holdQueuedCalls();
+      }
     }
     List<MerchantCall> endedCalls = new ArrayList<>();
     waitingCount = 0;

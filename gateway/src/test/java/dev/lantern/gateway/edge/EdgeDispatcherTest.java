@@ -218,6 +218,24 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
   }
 
   @Test
+  void doesNotCountAHoldAsPartOfALastingRefusal() {
+    Function<MerchantRequest, MerchantResponse> approve = standby.script;
+    active.script = _ -> RefusalReason.NO_ACQUIRER.createResponse();
+    standby.script = active.script;
+    sendRequests(1);
+    runFor(ModelGateway.LATENCY_MILLIS + 40);
+    active.setServing(false);
+    runFor(4_500);
+    standby.setServing(true);
+    runFor(ModelGateway.LATENCY_MILLIS + 200);
+    standby.script = approve;
+    runFor(2_000);
+
+    assertEveryRequestApprovedOnce();
+    assertThat(standby.requests).hasSize(2);
+  }
+
+  @Test
   void passesOnARateLimitAtOnce() {
     active.script = _ -> RefusalReason.MERCHANT_EXCESS.createResponse();
     sendRequests(1);
