@@ -49,12 +49,17 @@ final class SimulatedTraffic {
   boolean isBehindEdges;
   int acquirerSlotCount = Integer.MAX_VALUE;
 
-  private final SimulatedWorld world = new SimulatedWorld(1);
+  private final SimulatedWorld world;
   private Figures figures = new Figures();
   private long bottleneckFreeNanos;
   private int acquirerCallCount;
 
   SimulatedTraffic(int loopCount) {
+    this(loopCount, 1);
+  }
+
+  SimulatedTraffic(int loopCount, long seed) {
+    world = new SimulatedWorld(seed);
     SimulatedProcess process = world.startProcess("gateway");
     loops =
         Stream.generate(() -> new AdmissionController(process, SHARD_COUNT, MAX_REQUEST_COUNT))
