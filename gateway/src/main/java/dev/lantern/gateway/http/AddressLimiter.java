@@ -2,38 +2,131 @@ package dev.lantern.gateway.http;
 
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.NavigableSet;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one client address from taking every connection of the process. Thread-safe.
+ * Keeps a few client addresses from taking every connection of the process. Thread-safe.
  *
  * <p>A fixed limit would refuse a flash sale, or a load balancer that proxies every merchant. So an
  * address may hold a multiple of the connections that are still free: 97% of all if it is alone.
- * The addresses with the most are then refused first, and one with few only when none is free.
+ * Beyond that, a new connection evicts one of the address with the most connections that have not
+ * shown a valid API key. An authenticated connection is never evicted.
  */
 final class AddressLimiter {
   private static final long CONNECTIONS_PER_FREE_CONNECTION = 32;
 
-  private final Map<Long, Integer> countsByPrefix = new ConcurrentHashMap<>();
+  /** An evicted connection counts until its loop has closed it, so the limit can be exceeded. */
+  private static final int MAX_EXCESS_COUNT = 64;
 
-  /** Counts a connection from {@code address}, or returns false if it has its share. */
-  boolean tryAddConnection(InetAddress address, int freeCount) {
+  private final Map<Long, Client> clientsByPrefix = new HashMap<>();
+  private final NavigableSet<Client> clientsByUnauthenticatedCount =
+      new TreeSet<>(
+          Comparator.comparingInt((Client client) -> client.unauthenticatedSlots.size())
+              .thenComparingLong(client -> client.prefix));
+
+  /**
+   * Counts a connection from {@code address}, or returns null if it has its share. {@code
+   * onEvicted} must close the connection without blocking.
+   */
+  synchronized @Nullable Slot tryAddConnection(
+      InetAddress address, int freeCount, Runnable onEvicted) {
     long prefix = getPrefix(address);
-    if (countsByPrefix.getOrDefault(prefix, 0) >= CONNECTIONS_PER_FREE_CONNECTION * freeCount) {
+    Client client = clientsByPrefix.getOrDefault(prefix, new Client(prefix));
+    if (client.connectionCount >= CONNECTIONS_PER_FREE_CONNECTION * freeCount
+        && (freeCount <= -MAX_EXCESS_COUNT || !tryEvictConnection(client))) {
+      return null;
+    }
+    Slot slot = new Slot(client, onEvicted);
+    clientsByPrefix.put(prefix, client);
+    clientsByUnauthenticatedCount.remove(client);
+    client.connectionCount++;
+    client.unauthenticatedSlots.add(slot);
+    clientsByUnauthenticatedCount.add(client);
+    return slot;
+  }
+
+  /**
+   * Evicts the newest connection, which is the least likely to carry a request. The factor of two
+   * keeps addresses with similar counts from evicting each other in turns.
+   */
+  private boolean tryEvictConnection(Client newcomer) {
+    if (clientsByUnauthenticatedCount.isEmpty()) {
       return false;
     }
-    countsByPrefix.merge(prefix, 1, Integer::sum);
+    SequencedSet<Slot> slots = clientsByUnauthenticatedCount.last().unauthenticatedSlots;
+    if (slots.size() <= 2 * newcomer.unauthenticatedSlots.size() + 1) {
+      return false;
+    }
+    Slot evicted = slots.getLast();
+    removeUnauthenticatedSlot(evicted);
+    evicted.onEvicted.run();
     return true;
   }
 
-  void removeConnection(InetAddress address) {
-    countsByPrefix.computeIfPresent(getPrefix(address), (_, count) -> count > 1 ? count - 1 : null);
+  private synchronized void removeUnauthenticatedSlot(Slot slot) {
+    Client client = slot.client;
+    if (client.unauthenticatedSlots.contains(slot)) {
+      clientsByUnauthenticatedCount.remove(client);
+      client.unauthenticatedSlots.remove(slot);
+      if (!client.unauthenticatedSlots.isEmpty()) {
+        clientsByUnauthenticatedCount.add(client);
+      }
+    }
+  }
+
+  private synchronized void removeSlot(Slot slot) {
+    removeUnauthenticatedSlot(slot);
+    if (--slot.client.connectionCount == 0) {
+      clientsByPrefix.remove(slot.client.prefix);
+    }
   }
 
   /** One IPv6 host can use every address of its /64. */
   private static long getPrefix(InetAddress address) {
     ByteBuffer bytes = ByteBuffer.wrap(address.getAddress());
     return bytes.remaining() == Integer.BYTES ? bytes.getInt() : bytes.getLong();
+  }
+
+  /** The connections of one address. */
+  private static final class Client {
+    private final long prefix;
+    private final SequencedSet<Slot> unauthenticatedSlots = new LinkedHashSet<>();
+    private int connectionCount;
+
+    private Client(long prefix) {
+      this.prefix = prefix;
+    }
+  }
+
+  /** One counted connection. */
+  final class Slot {
+    private final Client client;
+    private final Runnable onEvicted;
+    private boolean isAuthenticated;
+
+    private Slot(Client client, Runnable onEvicted) {
+      this.client = client;
+      this.onEvicted = onEvicted;
+    }
+
+    /** Exempts the connection from eviction. Called on the connection's loop. */
+    void markAuthenticated() {
+      if (!isAuthenticated) {
+        isAuthenticated = true;
+        removeUnauthenticatedSlot(this);
+      }
+    }
+
+    /** Called once, when the connection has closed. */
+    void release() {
+      removeSlot(this);
+    }
   }
 }

@@ -20,6 +20,7 @@ final class Exchange {
   private record PartialRequest(MerchantRequest.Head head, BodyBuffer body) {}
 
   private final boolean isHeadRequest;
+  private final boolean isApiRequest;
   private final BufferBudget budget;
 
   /** Dropped once it is complete: the collector would trace it throughout the acquirer's time. */
@@ -31,6 +32,7 @@ final class Exchange {
 
   Exchange(MerchantRequest.Head head, BufferBudget budget, long nowNanos) {
     this.isHeadRequest = head.method().equals("HEAD");
+    this.isApiRequest = head.target().startsWith("/v1/");
     this.request = new PartialRequest(head, new BodyBuffer());
     this.budget = budget;
     this.phaseStartNanos = nowNanos;
@@ -44,6 +46,11 @@ final class Exchange {
   /** Returns whether the response must be sent without its body. */
   boolean isHeadRequest() {
     return isHeadRequest;
+  }
+
+  /** Returns whether only a request with a valid API key can get {@code response}. */
+  boolean isAuthenticatedBy(MerchantResponse response) {
+    return isApiRequest && (response.getStatus() < 300 || response.getStatus() == 402);
   }
 
   /** Copies {@code content} into the body, or returns the limit that this would exceed. */

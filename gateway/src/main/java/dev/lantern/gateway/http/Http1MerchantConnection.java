@@ -203,6 +203,9 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     if (current.getPhase() == Exchange.Phase.FINISHED) {
       return;
     }
+    if (current.isAuthenticatedBy(offeredResponse)) {
+      MerchantListener.markAuthenticated(channel);
+    }
     MerchantResponse response =
         current.startSending(offeredResponse, group.getHandler(), System.nanoTime());
     boolean hasBody = !current.isHeadRequest();

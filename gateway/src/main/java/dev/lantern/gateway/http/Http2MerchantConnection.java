@@ -2,6 +2,7 @@ package dev.lantern.gateway.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http2.Http2CodecUtil;
@@ -61,6 +62,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
   private boolean isFlushScheduled;
   private int maxStreamCount;
   private int settingsCount;
+  private int streamErrorCount;
   private boolean hasReadRequestFrame;
 
   /** Read since the last HEADERS or DATA. Netty buffers a header block until it is complete. */
@@ -91,6 +93,13 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
     connection()
         .addListener(
             new Http2ConnectionAdapter() {
+              @Override
+              public void onStreamHalfClosed(Http2Stream stream) {
+                if (stream.state() == Http2Stream.State.HALF_CLOSED_LOCAL) {
+                  scheduleReset(stream);
+                }
+              }
+
               @Override
               public void onStreamClosed(Http2Stream stream) {
                 if (stream.removeProperty(exchangeKey) instanceof Exchange exchange) {
@@ -131,12 +140,43 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
     headerBlockBytes = Math.min(byteCount, Http2ConnectionBuilder.MAX_DECODED_HEADER_BYTES);
   }
 
+  /**
+   * Limits the resets that the client provokes (CVE-2025-55163). Netty's limit would also count the
+   * streams that this server refuses for lack of buffers, which a correct client retries.
+   */
+  @Override
+  protected void onStreamError(
+      ChannelHandlerContext current,
+      boolean isOutbound,
+      Throwable cause,
+      Http2Exception.StreamException error) {
+    super.onStreamError(current, isOutbound, cause, error);
+    if (!isOutbound && ++streamErrorCount > Http2ConnectionBuilder.MAX_RESETS_PER_PERIOD) {
+      onError(
+          current,
+          false,
+          Http2Exception.connectionError(
+              Http2Error.ENHANCE_YOUR_CALM,
+              "More than %d stream errors",
+              Http2ConnectionBuilder.MAX_RESETS_PER_PERIOD));
+      current.close();
+    }
+  }
+
   @Override
   public void enforceTimeouts(long nowNanos, long idleTimeoutNanos) {
     if (nowNanos - floodPeriodStartNanos
         > TimeUnit.SECONDS.toNanos(Http2ConnectionBuilder.FLOOD_PERIOD_SECONDS)) {
       floodPeriodStartNanos = nowNanos;
       settingsCount = 0;
+      streamErrorCount = 0;
+    }
+    boolean isOverdue =
+        connection().numActiveStreams() == 0
+            ? nowNanos - lastActivityNanos > idleTimeoutNanos && !hasClosedStream
+            : transferringCount > 0 && !findOverdueStreams(nowNanos).isEmpty();
+    if (isOverdue) {
+      ConnectionGroup.readPendingInput(getContext().channel());
     }
     if (hasClosedStream || connection().numActiveStreams() > 0) {
       hasClosedStream = false;
@@ -148,7 +188,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
       getContext().close();
     } else if (idleNanos > 0) {
       closeWhenIdle();
-    } else if (transferringCount > 0) {
+    } else if (isOverdue) {
       findOverdueStreams(nowNanos).forEach(this::expireStream);
     }
   }
@@ -170,8 +210,12 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
 
   @Override
   public void closeWhenIdle() {
-    writeGoAway(connection().remote().lastStreamCreated());
-    getContext().channel().close();
+    Channel channel = getContext().channel();
+    ConnectionGroup.readPendingInput(channel);
+    if (channel.isActive()) {
+      writeGoAway(connection().remote().lastStreamCreated());
+      channel.close();
+    }
   }
 
   private void writeGoAway(int lastStreamId) {
@@ -268,9 +312,15 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
             exchange.startProcessing(), response -> writeResponse(stream, exchange, response));
   }
 
-  /** Responds early, then asks the client to stop sending (RFC 9113 section 8.1). */
   private void refuseRequest(Http2Stream stream, Exchange exchange, HttpRefusal refusal) {
     writeResponse(stream, exchange, refusal.createResponse(group.getHandler()));
+  }
+
+  /**
+   * Asks the client to stop sending, once an early response is complete (RFC 9113 section 8.1).
+   * Throttling or flow control can delay that response.
+   */
+  private void scheduleReset(Http2Stream stream) {
     getContext()
         .executor()
         .execute(() -> {
@@ -292,6 +342,9 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
       Http2Stream stream, Exchange exchange, MerchantResponse offeredResponse) {
     if (exchange.getPhase() == Exchange.Phase.FINISHED || stream.isResetSent()) {
       return;
+    }
+    if (exchange.isAuthenticatedBy(offeredResponse)) {
+      MerchantListener.markAuthenticated(getContext().channel());
     }
     transferringCount += exchange.getPhase() == Exchange.Phase.PROCESSING ? 1 : 0;
     MerchantResponse response =

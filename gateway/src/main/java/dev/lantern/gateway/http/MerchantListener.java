@@ -7,10 +7,12 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -31,6 +33,9 @@ public final class MerchantListener implements AutoCloseable {
 
   /** A worker loop serves more requests than this many threads can open connections for. */
   private static final int MAX_HANDSHAKE_THREADS_PER_GROUP = 4;
+
+  private static final AttributeKey<AddressLimiter.Slot> ADDRESS_SLOT =
+      AttributeKey.valueOf("addressSlot");
 
   private final List<ConnectionGroup> groups;
   private final List<Handshaker> handshakers;
@@ -94,6 +99,23 @@ public final class MerchantListener implements AutoCloseable {
     stopLoops();
   }
 
+  /** Exempts {@code channel} from eviction, on its loop. */
+  static void markAuthenticated(Channel channel) {
+    channel.attr(ADDRESS_SLOT).get().markAuthenticated();
+  }
+
+  /** Closes {@code channel} on the loop that owns it, which changes after its handshake. */
+  private static void abortChannel(Channel channel) {
+    EventLoop loop = channel.eventLoop();
+    loop.execute(() -> {
+      if (channel.eventLoop().equals(loop) && channel.isRegistered()) {
+        channel.unsafe().close(channel.voidPromise());
+      } else if (channel.isOpen()) {
+        abortChannel(channel);
+      }
+    });
+  }
+
   private void stopLoops() {
     acceptorLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     handshakeLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
@@ -117,8 +139,10 @@ public final class MerchantListener implements AutoCloseable {
         }
       }
       InetAddress address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-      if (addresses.tryAddConnection(address, freeCount)) {
-        channel.closeFuture().addListener(_ -> addresses.removeConnection(address));
+      if (addresses.tryAddConnection(address, freeCount, () -> abortChannel(channel))
+          instanceof AddressLimiter.Slot slot) {
+        channel.attr(ADDRESS_SLOT).set(slot);
+        channel.closeFuture().addListener(_ -> slot.release());
         handshakers
             .get(Math.floorMod(acceptedCount, handshakers.size()))
             .adoptChannel(channel, selected);

@@ -3,14 +3,21 @@ package dev.lantern.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class AddressLimiterTest {
   private final AddressLimiter limiter = new AddressLimiter();
-  private int freeCount = 33_000;
+  private final Map<Object, AddressLimiter.Slot> slotsByConnection = new HashMap<>();
+  private final List<Object> evictedConnections = new ArrayList<>();
+  private boolean isAuthenticated = true;
+  private boolean closesEvictedConnections = true;
 
   @Test
   void keepsConnectionsForOtherAddresses() {
@@ -20,11 +27,32 @@ final class AddressLimiterTest {
   }
 
   @Test
-  @ExpectedToFail("4.1: a few addresses without an API key can take every connection")
-  void keepsAConnectionForAMerchantBesideFourFloodingAddresses() {
-    IntStream.rangeClosed(1, 4).forEach(host -> connectUntilRefused(_ -> "192.0.2." + host));
+  void givesAMerchantTheConnectionsOfFourFloodingAddresses() {
+    floodFromFourAddresses();
 
-    assertThat(connectUntilRefused(_ -> "198.51.100.1")).isPositive();
+    isAuthenticated = true;
+
+    assertThat(connectUntilRefused(_ -> "198.51.100.1")).isGreaterThan(32_990);
+  }
+
+  @Test
+  void evictsNoAuthenticatedConnection() {
+    assertThat(connectUntilRefused(_ -> "198.51.100.1")).isEqualTo(32_000);
+    List<Object> merchantConnections = List.copyOf(slotsByConnection.keySet());
+
+    floodFromFourAddresses();
+
+    assertThat(evictedConnections).isNotEmpty();
+    assertThat(slotsByConnection.keySet().containsAll(merchantConnections)).isTrue();
+  }
+
+  @Test
+  void boundsTheExcessWhileEvictedConnectionsStayOpen() {
+    closesEvictedConnections = false;
+
+    floodFromFourAddresses();
+
+    assertThat(slotsByConnection).hasSize(33_000 + 64);
   }
 
   @Test
@@ -36,21 +64,40 @@ final class AddressLimiterTest {
 
   @Test
   void forgetsClosedConnections() {
-    for (int count = connectUntilRefused(_ -> "192.0.2.1"); count > 0; count--) {
-      limiter.removeConnection(InetAddress.ofLiteral("192.0.2.1"));
-      freeCount++;
-    }
+    connectUntilRefused(_ -> "192.0.2.1");
+    List.copyOf(slotsByConnection.keySet()).forEach(this::closeConnection);
 
     assertThat(connectUntilRefused(_ -> "192.0.2.1")).isEqualTo(32_000);
   }
 
+  private void floodFromFourAddresses() {
+    isAuthenticated = false;
+    IntStream.rangeClosed(1, 4).forEach(host -> connectUntilRefused(_ -> "192.0.2." + host));
+  }
+
   private int connectUntilRefused(IntFunction<String> addressByIndex) {
-    int count = 0;
-    while (limiter.tryAddConnection(
-        InetAddress.ofLiteral(addressByIndex.apply(count)), freeCount)) {
-      count++;
-      freeCount--;
+    for (int count = 0; ; count++) {
+      Object connection = new Object();
+      int evictedCount = evictedConnections.size();
+      AddressLimiter.Slot slot =
+          limiter.tryAddConnection(
+              InetAddress.ofLiteral(addressByIndex.apply(count)),
+              33_000 - slotsByConnection.size(),
+              () -> evictedConnections.add(connection));
+      if (slot == null) {
+        return count;
+      }
+      slotsByConnection.put(connection, slot);
+      if (isAuthenticated) {
+        slot.markAuthenticated();
+      }
+      if (closesEvictedConnections && evictedConnections.size() > evictedCount) {
+        closeConnection(evictedConnections.getLast());
+      }
     }
-    return count;
+  }
+
+  private void closeConnection(Object connection) {
+    Objects.requireNonNull(slotsByConnection.remove(connection)).release();
   }
 }

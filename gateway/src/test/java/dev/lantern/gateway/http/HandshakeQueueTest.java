@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class HandshakeQueueTest {
   private final EmbeddedChannel loopOwner = new EmbeddedChannel();
@@ -55,6 +56,29 @@ final class HandshakeQueueTest {
     // Throws what has reached the end of the pipeline, where Netty would log it.
     channels.getLast().checkException();
     assertThat(startedChannels).containsExactly(channels.get(0), channels.get(1));
+  }
+
+  @Test
+  @ExpectedToFail("5.2, 5.10: beyond the handshake capacity, connections are closed unanswered")
+  void startsEveryHandshakeOfALastingOverload() {
+    List<EmbeddedChannel> channels = new ArrayList<>();
+    for (int millis = 0; millis < 250; millis++) {
+      channels.addAll(addChannels(2));
+      runFor(1);
+    }
+    runFor(400);
+
+    assertThat(channels).allMatch(Channel::isOpen);
+  }
+
+  @Test
+  void startsNewHandshakesPromptlyThroughoutAnOverload() {
+    for (int millis = 0; millis < 500; millis++) {
+      Channel newest = addChannels(2).getLast();
+      runFor(1);
+
+      assertThat(startedChannels.getLast()).isSameAs(newest);
+    }
   }
 
   private List<EmbeddedChannel> addChannels(int count) {

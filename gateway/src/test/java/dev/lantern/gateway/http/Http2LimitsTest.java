@@ -4,7 +4,9 @@ import static dev.lantern.gateway.http.RawHttp2Client.createHeaders;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
@@ -126,6 +128,66 @@ final class Http2LimitsTest {
   }
 
   @Test
+  void closesTheConnectionAfterTooManyProvokedResets() throws Exception {
+    for (int count = 0; count <= Http2ConnectionBuilder.MAX_RESETS_PER_PERIOD; count++) {
+      client.addHeaders(2 * count + 1, createHeaders("/echo"), false);
+      client.addFrame(Http2FrameTypes.WINDOW_UPDATE, 0, 2 * count + 1, Unpooled.copyInt(0));
+      if (count % 1_024 == 0) {
+        client.sendFrames();
+        for (int index = count == 0 ? 1 : 1_024; index > 0; index--) {
+          assertThat(client.readFrame()).endsWith("RESET PROTOCOL_ERROR");
+        }
+      }
+    }
+
+    assertThat(client.readFrame()).endsWith("GOAWAY ENHANCE_YOUR_CALM");
+  }
+
+  @Test
+  void keepsTheConnectionHoweverManyStreamsItRefusesForLackOfBuffers() throws Exception {
+    // Responses that flow control holds back fill the connection's 32 MiB.
+    client.addFrame(Http2FrameTypes.SETTINGS, 0, 0, createInitialWindowSetting(0));
+    int streamId = 1;
+    String frame;
+    do {
+      client.addHeaders(streamId, createHeaders("/echo"), false);
+      ByteBuf body = Unpooled.wrappedBuffer(new byte[Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE]);
+      client.addFrame(Http2FrameTypes.DATA, Http2Flags.END_STREAM, streamId, body);
+      client.sendFrames();
+      frame = client.readFrame();
+      streamId += 2;
+    } while (frame.endsWith("HEADERS"));
+
+    for (int count = 0;
+        count <= Http2ConnectionBuilder.MAX_RESETS_PER_PERIOD / 1_024 + 1;
+        count++) {
+      for (int index = 0; index < 1_024; index++, streamId += 2) {
+        client.addHeaders(streamId, createHeaders("/echo"), true);
+      }
+      client.sendFrames();
+      for (int index = 0; index < 1_024; index++) {
+        assertThat(client.readFrame()).endsWith("RESET REFUSED_STREAM");
+      }
+    }
+  }
+
+  @Test
+  void resetsARefusedRequestOnceFlowControlHasReleasedItsResponse() throws Exception {
+    client.addFrame(Http2FrameTypes.SETTINGS, 0, 0, createInitialWindowSetting(0));
+    client.addHeaders(1, createHeaders("/echo").add("stripe-account", "acct_1"), false);
+    client.sendFrames();
+    assertThat(client.readFrame()).isEqualTo("1 HEADERS");
+    client.addHeaders(3, createHeaders("/echo"), true);
+    client.sendFrames();
+    assertThat(client.readFrame()).isEqualTo("3 HEADERS");
+
+    client.addFrame(Http2FrameTypes.SETTINGS, 0, 0, createInitialWindowSetting(65_535));
+    client.sendFrames();
+
+    assertThat(client.readFrame()).isEqualTo("1 RESET NO_ERROR");
+  }
+
+  @Test
   void limitsTheStreamsOfAClientThatNeverAcknowledgesTheLimit() throws Exception {
     int lastStreamId = 2 * HttpLimits.MAX_STREAMS_PER_CONNECTION + 1;
     for (int streamId = 1; streamId <= lastStreamId; streamId += 2) {
@@ -169,6 +231,12 @@ final class Http2LimitsTest {
     // RFC 9113 permits a refusal of the new stream, and also silence.
     assertThat(List.of(client.readFrame(), client.readFrame())).contains("1 HEADERS");
     assertThat(server.deferredResponses).isEmpty();
+  }
+
+  private static ByteBuf createInitialWindowSetting(int byteCount) {
+    return Unpooled.buffer()
+        .writeShort(Http2CodecUtil.SETTINGS_INITIAL_WINDOW_SIZE)
+        .writeInt(byteCount);
   }
 
   private long countAllocatedBytes() throws Exception {

@@ -27,6 +27,10 @@ final class StalledLoopTest {
   private static final String REQUEST = "GET /echo HTTP/1.1\r\n\r\n";
   private static final String RESPONSE = "HTTP/1.1 200 OK";
 
+  private interface ClientWrite {
+    void run() throws IOException;
+  }
+
   @TempDir private Path directory;
 
   @Test
@@ -46,9 +50,30 @@ final class StalledLoopTest {
       writeText(socket, "POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 2\r\n\r\n");
       assertThat(readHead(socket)).startsWith("HTTP/1.1 100");
 
-      writeDuringStall(server, socket, "ok", StalledLoopTest::sweepAfterTimeout);
+      writeDuringStall(server, () -> writeText(socket, "ok"), StalledLoopTest::sweepAfterTimeout);
 
       assertThat(readHead(socket)).startsWith(RESPONSE);
+    }
+  }
+
+  @Test
+  void servesAnUnreadHttp2RequestAtTheIdleTimeout() throws Exception {
+    try (EchoServer server = new EchoServer(directory, 1, LIMITS);
+        RawHttp2Client client = new RawHttp2Client(server.openSocket("h2"))) {
+      client.addHeaders(1, RawHttp2Client.createHeaders("/echo"), true);
+      client.sendFrames();
+      assertThat(client.readFrame()).isEqualTo("1 HEADERS");
+      client.addHeaders(3, RawHttp2Client.createHeaders("/echo"), true);
+
+      writeDuringStall(
+          server,
+          client::sendFrames,
+          group -> {
+            sweepConnections(group);
+            sweepAfterTimeout(group);
+          });
+
+      assertThat(client.readFrame()).isEqualTo("3 HEADERS");
     }
   }
 
@@ -89,7 +114,7 @@ final class StalledLoopTest {
       writeText(socket, REQUEST);
       assertThat(readHead(socket)).startsWith(RESPONSE);
 
-      writeDuringStall(server, socket, REQUEST, task);
+      writeDuringStall(server, () -> writeText(socket, REQUEST), task);
 
       assertThat(readHead(socket)).startsWith(RESPONSE);
     }
@@ -97,13 +122,12 @@ final class StalledLoopTest {
 
   /** Writes from the server's loop, so that {@code task} runs before that loop's next poll. */
   private static void writeDuringStall(
-      EchoServer server, Socket socket, String text, Consumer<ConnectionGroup> task)
-      throws Exception {
+      EchoServer server, ClientWrite write, Consumer<ConnectionGroup> task) throws Exception {
     server
         .eventLoops
         .getFirst()
         .submit(() -> {
-          writeText(socket, text);
+          write.run();
           // The kernel may defer the delivery over loopback.
           Thread.sleep(500);
           task.accept(server.groups.getFirst());
@@ -114,6 +138,10 @@ final class StalledLoopTest {
 
   private static void sweepAfterTimeout(ConnectionGroup group) {
     sleepPastTimeout(TIMEOUT);
+    sweepConnections(group);
+  }
+
+  private static void sweepConnections(ConnectionGroup group) {
     for (int count = 0; count < ConnectionGroup.SWEEP_SLICE_COUNT; count++) {
       group.sweepNextSlice();
     }
