@@ -28,7 +28,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The drain and the voids of strays precede the cutoff, whichever other call fails. */
 class CutoffDeadlineTest {
@@ -83,7 +82,6 @@ class CutoffDeadlineTest {
     fixture.checkSettlement();
   }
 
-  @ExpectedToFail("5.9: duplicates that only the list shows are not voided before the drain margin")
   @Test
   void voidsMoreDuplicatesThanTheReversalLimitAllowsInOneMargin() {
     Recovery limits = new Recovery(50, 1, 10_000, ReversalKey.REFERENCE, 0, false);

@@ -35,7 +35,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A final report that is missing, and the ledger totals beside one that differs. */
 class FinalReportTest {
@@ -69,7 +68,6 @@ class FinalReportTest {
     assertBalanceIsSettled(fixture);
   }
 
-  @ExpectedToFail("3.2: only the first read of a final report has a deadline")
   @Test
   void reportsAFinalReportThatFailsWhenItIsReadAgain() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
@@ -88,6 +86,10 @@ class FinalReportTest {
     assertThat(findOpenExceptions(fixture))
         .extracting(exception -> exception.getKey().getKind())
         .contains(ExceptionKind.REPORT_MISSING);
+    SettlementException missing = findOpenExceptions(fixture).getFirst();
+    assertThat(resolveException(fixture, missing, Action.MARK_APPROVED)).isEmpty();
+    fixture.waitUntil("the batch settles", fixture::isCloseFinished, Duration.ofSeconds(20));
+    assertThat(readBatch(fixture, 1).getDifferenceCount()).isPositive();
   }
 
   @Test

@@ -18,10 +18,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -134,7 +136,6 @@ class HostCloseTest {
     assertThat(findOpenExceptions(fixture)).isEmpty();
   }
 
-  @ExpectedToFail("3.2: a host's skipped id stays open until the next batch has closed")
   @Test
   void settlesNoDuplicateByADelayedCloseThatPrecedesTheNextBatch() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
@@ -148,13 +149,45 @@ class HostCloseTest {
     assertThat(resolveException(fixture, refusal, Action.MARK_APPROVED)).isEmpty();
     fixture.runFor(Duration.ofSeconds(30));
     acceptCloses.run();
-    createDuplicatedSales(fixture);
+    fixture.acquirer.setMode(Mode.DUPLICATE_REQUESTS);
+    IntStream.range(0, 100).forEach(_ -> fixture.submitPayment());
+    fixture.runFor(Duration.ofMillis(700));
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    fixture.runFor(Duration.ofSeconds(2));
+    fixture.acquirer.setMode(Mode.NORMAL);
 
     sendUnrecordedCall(fixture, delayedClose);
 
     fixture.closeBatch();
-    fixture.readOutcomes();
+    assertThat(fixture.readOutcomes()).contains(Outcome.APPROVED);
     assertThat(countSettledStrays(fixture)).isZero();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+  }
+
+  @Test
+  void sendsRefundsButNoSalesUntilAnOperatorRulesOutADelayedClose() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
+    fixture.acquirer.getRefusals().forceStatus(CLOSE_BATCH, Status.UNKNOWN);
+    fixture.startPayments(20);
+    fixture.startClose();
+    fixture.runFor(Duration.ofMinutes(3));
+    var refusal = findOpenExceptions(fixture).getFirst();
+    assertThat(resolveException(fixture, refusal, Action.MARK_APPROVED)).isEmpty();
+    fixture.runFor(Duration.ofSeconds(30));
+
+    submitFollowUps(
+        fixture, OperationKind.REFUND, findApprovals(fixture, OperationKind.SALE).subList(0, 1));
+    fixture.submitPayment();
+    fixture.runFor(Duration.ofSeconds(3));
+
+    assertThat(findRefundedIds(fixture)).hasSize(1);
+    assertThat(fixture.getSentCalls(KindCase.AUTHORIZE)).hasSize(20);
+    var unconfirmed = findOpenExceptions(fixture).getFirst();
+    assertThat(unconfirmed.getKey().getKind()).isEqualTo(ExceptionKind.CLOSE_UNCONFIRMED);
+    assertThat(resolveException(fixture, unconfirmed, Action.MARK_APPROVED)).isEmpty();
+    fixture.runFor(Duration.ofSeconds(2));
+    fixture.startPayments(5);
+    assertThat(findOpenExceptions(fixture)).isEmpty();
   }
 
   @Test

@@ -15,6 +15,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.settlement.BatchProgress;
+import dev.lantern.payments.settlement.RefusedBatches;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementException;
@@ -23,6 +25,7 @@ import dev.lantern.simulation.acquirer.ModelTransaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -209,6 +212,10 @@ class RefusedBatchTest {
     fixture.closeBatch();
 
     assertThat(findUnsettled(fixture)).containsExactly(refused);
+    assertThat(readBalance(fixture).getPending()).isEqualTo(refused.getAmount());
+    // The line is resubmitted automatically only once.
+    fixture.closeBatch();
+    assertThat(findUnsettled(fixture)).containsExactly(refused);
     SettlementException missing =
         findException(fixture, ExceptionKind.MISSING_FROM_REPORT).orElseThrow();
     fixture.acquirer.getRefusals().clear();
@@ -218,21 +225,81 @@ class RefusedBatchTest {
     assertBalanceIsSettled(fixture);
   }
 
-  @ExpectedToFail("1.10: a line that was left out waits for an operator's resubmission")
-  @Test
-  void settlesARejectedLineOnceTheAcquirerAcceptsIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void settlesARejectedLineOnceTheAcquirerAcceptsIt(boolean isRejected) {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
     sendPayments(fixture);
-    fixture.acquirer.getRefusals().rejectLine(findUnsettled(fixture).getFirst().getId());
+    long refusedId = findUnsettled(fixture).getFirst().getId();
+    if (isRejected) {
+      fixture.acquirer.getRefusals().rejectLine(refusedId);
+    } else {
+      fixture.acquirer.getRefusals().ignoreLine(refusedId);
+    }
     fixture.closeBatch();
     fixture.acquirer.getRefusals().clear();
 
     fixture.closeBatch();
 
     assertThat(findUnsettled(fixture)).isEmpty();
+    fixture.checkSettlement();
+    assertBalanceIsSettled(fixture);
   }
 
-  @ExpectedToFail("3.2: at most three consecutive batch ids are skipped")
+  @Test
+  void resubmitsNoLineIfTheReportLacksMoreThanTheCloseLeftOut() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    sendPayments(fixture);
+    fixture.acquirer.getRefusals().rejectLine(findUnsettled(fixture).getFirst().getId());
+    fixture.acquirer.getOmittedIds().add(findUnsettled(fixture).getLast().getId());
+
+    fixture.closeBatch();
+
+    assertThat(findOpenExceptions(fixture))
+        .extracting(exception -> exception.getKey().getKind())
+        .containsExactly(ExceptionKind.MISSING_FROM_REPORT, ExceptionKind.MISSING_FROM_REPORT);
+  }
+
+  @Test
+  void settlesOnceIfTheReportOfADelayedCloseIsMissing() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    Runnable acceptCloses = rejectCalls(fixture, CLOSE_BATCH);
+    sendPayments(fixture);
+    SettlementException refusal = awaitRefusal(fixture);
+    AcquirerCall delayedClose = fixture.getSentCalls(CLOSE_BATCH).getLast().call();
+    Runnable acceptUploads = rejectCalls(fixture, UPLOAD_BATCH_PART);
+    sendPayments(fixture);
+    assertThat(resolveException(fixture, refusal, Action.RESUBMIT)).isEmpty();
+    awaitBatch(fixture, 2);
+    acceptCloses.run();
+    SettlementScenarios.sendUnrecordedCall(fixture, delayedClose.toBuilder());
+    rejectCalls(fixture, AcquirerCall.KindCase.LIST_SETTLED);
+    acceptUploads.run();
+    fixture.runFor(Duration.ofSeconds(90));
+
+    SettlementException missing =
+        findException(fixture, ExceptionKind.REPORT_MISSING).orElseThrow();
+    assertThat(resolveException(fixture, missing, Action.MARK_APPROVED)).isEmpty();
+
+    awaitBatch(fixture, 3);
+    assertEverythingSettled(fixture);
+  }
+
+  @ExpectedToFail("1.7: only an operator rules out a delayed close of an id that cannot be fenced")
+  @Test
+  void settlesWithoutACommandAfterASkippedIdWhoseFenceIsRejected() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.acquirer.getRefusals().refuseBatch(1);
+    sendPayments(fixture);
+    SettlementException refusal = awaitRefusal(fixture);
+    rejectUploadsOfFirstBatch(fixture);
+
+    assertThat(resolveException(fixture, refusal, Action.RESUBMIT)).isEmpty();
+
+    awaitBatch(fixture, 3);
+    assertEverythingSettled(fixture);
+  }
+
   @Test
   void settlesAfterFourRefusedBatchIds() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
@@ -267,24 +334,35 @@ class RefusedBatchTest {
 
   @Test
   void skipsNoMoreBatchesThanARestoreSearches() {
-    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
-    List.of(1L, 2L, 3L, 4L).forEach(fixture.acquirer.getRefusals()::refuseBatch);
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1, Duration.ofHours(12));
+    LongStream.rangeClosed(1, 9).forEach(fixture.acquirer.getRefusals()::refuseBatch);
     sendPayments(fixture);
-    for (int batchId = 1; batchId <= 3; batchId++) {
+    for (int batchId = 1; batchId <= 8; batchId++) {
       assertThat(resolveException(fixture, awaitRefusal(fixture), Action.RESUBMIT)).isEmpty();
       awaitBatch(fixture, batchId + 1);
     }
 
-    assertThat(resolveException(fixture, awaitRefusal(fixture), Action.RESUBMIT))
-        .contains("3 previous batches");
+    assertThat(resolveException(fixture, awaitRefusal(fixture), Action.RESUBMIT)).isEmpty();
+    fixture.runFor(Duration.ofSeconds(90));
+    assertThat(fixture.readProgress().getBatchId()).isEqualTo(9);
 
-    fixture.acquirer.getRefusals().clear();
-    awaitBatch(fixture, 5);
+    fixture.world.skipTime(Duration.ofMillis(fixture.cutoffMs - fixture.getNowMs()).toNanos());
+    awaitBatch(fixture, 11);
     assertEverythingSettled(fixture);
   }
 
+  @Test
+  void searchesOneMoreBatchIdForEachDayThatALostHistoryCanHaveRun() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    sendPayments(fixture);
+    BatchProgress progress = fixture.readProgress();
+    long laterMs = fixture.getNowMs() + Duration.ofDays(30).toMillis();
+
+    assertThat(RefusedBatches.computeMaxSkippedCount(progress, laterMs)).isEqualTo(8 + 2 + 30);
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {2, 4})
+  @ValueSource(ints = {2, 4, 5})
   void submitsNoBatchThatALostHistorySkipped(int closedBatchId) {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
     sendPayments(fixture);

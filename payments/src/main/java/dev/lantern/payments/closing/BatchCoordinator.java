@@ -31,6 +31,7 @@ final class BatchCoordinator {
   private final StrayRefunds refunds;
   private final GapSearch gapSearch;
   private final StraySweep sweep;
+  private final UnconfirmedCloses unconfirmedCloses;
 
   BatchCoordinator(AcquirerSession session) {
     this.session = session;
@@ -40,6 +41,7 @@ final class BatchCoordinator {
     this.refunds = new StrayRefunds(session);
     this.gapSearch = new GapSearch(session);
     this.sweep = new StraySweep(session, clock);
+    this.unconfirmedCloses = new UnconfirmedCloses(session);
   }
 
   /** Runs until the session is closed. */
@@ -68,8 +70,7 @@ final class BatchCoordinator {
     BatchInquiry.findClosedSuccessor(
         session,
         earlier,
-        earlier.getBatchId(),
-        mayBeSkipped ? RefusedBatches.MAX_SKIPPED_COUNT : 0,
+        mayBeSkipped ? RefusedBatches.computeMaxSkippedCount(earlier, clock.getNowMs()) : 0,
         hasClosedSuccessor ->
             shards.readStatuses(progress -> {
               if (progress.getBatchId() != earlier.getBatchId()
@@ -193,7 +194,9 @@ final class BatchCoordinator {
               || (state.getDrainedAtMs() == 0 && schedule.getNextCutoffMs(openedAtMs) <= nowMs)) {
             startDrain(state.getBatchId(), nowMs);
           } else {
-            session.schedule(POLL_PERIOD_NANOS, () -> awaitClose(progress, openedAtMs));
+            unconfirmedCloses.removeApprovedIds(
+                state,
+                () -> session.schedule(POLL_PERIOD_NANOS, () -> awaitClose(progress, openedAtMs)));
           }
         });
   }

@@ -5,26 +5,71 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.acquirer.proto.InquireBatchCall;
+import dev.lantern.payments.acquirer.proto.ListSettledCall;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.settlement.BatchProgress;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * What an acquirer says about one batch id.
  *
  * @param isAnswered false if the inquiry failed, so that the batch may be closed or not
- * @param totals the acquirer's totals, if it has closed the batch
+ * @param totals the acquirer's totals, if its status call says that it has closed the batch
  */
 record BatchInquiry(boolean isAnswered, boolean isClosed, List<BatchTotal> totals) {
   private static final Set<Status> ANSWER_STATUSES = Set.of(Status.OK, Status.NOT_FOUND);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final int REPORT_CALL_PERIOD = 3;
+  private static final int MAX_CONCURRENT_INQUIRIES = 16;
 
-  /** Repeats the inquiry until the acquirer answers it. */
+  /** Repeats the inquiry about the oldest batch until the acquirer or an operator answers it. */
   static void inquireBatch(AcquirerSession session, long batchId, Consumer<BatchInquiry> onAnswer) {
-    session.callAcquirer(
-        createCall(batchId), ANSWER_STATUSES, result -> onAnswer.accept(toInquiry(result)));
+    awaitAnswer(session, batchId, batchId, onAnswer);
+  }
+
+  private static void awaitAnswer(
+      AcquirerSession session, long oldestBatchId, long batchId, Consumer<BatchInquiry> onAnswer) {
+    StallWatchdog watchdog =
+        new StallWatchdog(
+            session,
+            ExceptionKind.STATUS_MISSING,
+            oldestBatchId,
+            () -> onAnswer.accept(new BatchInquiry(true, false, List.of())));
+    watchdog.beginWait();
+    repeatInquiry(session, batchId, watchdog, 0, onAnswer);
+  }
+
+  /** A final report proves a close. Its absence proves nothing, because it may be late. */
+  private static void repeatInquiry(
+      AcquirerSession session,
+      long batchId,
+      StallWatchdog watchdog,
+      int failureCount,
+      Consumer<BatchInquiry> onAnswer) {
+    if (watchdog.isAbandoned()) {
+      return;
+    }
+    boolean readsReport = failureCount % REPORT_CALL_PERIOD == REPORT_CALL_PERIOD - 1;
+    session.tryAcquirerCall(
+        readsReport
+            ? AcquirerCall.newBuilder()
+                .setListSettled(ListSettledCall.newBuilder().setBatchId(batchId).setLimit(1))
+            : createCall(batchId),
+        result -> {
+          BatchInquiry inquiry = toInquiry(result);
+          if (readsReport ? inquiry.isClosed() : inquiry.isAnswered()) {
+            watchdog.endWait(() -> onAnswer.accept(inquiry));
+          } else {
+            session.schedule(
+                RETRY_DELAY_NANOS,
+                () -> repeatInquiry(session, batchId, watchdog, failureCount + 1, onAnswer));
+          }
+        });
   }
 
   /** Inquires once, and reports within the acquirer's call timeout. */
@@ -54,34 +99,31 @@ record BatchInquiry(boolean isAnswered, boolean isClosed, List<BatchTotal> total
       long batchId,
       Consumer<BatchInquiry> onResult) {
     if (progress.hasUnsearchedGap()) {
-      inquireBatch(session, batchId, onResult);
+      awaitAnswer(session, progress.getBatchId(), batchId, onResult);
     } else {
       tryInquiry(session, batchId, onResult);
     }
   }
 
-  /** Reports whether the acquirer has closed any of the {@code count} ids after {@code batchId}. */
+  /**
+   * Reports whether the acquirer has closed any of the {@code count} ids after the oldest batch.
+   */
   static void findClosedSuccessor(
-      AcquirerSession session,
-      BatchProgress progress,
-      long batchId,
-      int count,
-      Consumer<Boolean> onAnswer) {
-    if (count == 0) {
-      onAnswer.accept(false);
-      return;
-    }
-    inspectBatch(
-        session,
-        progress,
-        batchId + 1,
-        inquiry -> {
-          if (inquiry.isClosed() || !inquiry.isAnswered()) {
-            onAnswer.accept(inquiry.isClosed());
-          } else {
-            findClosedSuccessor(session, progress, batchId + 1, count - 1, onAnswer);
-          }
-        });
+      AcquirerSession session, BatchProgress progress, int count, Consumer<Boolean> onAnswer) {
+    boolean[] isFound = {false};
+    ConcurrentSteps.runLimited(
+        LongStream.rangeClosed(1, count).boxed().toList(),
+        MAX_CONCURRENT_INQUIRIES,
+        (offset, onDone) ->
+            inspectBatch(
+                session,
+                progress,
+                progress.getBatchId() + offset,
+                inquiry -> {
+                  isFound[0] |= inquiry.isClosed();
+                  onDone.run();
+                }),
+        () -> onAnswer.accept(isFound[0]));
   }
 
   private static AcquirerCall.Builder createCall(long batchId) {

@@ -9,7 +9,6 @@ import dev.lantern.payments.settlement.RefusedBatches;
 import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
-import dev.lantern.payments.settlement.proto.Remedy;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -88,7 +87,7 @@ final class BatchRefusals {
   void checkSkip(BatchProgress progress, boolean mayHaveCloseInFlight, Consumer<Boolean> onAnswer) {
     BatchState state = progress.getStatus(Transactions.HOME_SHARD).getState();
     long nowMs = clock.getNowMs();
-    if (!isRefused || !RefusedBatches.canSkip(state)) {
+    if (!isRefused || !RefusedBatches.canSkip(state, progress.hasFormat3(), nowMs)) {
       onAnswer.accept(false);
     } else if (state.getRequestedBatchId() > state.getBatchId()) {
       onAnswer.accept(true);
@@ -130,11 +129,7 @@ final class BatchRefusals {
 
   /** Reports whether an operator has marked the refusal's exception as approved. */
   void readApproval(Consumer<Boolean> onAnswer) {
-    new ShardRequests(session)
-        .readBatchException(
-            key.getKind(),
-            key.getSubject(),
-            exception -> onAnswer.accept(exception.getRemedy() == Remedy.MARKED_APPROVED));
+    new ShardRequests(session).readApproval(key.getKind(), key.getSubject(), onAnswer);
   }
 
   private static boolean covers(List<BatchTotal> limits, List<BatchTotal> totals) {

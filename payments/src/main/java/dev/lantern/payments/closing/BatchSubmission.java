@@ -14,6 +14,7 @@ import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
+import dev.lantern.payments.settlement.proto.BatchTotals;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -60,6 +61,7 @@ final class BatchSubmission {
   private final CloseDeadlines deadlines;
   private final BatchRefusals refusals;
   private final SkippedBatches skippedBatches;
+  private final UnconfirmedCloses unconfirmedCloses;
   private final StraySweep sweep;
   private final BatchState state;
   private final Runnable onEnd;
@@ -93,6 +95,7 @@ final class BatchSubmission {
     this.deadlines = new CloseDeadlines(session, clock, state.getCutoffAtMs());
     this.refusals = new BatchRefusals(session, clock, state.getBatchId());
     this.skippedBatches = new SkippedBatches(session);
+    this.unconfirmedCloses = new UnconfirmedCloses(session);
     this.sweep = sweep;
     this.state = state;
     this.onEnd = onEnd;
@@ -341,6 +344,12 @@ final class BatchSubmission {
           createStep().setAnnounceClose(true), () -> readProgress(this::closeBatch));
       return;
     }
+    BatchTotals totals = BatchTotals.newBuilder().addAllTotals(closeCall.getTotalsList()).build();
+    if (isUnrecordedPartialClose(progress, totals)) {
+      shards.commitAtHome(
+          createStep().setRecordPartialClose(totals), () -> readProgress(this::closeBatch));
+      return;
+    }
     if (schedule.isHostCapture() && !hasReconciled) {
       closeCall.clearTotals().addAllTotals(progress.getTotals());
     }
@@ -362,6 +371,16 @@ final class BatchSubmission {
                 this::closeBatch);
           }
         });
+  }
+
+  /** {@link FinalMatch} needs the totals of a close that leaves lines out, on any gateway. */
+  private boolean isUnrecordedPartialClose(BatchProgress progress, BatchTotals totals) {
+    BatchState home = progress.getStatus(Transactions.HOME_SHARD).getState();
+    return !schedule.isHostCapture()
+        && progress.hasFormat3()
+        && home.getStage() == BatchStage.DRAINING
+        && !Set.copyOf(totals.getTotalsList()).equals(Set.copyOf(progress.getTotals()))
+        && !(home.hasPartialClose() && home.getPartialClose().equals(totals));
   }
 
   private void handleMismatch(List<BatchTotal> acquirerTotals, BatchProgress progress) {
@@ -442,7 +461,7 @@ final class BatchSubmission {
     }
     refusals.checkSkip(
         progress,
-        isResumed || hasUnknownClose,
+        mayHaveCloseInFlight(),
         mustSkip -> {
           if (mustSkip) {
             skipBatch(progress);
@@ -454,9 +473,15 @@ final class BatchSubmission {
         });
   }
 
+  private boolean mayHaveCloseInFlight() {
+    return isResumed || hasUnknownClose;
+  }
+
   private void skipBatch(BatchProgress progress) {
     Runnable markSkipped = () -> readProgress(_ -> shards.markSkipped(state.getBatchId(), onEnd));
-    if (schedule.isHostCapture()) {
+    if (schedule.isHostCapture() && mayHaveCloseInFlight()) {
+      unconfirmedCloses.addId(progress, state.getBatchId(), markSkipped);
+    } else if (schedule.isHostCapture()) {
       markSkipped.run();
     } else {
       // If the acquirer refuses this, the upload of the next batch repeats it.
@@ -508,7 +533,7 @@ final class BatchSubmission {
     boolean mayBeLostClose =
         isClosed && (progress.isRecovered() || progress.isHeld() || progress.hasUnsearchedGap());
     if (schedule.isHostCapture() && !mayBeLostClose) {
-      skippedBatches.closeHostIds(state, this::markSubmitted);
+      unconfirmedCloses.closeIds(progress, isResumed, this::markSubmitted);
     } else {
       markSubmitted();
     }

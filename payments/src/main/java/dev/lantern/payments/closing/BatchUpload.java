@@ -8,6 +8,7 @@ import dev.lantern.payments.settlement.RunningDigest;
 import dev.lantern.payments.settlement.RunningTotals;
 import dev.lantern.payments.settlement.proto.BatchPage;
 import dev.lantern.payments.settlement.proto.Digest;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -120,8 +121,10 @@ final class BatchUpload {
      */
     private void finishStream(Runnable onDone) {
       Digest expected = batch.getStatus(shard).getState().getDigest();
+      Runnable finishUpload =
+          () -> uploadLastParts(emptyPartCount + (items.isEmpty() ? 0 : 1), onDone);
       if (digest.toDigest().equals(expected)) {
-        uploadLastParts(emptyPartCount + (items.isEmpty() ? 0 : 1), onDone);
+        finishUpload.run();
         return;
       }
       LOG.error(
@@ -132,7 +135,26 @@ final class BatchUpload {
           shard,
           digest.toDigest().getCount(),
           expected.getCount());
-      session.schedule(RESCAN_DELAY_NANOS, () -> new ShardStream(shard).start(onDone));
+      reportMismatch(isApproved -> {
+        if (isApproved) {
+          finishUpload.run();
+        } else {
+          session.schedule(RESCAN_DELAY_NANOS, () -> new ShardStream(shard).start(onDone));
+        }
+      });
+    }
+
+    /** Reports whether an operator has accepted the records as they are. */
+    private void reportMismatch(Consumer<Boolean> onAnswer) {
+      ExceptionKind kind = ExceptionKind.DIGEST_MISMATCH;
+      shards.readStatuses(current -> {
+        if (current.hasFormat3() && current.getBatchId() == batchId) {
+          shards.recordBatchException(
+              kind, current, () -> shards.readApproval(kind, batchId, onAnswer));
+        } else {
+          onAnswer.accept(false);
+        }
+      });
     }
 
     /** The first of these parts takes the remaining items. */

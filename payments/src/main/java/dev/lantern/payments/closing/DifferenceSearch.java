@@ -37,13 +37,16 @@ final class DifferenceSearch {
   private final ShardRequests shards;
   private final long batchId;
   private final ReportReader report;
+  private final boolean resubmitsMissingLines;
 
   /** The transaction ids that are in both the ledger and the report, with different amounts. */
   private final Set<Long> mismatchedIds = new HashSet<>();
 
   private long differenceCount;
 
-  DifferenceSearch(AcquirerSession session, long batchId, ReportReader report) {
+  DifferenceSearch(
+      AcquirerSession session, long batchId, ReportReader report, boolean resubmitsMissingLines) {
+    this.resubmitsMissingLines = resubmitsMissingLines;
     this.report = report;
     this.session = session;
     this.shards = new ShardRequests(session);
@@ -170,6 +173,6 @@ final class DifferenceSearch {
             line.getCurrency());
       }
     }
-    shards.recordDifferences(exceptions, onEnd);
+    shards.recordDifferences(exceptions, resubmitsMissingLines, onEnd);
   }
 }

@@ -5,8 +5,11 @@ import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.settlement.BatchProgress;
 import dev.lantern.payments.settlement.RunningTotals;
+import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchCommand;
+import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.CurrencyAmount;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ListSettledBatches;
 import dev.lantern.payments.settlement.proto.SettledBatch;
 import dev.lantern.payments.settlement.proto.SettledBatches;
@@ -38,6 +41,9 @@ final class FinalMatch {
   private final RunningTotals reportedTotals = new RunningTotals();
   private final Map<String, Long> feesByCurrency = new TreeMap<>();
 
+  /** A lower bound of the differences, for a report that is abandoned in its second read. */
+  private int differingShardCount;
+
   /** {@code onEnd} runs when the batch has settled at every shard. */
   FinalMatch(
       AcquirerSession session,
@@ -51,7 +57,9 @@ final class FinalMatch {
     this.clock = clock;
     this.refunds = refunds;
     this.batchId = batchId;
-    this.report = report;
+    this.report =
+        report.withWatchdog(
+            new StallWatchdog(session, ExceptionKind.REPORT_MISSING, batchId, this::abandonReport));
     this.onEnd = onEnd;
   }
 
@@ -67,16 +75,18 @@ final class FinalMatch {
         return;
       }
       ShardDigests digests = new ShardDigests(progress);
-      ReportWatchdog watchdog =
-          new ReportWatchdog(session, batchId, () -> finishMatch(progress, 0));
-      watchdog.readPages(
-          report,
-          page -> {
+      report.readPages(
+          (page, onHandled) -> {
             page.forEach(digests::addTransaction);
             page.forEach(this::addToTotals);
+            onHandled.run();
           },
           () -> handleDifferences(progress, digests.findDifferingShards()));
     });
+  }
+
+  private void abandonReport() {
+    finishAfterRemedies(differingShardCount);
   }
 
   /** Settles with the summary of an earlier coordinator, if a shard holds one. */
@@ -130,10 +140,23 @@ final class FinalMatch {
     for (int shard : differingShards) {
       differingShardSizes.put(shard, progress.getStatus(shard).getState().getDigest().getCount());
     }
-    new DifferenceSearch(session, batchId, report)
+    differingShardCount = differingShards.size();
+    new DifferenceSearch(session, batchId, report, areOmissionsConfirmed(progress))
         .handleDifferences(
             differingShardSizes,
             differenceCount -> refunds.runRound(() -> finishAfterRemedies(differenceCount)));
+  }
+
+  /**
+   * Returns whether the close left lines out and the report has exactly that close's totals. What
+   * such a report lacks has not settled.
+   */
+  private boolean areOmissionsConfirmed(BatchProgress progress) {
+    BatchState state = progress.getStatus(Transactions.HOME_SHARD).getState();
+    return state.getBatchId() == batchId
+        && state.hasPartialClose()
+        && Set.copyOf(state.getPartialClose().getTotalsList())
+            .equals(Set.copyOf(reportedTotals.toList()));
   }
 
   /** The remedies may have approved captures into the batch, which changes its totals. */

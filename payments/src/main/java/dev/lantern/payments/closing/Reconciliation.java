@@ -92,13 +92,27 @@ public final class Reconciliation {
       BatchProgress batch,
       boolean isLastResort,
       Consumer<Result> onResult) {
-    boolean skipsQueuedReferences =
-        batch.hasFormat2()
-            && session.getProfile().recovery().reversalKey() != ReversalKey.TRANSACTION_ID
-            && !isLastResort;
+    boolean skipsQueuedReferences = canSkipQueuedReferences(session, batch) && !isLastResort;
     Reconciliation run = new Reconciliation(session, batch, skipsQueuedReferences);
     Runnable reportResult = () -> onResult.accept(new Result(run.strayCount, run.totals.toList()));
     run.readList(run::addLine, () -> run.checkDifferingShards(reportResult));
+  }
+
+  /** Has the shards commit a void of each of the listed {@code lines} that is a stray. */
+  static void voidListedStrays(
+      AcquirerSession session,
+      BatchProgress batch,
+      List<AcquirerTransaction> lines,
+      Runnable onCommitted) {
+    Reconciliation run =
+        new Reconciliation(session, batch, canSkipQueuedReferences(session, batch));
+    run.uncheckedLines.addAll(lines);
+    run.checkLines(onCommitted);
+  }
+
+  private static boolean canSkipQueuedReferences(AcquirerSession session, BatchProgress batch) {
+    return batch.hasFormat2()
+        && session.getProfile().recovery().reversalKey() != ReversalKey.TRANSACTION_ID;
   }
 
   private void readList(Consumer<AcquirerTransaction> lineVisitor, Runnable onEnd) {

@@ -35,13 +35,16 @@ final class ReportReader {
 
   /** Returns a reader of the approvals that no closed batch holds. */
   static ReportReader ofOpenTransactions(AcquirerSession session) {
-    var list = ListTransactionsCall.newBuilder().setLimit(PAGE_SIZE);
     return new ReportReader(
         List.of((cursor, onPage) ->
-            session.callAcquirer(
-                AcquirerCall.newBuilder().setListTransactions(list.setCursor(cursor)),
-                Set.of(Status.OK),
-                onPage)));
+            session.callAcquirer(createListCall(cursor), Set.of(Status.OK), onPage)));
+  }
+
+  /** Returns the call for the page of open transactions at {@code cursor}. */
+  static AcquirerCall.Builder createListCall(long cursor) {
+    return AcquirerCall.newBuilder()
+        .setListTransactions(
+            ListTransactionsCall.newBuilder().setLimit(PAGE_SIZE).setCursor(cursor));
   }
 
   /**
@@ -66,6 +69,18 @@ final class ReportReader {
             AcquirerCall.newBuilder().setListSettled(list.setCursor(cursor)),
             expectedStatuses,
             onPage);
+  }
+
+  /** Returns a reader of the same report, whose every wait for a page {@code watchdog} times. */
+  ReportReader withWatchdog(StallWatchdog watchdog) {
+    List<BiConsumer<Long, Consumer<AcquirerResult>>> fetchers = new ArrayList<>();
+    for (var fetcher : pageFetchers) {
+      fetchers.add((cursor, onPage) -> {
+        watchdog.beginWait();
+        fetcher.accept(cursor, page -> watchdog.endWait(() -> onPage.accept(page)));
+      });
+    }
+    return new ReportReader(fetchers);
   }
 
   /** Passes each page to {@code pageHandler}, with a task to run when it has been handled. */

@@ -14,6 +14,7 @@ import dev.lantern.payments.settlement.proto.ExceptionPage;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
 import dev.lantern.payments.settlement.proto.ReadBatchPage;
 import dev.lantern.payments.settlement.proto.RecordDifferences;
+import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.Verdict;
@@ -138,14 +139,18 @@ final class ShardRequests {
   }
 
   /** Has each exception's shard raise it and start its remedy. It needs the current format. */
-  void recordDifferences(List<SettlementException> exceptions, Runnable onCommitted) {
+  void recordDifferences(
+      List<SettlementException> exceptions, boolean resubmitsMissingLines, Runnable onCommitted) {
     int refundLimit = Math.max(1, MAX_AUTOMATIC_REFUND_COUNT / session.getShardCount());
     Map<Integer, RecordDifferences.Builder> commands = new TreeMap<>();
     for (SettlementException exception : exceptions) {
       commands
           .computeIfAbsent(
               getShard(exception.getTransaction()),
-              shard -> RecordDifferences.newBuilder().setRefundLimit(refundLimit))
+              shard ->
+                  RecordDifferences.newBuilder()
+                      .setRefundLimit(refundLimit)
+                      .setResubmitsMissingLines(resubmitsMissingLines))
           .addExceptions(exception);
     }
     ConcurrentSteps.runAll(
@@ -164,6 +169,7 @@ final class ShardRequests {
         lines.stream()
             .map(line -> createException(ExceptionKind.UNRECORDED_TRANSACTION, 0, line))
             .toList(),
+        /* resubmitsMissingLines= */ false,
         onCommitted);
   }
 
@@ -200,6 +206,14 @@ final class ShardRequests {
                 page.getExceptionsCount() == 0
                     ? SettlementException.getDefaultInstance()
                     : page.getExceptions(0)));
+  }
+
+  /** Reports whether an operator has marked the exception of {@code kind} as approved. */
+  void readApproval(ExceptionKind kind, long batchId, Consumer<Boolean> onAnswer) {
+    readBatchException(
+        kind,
+        batchId,
+        exception -> onAnswer.accept(exception.getRemedy() == Remedy.MARKED_APPROVED));
   }
 
   /** Passes each transaction with its verdict to {@code visitor}. */
@@ -246,12 +260,20 @@ final class ShardRequests {
    */
   void scanBatch(
       int shard, long batchId, BiConsumer<BatchPage, Runnable> pageHandler, Runnable onEnd) {
-    var request =
-        ReadBatchPage.newBuilder()
-            .setAcquirer(acquirer)
-            .setBatchId(batchId)
-            .setFollowingPageCount(PAGES_PER_REQUEST - 1);
-    readPage(shard, request, pageHandler, onEnd);
+    readPage(shard, createPageRequest(batchId), pageHandler, onEnd);
+  }
+
+  /** As {@link #scanBatch}, for the lines that a settled batch held when it was submitted. */
+  void scanSubmittedLines(
+      int shard, long batchId, BiConsumer<BatchPage, Runnable> pageHandler, Runnable onEnd) {
+    readPage(shard, createPageRequest(batchId).setWithRemovedLines(true), pageHandler, onEnd);
+  }
+
+  private ReadBatchPage.Builder createPageRequest(long batchId) {
+    return ReadBatchPage.newBuilder()
+        .setAcquirer(acquirer)
+        .setBatchId(batchId)
+        .setFollowingPageCount(PAGES_PER_REQUEST - 1);
   }
 
   private void readPage(

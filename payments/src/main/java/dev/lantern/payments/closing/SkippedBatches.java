@@ -1,26 +1,21 @@
 package dev.lantern.payments.closing;
 
-import dev.lantern.payments.acquirer.proto.AcquirerCall;
-import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
-import dev.lantern.payments.acquirer.proto.CloseBatchCall;
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.settlement.BatchProgress;
 import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchState;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ListSettledBatches;
 import dev.lantern.payments.settlement.proto.SettledBatch;
 import dev.lantern.payments.settlement.proto.SettledBatches;
-import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.agrona.collections.LongHashSet;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a delayed close of a skipped batch id from settling the lines that have moved to a later
@@ -28,10 +23,6 @@ import org.slf4j.LoggerFactory;
  * lines of a closed id are left out of the upload, and its report is matched with the later one.
  */
 final class SkippedBatches {
-  private static final Logger LOG = LoggerFactory.getLogger(SkippedBatches.class);
-  private static final int MAX_CLOSE_ATTEMPT_COUNT = 6;
-  private static final long CLOSE_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private final AcquirerSession session;
   private final LongHashSet settledTransactionIds = new LongHashSet();
 
@@ -93,41 +84,7 @@ final class SkippedBatches {
                     .allMatch(id -> checkedIds.contains(id) || unsentIds.contains(id))));
   }
 
-  /**
-   * Closes the skipped ids directly before {@code state}'s batch at a host, which has just closed
-   * that batch and still drains. They are empty, and a delayed close then ends with DUPLICATE in
-   * place of settling a later batch.
-   */
-  void closeHostIds(BatchState state, Runnable onDone) {
-    ConcurrentSteps.runAll(
-        listSkippedIds(state).toList(),
-        (batchId, onClosed) -> closeHostId(batchId, 1, onClosed),
-        onDone);
-  }
-
-  /** An id that the host keeps refusing must not prolong the drain. */
-  private void closeHostId(long batchId, int attemptNumber, Runnable onDone) {
-    session.callAcquirer(
-        AcquirerCall.newBuilder().setCloseBatch(CloseBatchCall.newBuilder().setBatchId(batchId)),
-        EnumSet.complementOf(EnumSet.of(Status.NOT_SENT)),
-        result -> {
-          if (result.getStatus() == Status.OK || result.getStatus() == Status.DUPLICATE) {
-            onDone.run();
-          } else if (attemptNumber == MAX_CLOSE_ATTEMPT_COUNT) {
-            LOG.error(
-                "The host does not close a skipped batch id: acquirer={} batch={} status={}",
-                session.getProfile().name(),
-                batchId,
-                result.getStatus());
-            onDone.run();
-          } else {
-            session.schedule(
-                CLOSE_RETRY_DELAY_NANOS, () -> closeHostId(batchId, attemptNumber + 1, onDone));
-          }
-        });
-  }
-
-  private static Stream<Long> listSkippedIds(BatchState state) {
+  static Stream<Long> listSkippedIds(BatchState state) {
     return LongStream.range(state.getBatchId() - state.getSkippedCount(), state.getBatchId())
         .boxed();
   }
@@ -143,14 +100,14 @@ final class SkippedBatches {
               checkedIds.add(batchId);
               onDone.run();
             }
-            case CLOSED -> readSettledLines(batchId, onDone);
+            case CLOSED -> readSettledLines(progress, batchId, onDone);
             case REFUSED ->
                 BatchInquiry.tryInquiry(
                     session,
                     batchId,
                     inquiry -> {
                       if (inquiry.isClosed()) {
-                        readSettledLines(batchId, onDone);
+                        readSettledLines(progress, batchId, onDone);
                       } else {
                         onDone.run();
                       }
@@ -159,14 +116,35 @@ final class SkippedBatches {
         });
   }
 
-  private void readSettledLines(long batchId, Runnable onDone) {
+  private void readSettledLines(BatchProgress progress, long batchId, Runnable onDone) {
     checkedIds.add(batchId);
+    StallWatchdog watchdog =
+        new StallWatchdog(
+            session,
+            ExceptionKind.REPORT_MISSING,
+            progress.getBatchId(),
+            () -> readSubmittedLines(batchId, onDone));
     ReportReader.ofSettledBatch(session, batchId, List.of())
-        .readPages(
-            (page, onHandled) -> {
-              page.forEach(line -> settledTransactionIds.add(line.getTransactionId()));
-              onHandled.run();
-            },
-            onDone);
+        .withWatchdog(watchdog)
+        .readPages(this::addSettledLines, onDone);
+  }
+
+  /** Without its report, every line that the ledger submitted under the id counts as settled. */
+  private void readSubmittedLines(long batchId, Runnable onDone) {
+    ShardRequests shards = new ShardRequests(session);
+    shards.runScans(
+        shards.getShards(),
+        (shard, onShardDone) ->
+            shards.scanSubmittedLines(
+                shard,
+                batchId,
+                (page, onHandled) -> addSettledLines(page.getItemsList(), onHandled),
+                onShardDone),
+        onDone);
+  }
+
+  private void addSettledLines(List<AcquirerTransaction> lines, Runnable onAdded) {
+    lines.forEach(line -> settledTransactionIds.add(line.getTransactionId()));
+    onAdded.run();
   }
 }

@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Voids the listed strays in each drain margin in which the close does not reconcile in time (S4).
  * It runs on its own timer, and needs only the list and the shards. Its passes may read an
- * incomplete list, so no close relies on their results.
+ * incomplete list, so no close relies on their results. Between the margins, that timer drives the
+ * {@link DuplicateScan}.
  */
 final class StraySweep {
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -22,6 +23,7 @@ final class StraySweep {
   private final ShardRequests shards;
   private final AcquirerClock clock;
   private final CutoffSchedule schedule;
+  private final DuplicateScan duplicateScan;
 
   /** The cutoff in whose margin the current close has started a pass over a complete list, or 0. */
   private long reconciledCutoffMs;
@@ -31,6 +33,8 @@ final class StraySweep {
     this.shards = new ShardRequests(session);
     this.clock = clock;
     this.schedule = new CutoffSchedule(session.getProfile());
+    this.duplicateScan =
+        new DuplicateScan(session, () -> schedule.isInDrainMargin(clock.getNowMs()));
   }
 
   /** Runs until the session is closed. */
@@ -59,6 +63,7 @@ final class StraySweep {
           if (schedule.isInDrainMargin(cutoffMs, nowMs) && cutoffMs != reconciledCutoffMs) {
             shards.readStatuses(progress -> runPassIfDue(progress, cutoffMs));
           } else {
+            duplicateScan.startPassIfDue();
             scheduleCheck();
           }
         });

@@ -37,7 +37,9 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
       } else if (existing == null
           || existing.getBatchId() < exception.getBatchId()
           || lacksRefund(existing)) {
-        Remedy remedy = startRemedy(exception, batches, command.getRefundLimit());
+        // A line that is always rejected would delay every close, so it is resubmitted only once.
+        boolean mayResubmit = command.getResubmitsMissingLines() && existing == null;
+        Remedy remedy = startRemedy(exception, batches, command.getRefundLimit(), mayResubmit);
         boolean isClosed = FINAL_REMEDIES.contains(remedy);
         exceptions.raiseException(exception.toBuilder().setRemedy(remedy).setIsClosed(isClosed));
       }
@@ -93,7 +95,8 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
         && !exception.getIsClosed();
   }
 
-  private Remedy startRemedy(SettlementException exception, ShardBatches batches, int refundLimit) {
+  private Remedy startRemedy(
+      SettlementException exception, ShardBatches batches, int refundLimit, boolean mayResubmit) {
     ExceptionKind kind = exception.getKey().getKind();
     if (kind == ExceptionKind.STRAY_CHARGE) {
       return batches.reserveAutomaticRefund(refundLimit)
@@ -112,7 +115,9 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
             && closeCounterpart(exception, ExceptionKind.MISSING_FROM_REPORT))) {
       return Remedy.SETTLED_IN_OTHER_BATCH;
     }
-    if (isMissing && batches.isRecovered()) {
+    if (isMissing
+        && (batches.isRecovered()
+            || (mayResubmit && !batches.hasSettledEarlier(exception.getTransaction())))) {
       batches.resubmitLine(exception.getTransaction(), exception.getBatchId());
       return Remedy.RESUBMITTED;
     }

@@ -135,7 +135,7 @@ final class BatchPages {
    * Only a capture or a refund can move to a later batch after the acquirer has settled it. A
    * refund has no transaction id if it was adopted because a void by reference found it settled.
    */
-  private boolean hasSettledEarlier(AcquirerTransaction line, long batchId) {
+  boolean hasSettledEarlier(AcquirerTransaction line, long batchId) {
     boolean isRefund = Transactions.isRefund(line);
     if (isRefund && line.getTransactionId() == 0) {
       return true;

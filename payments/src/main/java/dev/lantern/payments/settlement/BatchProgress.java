@@ -76,6 +76,15 @@ public record BatchProgress(List<BatchStatus> statuses) {
     return streamUnsettled().allMatch(status -> status.getState().getIsSkipped());
   }
 
+  /** Returns the ids of which any shard expects a delayed close, in ascending order. */
+  public List<Long> getUnconfirmedIds() {
+    return streamStates()
+        .flatMap(state -> state.getUnconfirmedIdsList().stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   public boolean hasFormat2() {
     return statuses.stream().allMatch(BatchStatus::getIsFormatCurrent);
   }

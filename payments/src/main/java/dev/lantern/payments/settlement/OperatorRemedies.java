@@ -51,11 +51,11 @@ public final class OperatorRemedies {
     if (kind == ExceptionKind.MISSING_FROM_REPORT) {
       return List.of(Action.RESUBMIT);
     }
-    if (kind == ExceptionKind.REPORT_MISSING) {
-      return List.of(Action.MARK_APPROVED);
-    }
     if (kind == ExceptionKind.BATCH_REFUSED) {
       return List.of(Action.RESUBMIT, Action.MARK_APPROVED);
+    }
+    if (blocksBatch(kind)) {
+      return List.of(Action.MARK_APPROVED);
     }
     if (kind == ExceptionKind.VOID_REFUSED || kind == ExceptionKind.CAPTURE_UNRESOLVED) {
       return List.of(Action.MARK_APPROVED, Action.MARK_FAILED);
@@ -123,13 +123,20 @@ public final class OperatorRemedies {
 
   /** Returns whether an exception of {@code kind} stays open for as long as its batch is stuck. */
   public static boolean blocksBatch(ExceptionKind kind) {
-    return kind == ExceptionKind.BATCH_REFUSED || kind == ExceptionKind.REPORT_MISSING;
+    return switch (kind) {
+      case BATCH_REFUSED, REPORT_MISSING, STATUS_MISSING, DIGEST_MISMATCH, CLOSE_UNCONFIRMED ->
+          true;
+      default -> false;
+    };
   }
 
   private boolean isBatchBlocked(ExceptionKey key) {
+    ShardBatches batches = settlement.getBatches(key.getAcquirer());
     return shard.hasFormat3()
         && blocksBatch(key.getKind())
-        && key.getSubject() == settlement.getBatches(key.getAcquirer()).getOldestBatchId();
+        && (key.getKind() == ExceptionKind.CLOSE_UNCONFIRMED
+            ? batches.isCloseUnconfirmed(key.getSubject())
+            : key.getSubject() == batches.getOldestBatchId());
   }
 
   private boolean guardsPendingRefund(SettlementException exception) {
@@ -217,9 +224,10 @@ public final class OperatorRemedies {
       return NO_REFUSAL;
     }
     ShardBatches batches = settlement.openBatches(exception.getKey().getAcquirer());
-    if (!RefusedBatches.canSkip(batches.captureState())) {
+    if (!shard.hasFormat3()
+        && batches.captureState().getSkippedCount() >= RefusedBatches.FORMAT_2_SKIP_LIMIT) {
       return "the acquirer has also refused the %d previous batches: have it accept this one"
-          .formatted(RefusedBatches.MAX_SKIPPED_COUNT);
+          .formatted(RefusedBatches.FORMAT_2_SKIP_LIMIT);
     }
     batches.requestClose(exception.getBatchId() + 1);
     exceptions.putException(exception.toBuilder().setRemedy(Remedy.RESUBMITTED));

@@ -3,11 +3,17 @@ package dev.lantern.payments.settlement;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
+import java.util.concurrent.TimeUnit;
 
 /** What shards and gateways agree on about a batch that an acquirer refuses (S6). */
 public final class RefusedBatches {
-  /** After a restore, this many ids beyond an unclosed batch are searched for a closed one. */
-  public static final int MAX_SKIPPED_COUNT = 3;
+  /** The consecutive ids that can be skipped before format 3. */
+  static final int FORMAT_2_SKIP_LIMIT = 3;
+
+  /** After this many consecutive skipped ids, each further one needs a cutoff of its own. */
+  private static final int IMMEDIATE_SKIP_LIMIT = 8;
+
+  private static final long MAX_SEARCHED_DAY_COUNT = 3_660;
 
   private RefusedBatches() {}
 
@@ -15,7 +21,19 @@ public final class RefusedBatches {
     return Transactions.createKey(acquirer, ExceptionKind.BATCH_REFUSED, batchId);
   }
 
-  public static boolean canSkip(BatchState state) {
-    return state.getSkippedCount() < MAX_SKIPPED_COUNT;
+  /** Limits the rate of skips, so that {@link #computeMaxSkippedCount} holds after a restore. */
+  public static boolean canSkip(BatchState state, boolean hasFormat3, long nowMs) {
+    return hasFormat3
+        ? state.getSkippedCount() < IMMEDIATE_SKIP_LIMIT || nowMs >= state.getCutoffAtMs()
+        : state.getSkippedCount() < FORMAT_2_SKIP_LIMIT;
+  }
+
+  /** Returns how many consecutive ids a history that was lost after {@code progress} can skip. */
+  public static int computeMaxSkippedCount(BatchProgress progress, long nowMs) {
+    long drainedAtMs = progress.getState().getDrainedAtMs();
+    long startMs = drainedAtMs == 0 ? progress.getFirstOperationTimeMs(nowMs) : drainedAtMs;
+    long dayCount = TimeUnit.MILLISECONDS.toDays(nowMs - startMs);
+    // A partial day and a change of daylight saving time can each add a cutoff.
+    return IMMEDIATE_SKIP_LIMIT + 2 + (int) Math.clamp(dayCount, 0, MAX_SEARCHED_DAY_COUNT);
   }
 }

@@ -128,6 +128,8 @@ final class SettlementService implements SettlementLeader {
     return !isHostCapture(acquirer)
         || !(state.getBatches(acquirer).getStage() == BatchStage.DRAINING
             || proposedDrains.contains(acquirer)
+            || (request.getKind() == OperationKind.SALE
+                && state.getBatches(acquirer).hasUnconfirmedClose())
             || isInDrainMargin(acquirer));
   }
 

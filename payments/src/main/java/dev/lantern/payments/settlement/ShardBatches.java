@@ -75,6 +75,19 @@ final class ShardBatches {
     return state.getIsRecovered();
   }
 
+  boolean hasUnconfirmedClose() {
+    return state.getUnconfirmedIdsCount() > 0;
+  }
+
+  boolean isCloseUnconfirmed(long batchId) {
+    return state.getUnconfirmedIdsList().contains(batchId);
+  }
+
+  /** Returns whether the report of a batch before the oldest has listed {@code line}. */
+  boolean hasSettledEarlier(AcquirerTransaction line) {
+    return pages.hasSettledEarlier(line, state.getBatchId());
+  }
+
   /** Counts one more automatic refund, and returns false if the batch allows none. */
   boolean reserveAutomaticRefund(int refundLimit) {
     if (state.getIsRecovered() || state.getAutomaticRefundCount() >= refundLimit) {
@@ -207,6 +220,12 @@ final class ShardBatches {
       recordSearchedGap(command.getSearchedGap());
       return;
     }
+    if (command.hasRemoveUnconfirmedId()) {
+      List<Long> remainingIds = new ArrayList<>(state.getUnconfirmedIdsList());
+      remainingIds.removeIf(batchId -> batchId == command.getRemoveUnconfirmedId());
+      state.clearUnconfirmedIds().addAllUnconfirmedIds(remainingIds);
+      return;
+    }
     if (command.getBatchId() != state.getBatchId()) {
       return;
     }
@@ -219,12 +238,23 @@ final class ShardBatches {
       state.clearIsCloseUnsent();
     } else if (command.hasDrain() && stage == BatchStage.OPEN) {
       startDrain(command.getDrain());
-    } else if (command.hasVoidOpenOperations() && stage == BatchStage.DRAINING) {
-      findOpenIntents().forEach(voider);
-    } else if (command.hasMarkSubmitted() && stage == BatchStage.DRAINING) {
-      state.setStage(BatchStage.SUBMITTED);
+    } else if (stage == BatchStage.DRAINING) {
+      applyDrainingStep(command, voider);
     } else if (command.hasSettle() && stage == BatchStage.SUBMITTED) {
       settleBatch(command.getSettle());
+    }
+  }
+
+  private void applyDrainingStep(BatchCommand command, Consumer<Operation> voider) {
+    if (command.hasVoidOpenOperations()) {
+      findOpenIntents().forEach(voider);
+    } else if (command.hasMarkSubmitted()) {
+      state.setStage(BatchStage.SUBMITTED);
+    } else if (command.hasRecordPartialClose()) {
+      state.setPartialClose(command.getRecordPartialClose());
+    } else if (command.hasAddUnconfirmedId()
+        && !isCloseUnconfirmed(command.getAddUnconfirmedId())) {
+      state.addUnconfirmedIds(command.getAddUnconfirmedId());
     }
   }
 
@@ -243,7 +273,11 @@ final class ShardBatches {
     long batchId = request.getBatchId();
     if (batchId >= 1 && batchId < state.getBatchId()) {
       SettledBatch batch = getSettledBatch(batchId);
-      return pages.readPage(request, batch.getFirstSequence(), batch.getEndSequence(), true);
+      return pages.readPage(
+          request,
+          batch.getFirstSequence(),
+          batch.getEndSequence(),
+          !request.getWithRemovedLines());
     }
     boolean isClosed =
         batchId == state.getBatchId()
@@ -316,6 +350,7 @@ final class ShardBatches {
         .setSkippedCount(state.getIsSkipped() ? state.getSkippedCount() + 1 : 0)
         .clearIsSkipped()
         .clearIsCloseUnsent()
+        .clearPartialClose()
         .clearLedgerCorrections()
         .clearAutomaticRefundCount();
     digest = nextDigest;

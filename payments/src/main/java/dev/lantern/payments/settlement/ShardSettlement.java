@@ -111,7 +111,8 @@ public final class ShardSettlement implements SettlementState {
       case RESOLUTION -> applyResolution(command.getResolution());
       case BATCH -> applyBatchStep(command.getBatch());
       case VOID_STRAYS -> voidStrays(command.getVoidStrays());
-      case RECORD_EXCEPTION -> exceptions.recordException(command.getRecordException());
+      case RECORD_EXCEPTION ->
+          new BatchExceptions(shard, exceptions).recordException(command.getRecordException());
       case CLOSE_EXCEPTION -> operatorRemedies.closeException(command.getCloseException());
       case RECORD_DIFFERENCES ->
           automaticRemedies.recordDifferences(command.getRecordDifferences());
@@ -470,17 +471,7 @@ public final class ShardSettlement implements SettlementState {
   private void applyBatchStep(BatchCommand step) {
     ShardBatches batches = openBatches(step.getAcquirer());
     batches.applyCommand(step, this::voidWithoutProof);
-    if (step.hasMarkSubmitted() || step.hasSettle()) {
-      exceptions.closeException(
-          RefusedBatches.createExceptionKey(step.getAcquirer(), step.getBatchId()),
-          batches.captureState().getIsSkipped() ? Remedy.RESUBMITTED : Remedy.RESOLVED);
-    }
-    if (step.hasSettle()) {
-      exceptions.closeException(
-          Transactions.createKey(
-              step.getAcquirer(), ExceptionKind.REPORT_MISSING, step.getBatchId()),
-          Remedy.RESOLVED);
-    }
+    new BatchExceptions(shard, exceptions).recordStep(step, batches);
   }
 
   private void applyResolution(ResolutionCommand command) {
