@@ -44,6 +44,10 @@ public final class Rpc {
     network.register(RpcResponse.getDefaultInstance(), this::handleResponse);
   }
 
+  public Address getLocalAddress() {
+    return network.getLocalAddress();
+  }
+
   /** Serves requests of the type of {@code prototype} that are sent with {@link #call}. */
   public <M extends Message> void registerHandler(M prototype, RequestHandler<M> handler) {
     registerHandler(0, prototype, handler);

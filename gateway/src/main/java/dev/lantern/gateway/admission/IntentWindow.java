@@ -33,7 +33,7 @@ final class IntentWindow {
 
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** Longer than an interval at a dead shard, which lasts for up to two timeouts of 4 s. */
+  /** A window with room and without an interval for this long returns to its largest size. */
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final double GROWTH_FACTOR = 1.25;
@@ -117,8 +117,9 @@ final class IntentWindow {
   }
 
   /** Forgets a size that no recent intent supports, and starts each drain. */
-  void runTick(long nowNanos, long wallClockMillis) {
-    if (nowNanos - intervalStartNanos >= IDLE_TIMEOUT_NANOS) {
+  void runTick(long nowNanos, long wallClockMillis, int openCount) {
+    // The intents of a full window at a stalled shard can outlast the timeout.
+    if (nowNanos - intervalStartNanos >= IDLE_TIMEOUT_NANOS && openCount < getSize()) {
       size = maxSize;
       slowIntervalCount = 0;
       startInterval(nowNanos);

@@ -84,7 +84,7 @@ final class ShardQueue {
   void runTick() {
     long nowNanos = scheduler.getMonotonicNanos();
     waitingRequests.removeExpired(nowNanos, this::shedEntry);
-    window.runTick(nowNanos, scheduler.getWallClockMillis());
+    window.runTick(nowNanos, scheduler.getWallClockMillis(), openCount);
     startWaitingRequests();
   }
 

@@ -13,6 +13,11 @@ public interface AcquirerRouter {
    */
   @Nullable String reserveAcquirer(Predicate<String> isDraining);
 
-  /** Frees a slot. Called exactly once for each reservation, however the request ended. */
+  /** Frees a slot. Each reservation ends exactly once, here or in {@link #cancelReservation}. */
   void releaseAcquirer(String acquirer);
+
+  /** Frees the slot of a request that got no grant, such as the retry of an earlier payment. */
+  default void cancelReservation(String acquirer) {
+    releaseAcquirer(acquirer);
+  }
 }

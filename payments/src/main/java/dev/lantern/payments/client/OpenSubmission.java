@@ -44,6 +44,15 @@ final class OpenSubmission
   /** A new leader can take a second for its first commits. */
   private static final long MAX_RETRANSMITTED_AGE_NANOS = Operations.SEND_DEADLINE_NANOS / 2;
 
+  /**
+   * How long a payment waits for its grant. Abandoning it fails the payment if the intent commits,
+   * so this outlasts a store's backlog. It ends within the 30 s for which an edge holds a request.
+   */
+  private static final long GRANT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /** A grant that leaves less time for the send is requested again, for a better dating. */
+  private static final long MIN_SEND_TIME_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final AcquirerResult NOT_SENT =
       AcquirerResult.newBuilder().setStatus(AcquirerResult.Status.NOT_SENT).build();
 
@@ -75,6 +84,9 @@ final class OpenSubmission
   private AuthorizeCall card;
   private long attemptEpoch;
   private long attemptStartNanos;
+  private long requestNanos;
+  private long sendDeadlineNanos;
+  private boolean hasRepeatedRequest;
   private @Nullable ReplacedAttempt replacedAttempt;
   private boolean hasReplacedAttempt;
   private @Nullable String reservedAcquirer;
@@ -144,6 +156,15 @@ final class OpenSubmission
     return true;
   }
 
+  /** A capture or refund need not wait, because it is deferred if its grant is late (P8). */
+  @Override
+  public boolean shouldExtendTimeout() {
+    return state == State.AWAITING_INTENT
+        && reservedAcquirer != null
+        && client.lease.isValid(attemptEpoch)
+        && client.scheduler.getMonotonicNanos() - submittedNanos < GRANT_TIMEOUT_NANOS;
+  }
+
   /** An outcome is small, and must never wait. */
   @Override
   public int getMerchant() {
@@ -173,7 +194,7 @@ final class OpenSubmission
   @Override
   public boolean getAsBoolean() {
     return client.lease.isValid(operation.getIntentEpoch())
-        && getAttemptNanos() < Operations.SEND_DEADLINE_NANOS;
+        && client.scheduler.getMonotonicNanos() - sendDeadlineNanos < 0;
   }
 
   /** Takes the result of the send. */
@@ -190,6 +211,7 @@ final class OpenSubmission
 
   private void requestIntent(long attemptId, long startNanos) {
     attemptStartNanos = startNanos;
+    requestNanos = client.scheduler.getMonotonicNanos();
     BeginIntent.Builder begin =
         BeginIntent.newBuilder()
             .setOperation(operation.setAttemptId(attemptId))
@@ -209,10 +231,7 @@ final class OpenSubmission
 
   private void handleIntentResponse(BeginIntentResponse response) {
     switch (response.getStatus()) {
-      case GRANTED -> {
-        sendIntent(response);
-        onIntent.run();
-      }
+      case GRANTED -> handleGrant(response);
       case COMPLETED -> {
         onIntent.run();
         deliverResult(new SubmissionResult.Completed(response.getView(), false, 0));
@@ -229,6 +248,28 @@ final class OpenSubmission
       case WRONG_EPOCH -> refuseSubmission(Reason.NO_LEASE);
       case UNRECOGNIZED -> abandonAttempt();
     }
+  }
+
+  /** Sets a send deadline that ends within SEND_DEADLINE_NANOS of the intent's application. */
+  private void handleGrant(BeginIntentResponse response) {
+    sendDeadlineNanos = attemptStartNanos + Operations.SEND_DEADLINE_NANOS;
+    // A deposed leader can apply an intent long after its successor did.
+    if (response.hasTiming()
+        && response.getTiming().getTerm() == client.shardClient.getLeaderTerm(shard)) {
+      long nowNanos = client.scheduler.getMonotonicNanos();
+      long appliedNanos =
+          client
+              .getLeaderClock(shard)
+              .computeAppliedNanos(response.getTiming(), requestNanos, nowNanos);
+      sendDeadlineNanos += Math.max(0, appliedNanos - attemptStartNanos);
+      if (sendDeadlineNanos - nowNanos < MIN_SEND_TIME_NANOS && !hasRepeatedRequest) {
+        hasRepeatedRequest = true;
+        requestIntent(operation.getAttemptId(), attemptStartNanos);
+        return;
+      }
+    }
+    sendIntent(response);
+    onIntent.run();
   }
 
   private void sendIntent(BeginIntentResponse response) {
@@ -381,10 +422,15 @@ final class OpenSubmission
   }
 
   private void releaseAcquirer() {
-    if (reservedAcquirer != null) {
-      client.releaseAcquirer(reservedAcquirer);
-      reservedAcquirer = null;
+    if (reservedAcquirer == null) {
+      return;
     }
+    if (state == State.AWAITING_COMMIT) {
+      client.releaseAcquirer(reservedAcquirer);
+    } else {
+      client.cancelReservation(reservedAcquirer);
+    }
+    reservedAcquirer = null;
   }
 
   private long getAttemptNanos() {

@@ -11,10 +11,12 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.replication.gateway.Lease;
 import dev.lantern.replication.gateway.ShardClient;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ public final class PaymentClient implements OperationSubmitter {
   private final AcquirerRouter router;
   private final Map<String, Long> drainingUntilNanos = new HashMap<>();
   private final Predicate<String> isDraining = this::isDraining;
+  private final List<LeaderClock> leaderClocks;
   private int openSubmissionCount;
 
   /** Creates the client, and makes it the handler of {@code acquirerPort}'s late results. */
@@ -53,6 +56,7 @@ public final class PaymentClient implements OperationSubmitter {
     this.lease = lease;
     this.acquirerPort = acquirerPort;
     this.router = router;
+    this.leaderClocks = Stream.generate(LeaderClock::new).limit(paymentShardCount + 1L).toList();
     this.reporter = new OutcomeReporter(shardClient, paymentShardCount);
     acquirerPort.setLateResultHandler(
         (acquirer, reference, result) -> reporter.reportLateResult(reference, result));
@@ -92,6 +96,14 @@ public final class PaymentClient implements OperationSubmitter {
 
   void releaseAcquirer(String acquirer) {
     router.releaseAcquirer(acquirer);
+  }
+
+  void cancelReservation(String acquirer) {
+    router.cancelReservation(acquirer);
+  }
+
+  LeaderClock getLeaderClock(int shard) {
+    return leaderClocks.get(shard);
   }
 
   void recordDraining(String acquirer) {

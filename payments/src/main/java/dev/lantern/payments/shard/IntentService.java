@@ -3,13 +3,16 @@ package dev.lantern.payments.shard;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.rpc.Rpc;
+import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.BeginIntentResponse;
 import dev.lantern.payments.proto.BeginIntentResponse.Status;
+import dev.lantern.payments.proto.GrantTiming;
 import dev.lantern.payments.proto.IntentCommand;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -40,6 +43,7 @@ final class IntentService {
   /** Further requests for the same slot are dropped, and their gateways retransmit them. */
   private static final int MAX_WAITERS_PER_SLOT = 8;
 
+  private final Scheduler scheduler;
   private final AppliedState state;
   private final Leadership leadership;
   private final Proposer proposer;
@@ -49,11 +53,13 @@ final class IntentService {
   private final MerchantReads reads;
   private final DetailQuota detailQuota;
   private final int paymentShardCount;
+  private final long firstSequenceOfTerm;
   private final Long2ObjectHashMap<List<Runnable>> waitersByProposedSlot =
       new Long2ObjectHashMap<>();
   private Set<String> fullCurrencies = Set.of();
 
   IntentService(
+      Scheduler scheduler,
       AppliedState state,
       Leadership leadership,
       Proposer proposer,
@@ -62,7 +68,9 @@ final class IntentService {
       MerchantReads reads,
       RejectionFences fences,
       int paymentShardCount) {
+    this.scheduler = scheduler;
     this.state = state;
+    this.firstSequenceOfTerm = state.getNextSequence();
     this.leadership = leadership;
     this.proposer = proposer;
     this.inDoubtTracker = inDoubtTracker;
@@ -358,6 +366,18 @@ final class IntentService {
           .setGrant(intent)
           .setView(state.getLifecycle().createResultView(intent))
           .build();
+    }
+    // Other replicas applied an earlier term's intent sooner, and a draining host takes no late sale.
+    if (References.getSequence(intent.getReference()) >= firstSequenceOfTerm
+        && settlement.isAccepting(intent)
+        && state.getOperations().findOpenOperation(intent.getReference())
+            instanceof OpenOperation open) {
+      long nowNanos = scheduler.getMonotonicNanos();
+      response.setTiming(
+          GrantTiming.newBuilder()
+              .setTerm(leadership.getTerm())
+              .setMonotonicNanos(nowNanos)
+              .setIntentAgeNanos(nowNanos - open.getAppliedNanos()));
     }
     return response
         .setGrant(

@@ -77,6 +77,7 @@ final class PaymentShardLeader implements ShardLeader {
             this::resolveOperation);
     this.intents =
         new IntentService(
+            scheduler,
             state,
             leadership,
             proposer,

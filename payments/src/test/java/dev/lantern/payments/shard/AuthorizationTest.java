@@ -185,12 +185,56 @@ final class AuthorizationTest {
   }
 
   @Test
-  @ExpectedToFail("2.7: an intent that commits after its send deadline fails the payment")
   void retryAfterAStoreBacklogLongerThanTheSendDeadlineIsApproved() {
     cluster.getProcess("a-store").pause();
     var unused = cluster.startOperation(SALE);
     cluster.runForSeconds(5);
     cluster.getProcess("a-store").resume();
+    cluster.runForSeconds(2);
+
+    assertApprovedWithOneSend(cluster.submitOperation(SALE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {3.9, 6, 19})
+  void intentThatCommitsLateIsSent(double stallSeconds) {
+    shard.stallJournal();
+    var answer = cluster.startOperation(SALE);
+    cluster.runForSeconds(stallSeconds);
+    shard.resumeJournal();
+
+    assertApprovedWithOneSend(cluster.awaitResult(answer));
+  }
+
+  @Test
+  void lateIntentIsNotSentToADrainingAcquirer() {
+    shard.stallJournal();
+    var unused = cluster.startOperation(SALE);
+    cluster.runForSeconds(6);
+    shard.getSettlement().drainingAcquirers.add("a");
+    shard.resumeJournal();
+    cluster.runForSeconds(1);
+
+    assertNeverSent();
+  }
+
+  @Test
+  void isolatedGatewayWaitsForAGrantOnlyUntilTheSendDeadline() {
+    shard.stallJournal();
+    var answer = cluster.startOperation(SALE);
+    cluster.isolateGateway();
+    cluster.runForSeconds(4.1);
+
+    assertThat(answer).isCompletedWithValue(new SubmissionResult.Unavailable(Reason.SHARD_TIMEOUT));
+  }
+
+  @Test
+  @ExpectedToFail("2.7: an intent that commits after the wait for its grant fails the payment")
+  void retryAfterAStallLongerThanTheGrantTimeoutIsApproved() {
+    shard.stallJournal();
+    var unused = cluster.startOperation(SALE);
+    cluster.runForSeconds(21);
+    shard.resumeJournal();
     cluster.runForSeconds(2);
 
     assertApprovedWithOneSend(cluster.submitOperation(SALE));

@@ -269,6 +269,11 @@ final class SimulatedShards {
     publishView();
   }
 
+  /** Publishes a view that lists the gateway as cut off from its stores. */
+  void isolateGateway() {
+    shardClient.updateView(getView().toBuilder().addIsolatedGateways(GATEWAY).build());
+  }
+
   /** Sets the recovery hold, under which the system shard continues from an empty log. */
   void loseSystemShard() {
     isRecoveryHold = true;

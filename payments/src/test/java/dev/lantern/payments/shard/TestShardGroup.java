@@ -64,6 +64,10 @@ final class TestShardGroup {
     isStalled = true;
   }
 
+  void resumeJournal() {
+    isStalled = false;
+  }
+
   /** Commits what the leader has proposed, and completes its confirmation round. */
   void runRound() {
     if (isStalled) {

@@ -62,6 +62,14 @@ public final class ShardClient {
     default boolean tryReplaceRequest() {
       return false;
     }
+
+    /**
+     * Returns whether a transmitted request stays open past its timeout. Called every 50 ms from
+     * then on, unless the witnesses list this gateway as cut off from its stores.
+     */
+    default boolean shouldExtendTimeout() {
+      return false;
+    }
   }
 
   private final Scheduler scheduler;
@@ -74,6 +82,7 @@ public final class ShardClient {
   private final long[] highestAnsweredNumbersByShard;
   private final Map<Optional<Address>, TransferQueue> transfersByLeader = new HashMap<>();
   private long requestCount;
+  private boolean isIsolated;
 
   public ShardClient(Scheduler scheduler, Rpc rpc, Topology topology) {
     this.scheduler = scheduler;
@@ -88,6 +97,7 @@ public final class ShardClient {
 
   /** Adopts the leaders of {@code view}. A leader counts once it has installed its in-sync set. */
   public void updateView(ClusterView view) {
+    isIsolated = view.getIsolatedGatewaysList().contains(rpc.getLocalAddress().node());
     for (ShardConfiguration configuration : view.getShardsList()) {
       int shard = configuration.getShard();
       if (configuration.getInstalledTerm() == configuration.getTerm()
@@ -180,6 +190,11 @@ public final class ShardClient {
   public void expireRequests(Class<? extends Message> type) {
     timeOutRequests(
         openRequests.values().stream().filter(request -> request.type == type).toList());
+  }
+
+  /** Returns the term of the leader to which the requests for {@code shard} go. */
+  public long getLeaderTerm(int shard) {
+    return leaderTerms[shard];
   }
 
   public Scheduler getScheduler() {
@@ -275,7 +290,10 @@ public final class ShardClient {
     }
 
     private boolean isExpired(long nowNanos) {
-      return nowNanos - (isWaiting ? waitDeadlineNanos : deadlineNanos) >= 0;
+      if (isWaiting) {
+        return nowNanos - waitDeadlineNanos >= 0;
+      }
+      return nowNanos - deadlineNanos >= 0 && (isIsolated || !caller.shouldExtendTimeout());
     }
 
     /** An earlier transmission, with a lower limit, can report a size that now fits. */
