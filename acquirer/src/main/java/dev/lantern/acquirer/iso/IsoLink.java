@@ -13,6 +13,8 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.security.SecureRandom;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * ISO 8583 on one connection. Responses are matched by the call id in the echo data, because a STAN
@@ -20,6 +22,8 @@ import java.util.function.LongSupplier;
  * ids of each link start at a random number, and name no call of another link or process.
  */
 public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implements AcquirerLink {
+  private static final Logger LOG = LoggerFactory.getLogger(IsoLink.class);
+
   /** Leaves a tenth of the 18 digits' range for the calls of one link. */
   private static final long MAX_FIRST_CALL_ID = 900_000_000_000_000_000L;
 
@@ -28,6 +32,7 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
   private final Function<ByteString, String> cardDecryptor;
   private final LongSupplier wallClock;
   private long nextCallId = new SecureRandom().nextLong(1, MAX_FIRST_CALL_ID);
+  private boolean isUnreadableMessageLogged;
 
   /** Creates a link that obtains the card numbers of reversals from {@code cardDecryptor}. */
   public IsoLink(
@@ -93,7 +98,21 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-    IsoMessage message = IsoMessage.decode(frame);
+    try {
+      handleMessage(IsoMessage.decode(frame));
+    } catch (IllegalArgumentException e) {
+      // Each frame has a length, so the next one is readable. The call of this one times out.
+      if (!isUnreadableMessageLogged) {
+        isUnreadableMessageLogged = true;
+        LOG.warn(
+            "Ignoring unreadable ISO 8583 messages: address={} first_cause={}",
+            channel.remoteAddress(),
+            e.getMessage());
+      }
+    }
+  }
+
+  private void handleMessage(IsoMessage message) {
     if (message.getType() == IsoCodes.NETWORK_MANAGEMENT) {
       answerNetworkRequest(message);
     } else if (message.getType() == IsoCodes.getResponseType(IsoCodes.NETWORK_MANAGEMENT)) {

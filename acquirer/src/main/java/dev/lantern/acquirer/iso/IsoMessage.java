@@ -100,8 +100,13 @@ public final class IsoMessage {
     return setField(field, formatDigits(value, field.prefixLength == 0 ? field.maxLength : 1));
   }
 
+  /** Checks the value only now, so that a field that nobody reads may hold any bytes. */
   public @Nullable String findField(IsoField field) {
-    return valuesByOrdinal[field.ordinal()];
+    String value = valuesByOrdinal[field.ordinal()];
+    if (value != null) {
+      field.checkValue(value);
+    }
+    return value;
   }
 
   public String getField(IsoField field) {
@@ -152,7 +157,7 @@ public final class IsoMessage {
       IsoField field = IsoField.ofNumber(firstNumber + offset);
       int length =
           field.prefixLength == 0 ? field.maxLength : readDigits(frame, field.prefixLength);
-      setField(field, requireBytes(frame, length).readString(length, ISO_8859_1));
+      valuesByOrdinal[field.ordinal()] = requireBytes(frame, length).readString(length, ISO_8859_1);
     }
   }
 

@@ -52,6 +52,18 @@ final class IsoLinkTest {
   }
 
   @Test
+  void readsTheResponseThatFollowsUnreadableOnes() {
+    IsoMessage response = new IsoMessage(430).setField(IsoField.RESPONSE_CODE, "96");
+    byte[] withoutCallId = response.encode();
+
+    channel.writeInbound(Unpooled.copyInt(4, -1));
+    channel.writeInbound(Unpooled.wrappedBuffer(withoutCallId));
+    channel.writeInbound(Unpooled.wrappedBuffer(response.setNumber(IsoField.ECHO_DATA, 7).encode()));
+
+    assertThat(listener.getEvents()).containsExactly("7:UNKNOWN");
+  }
+
+  @Test
   void answersEchoFromHost() {
     byte[] echo = new IsoMessage(800).setField(IsoField.NETWORK_CODE, "301").encode();
 

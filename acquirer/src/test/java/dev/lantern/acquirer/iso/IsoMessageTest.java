@@ -74,6 +74,31 @@ final class IsoMessageTest {
   }
 
   @Example
+  void readsAResponseWithAnAccountIdentification() {
+    // Fields 39, 59 and 102.
+    ByteBuf frame =
+        Unpooled.copiedBuffer("0210", US_ASCII)
+            .writeLong(0x8000_0000_0200_0020L)
+            .writeLong(0x0000_0000_0400_0000L);
+    frame.writeCharSequence("00" + "0017" + "041234", US_ASCII);
+
+    assertThat(IsoMessage.decode(frame).getField(IsoField.RESPONSE_CODE)).isEqualTo("00");
+  }
+
+  @Example
+  void checksOnlyTheFieldsThatAreRead() {
+    // A masked field 2, then 39, an empty 44, a binary 55, and 59.
+    ByteBuf frame = Unpooled.copiedBuffer("0210", US_ASCII).writeLong(0x4000_0000_0210_0220L);
+    frame.writeCharSequence("16424242******4242" + "00" + "00" + "002", US_ASCII);
+    frame.writeShort(0x9f00).writeCharSequence("002+7", US_ASCII);
+
+    IsoMessage message = IsoMessage.decode(frame);
+
+    assertThat(message.getField(IsoField.RESPONSE_CODE)).isEqualTo("00");
+    assertThatIllegalArgumentException().isThrownBy(() -> message.getNumber(IsoField.ECHO_DATA));
+  }
+
+  @Example
   void keepsCardNumberOutOfErrorMessage() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> new IsoMessage(200).setField(IsoField.CARD_NUMBER, "4242424242424242x"))
