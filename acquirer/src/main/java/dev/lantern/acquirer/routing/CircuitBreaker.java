@@ -36,6 +36,14 @@ final class CircuitBreaker {
     uncountedProbeCount = isOpen ? uncountedProbeCount + 1 : 0;
   }
 
+  /** Permits another probe in place of one that was not sent. */
+  void cancelPayment(long nowNanos) {
+    if (isOpen && uncountedProbeCount > 0) {
+      uncountedProbeCount--;
+      nextProbeNanos = nowNanos;
+    }
+  }
+
   void recordResult(boolean isFailure) {
     if (isOpen && uncountedProbeCount > 0) {
       uncountedProbeCount--;

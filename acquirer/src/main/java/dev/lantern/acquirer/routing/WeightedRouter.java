@@ -13,13 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Draws an acquirer by weight from those that are reachable, not draining, under their in-flight
- * cap and not behind an open circuit breaker. Deterministic, given the scheduler.
+ * cap and not behind an open circuit breaker. Of those it prefers the ones that do not decline
+ * everything. Deterministic, given the scheduler.
  *
  * <p>If only open breakers remain, they are ignored: a payment that may go in doubt is better than
  * a certain refusal, and the cap still bounds how many do.
  */
 public final class WeightedRouter implements AcquirerRouter {
-  private record Route(String name, int weight, CircuitBreaker breaker, RecoveryBudget budget) {}
+  private record Route(String name, int weight, CircuitBreaker breaker, DeclineMonitor declines, RecoveryBudget budget) {}
 
   private final Scheduler scheduler;
   private final Predicate<String> isReachable;
@@ -49,6 +50,7 @@ public final class WeightedRouter implements AcquirerRouter {
                     profile.name(),
                     profile.weight(),
                     new CircuitBreaker(),
+                    new DeclineMonitor(),
                     new RecoveryBudget(profile, siteLoopCount)))
             .toList();
     routes.forEach(route -> routesByName.put(route.name(), route));
@@ -63,12 +65,22 @@ public final class WeightedRouter implements AcquirerRouter {
     }
     route.budget().reserveSlot();
     route.breaker().recordPayment(nowNanos);
+    route.declines().recordPayment(nowNanos);
     return route.name();
   }
 
   @Override
   public void releaseAcquirer(String acquirer) {
     getRoute(acquirer).budget().releaseSlot();
+  }
+
+  @Override
+  public void cancelReservation(String acquirer) {
+    Route route = getRoute(acquirer);
+    long nowNanos = scheduler.getMonotonicNanos();
+    route.budget().releaseSlot();
+    route.breaker().cancelPayment(nowNanos);
+    route.declines().cancelPayment(nowNanos);
   }
 
   /** Takes account of how an authorization ended. NOT_SENT says nothing about the acquirer. */
@@ -79,6 +91,9 @@ public final class WeightedRouter implements AcquirerRouter {
     Route route = getRoute(acquirer);
     boolean isFailure = status != Status.APPROVED && status != Status.DECLINED;
     route.breaker().recordResult(isFailure);
+    if (!isFailure) {
+      route.declines().recordDecision(status == Status.APPROVED);
+    }
     if (isFailure && status != Status.REJECTED && !CallResults.isPostponed(status)) {
       route.budget().recordInDoubt(scheduler.getMonotonicNanos());
     }
@@ -92,19 +107,25 @@ public final class WeightedRouter implements AcquirerRouter {
     return getRoute(acquirer).budget().getInFlightCount();
   }
 
-  /** Continues the current run while its route is usable. A probe of an open circuit has none. */
+  /** Continues the current run while its route is usable. A probe has none. */
   private @Nullable Route selectRoute(Predicate<String> isDraining, long nowNanos) {
     int maxRunLength = runLength.recordPayment(nowNanos);
     if (runRoute != null
         && ++runCount <= maxRunLength
         && !runRoute.breaker().isOpen()
+        && !runRoute.declines().isDeclining()
         && isAvailable(runRoute, isDraining, nowNanos)) {
       return runRoute;
     }
     runCount = 1;
+    Predicate<Route> isPermitted =
+        route ->
+            isAvailable(route, isDraining, nowNanos) && route.breaker().permitsPayment(nowNanos);
     runRoute =
-        drawRoute(route ->
-            isAvailable(route, isDraining, nowNanos) && route.breaker().permitsPayment(nowNanos));
+        drawRoute(route -> route.declines().permitsPayment(nowNanos) && isPermitted.test(route));
+    if (runRoute == null) {
+      runRoute = drawRoute(isPermitted);
+    }
     if (runRoute == null) {
       runRoute = drawRoute(route -> isAvailable(route, isDraining, nowNanos));
     }

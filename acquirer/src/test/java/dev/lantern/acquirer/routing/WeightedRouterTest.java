@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class WeightedRouterTest {
   /** Each of 2 loops resolves 1 / (1/20 + 1/20) / 2 = 5 a second, for 540 s - 40 s of lag. */
@@ -76,12 +75,41 @@ final class WeightedRouterTest {
   }
 
   @Test
-  @ExpectedToFail("5.12: an acquirer that declines everything keeps its weight")
   void prefersAnotherAcquirerToOneThatDeclinesEverything() {
     recordResults("x", Status.DECLINED, 1_000);
     recordResults("y", Status.APPROVED, 1_000);
 
     assertThat(Collections.frequency(reserveAcquirers(1_000), "x")).isLessThan(500);
+  }
+
+  @Test
+  void probesADecliningAcquirerUntilItApproves() {
+    recordResults("x", Status.DECLINED, 100);
+    world.runFor(SECONDS.toNanos(1));
+    assertThat(reserveAcquirers(100)).containsOnlyOnce("x");
+
+    recordResults("x", Status.APPROVED, 1);
+
+    assertThat(Collections.frequency(reserveAcquirers(100), "x")).isGreaterThan(50);
+  }
+
+  @Test
+  void refusesNoPaymentWhenEveryAcquirerDeclines() {
+    recordResults("x", Status.DECLINED, 100);
+    recordResults("y", Status.DECLINED, 100);
+
+    assertThat(reserveAcquirers(100)).hasSize(100).containsOnly("x", "y");
+  }
+
+  @Test
+  void repeatsAProbeThatARetryReserved() {
+    recordResults("x", Status.UNKNOWN, 8);
+    world.runFor(SECONDS.toNanos(1));
+    assertThat(reserveAcquirers(100)).containsOnlyOnce("x");
+
+    router.cancelReservation("x");
+
+    assertThat(reserveAcquirers(100)).containsOnlyOnce("x");
   }
 
   @Test
