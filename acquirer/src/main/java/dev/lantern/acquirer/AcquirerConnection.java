@@ -41,20 +41,18 @@ final class AcquirerConnection implements AcquirerLink.Listener {
       new WriteBufferWaterMark(16 << 20, 32 << 20);
 
   private record OpenCall(
-      long id,
-      long reference,
-      long sentAtNanos,
-      boolean isBatchCall,
-      Consumer<AcquirerResult> onResult) {}
+      long id, long reference, long sentAtNanos, boolean isBatchCall, QueuedCall queued) {}
 
   private final AcquirerProfile profile;
   private final ConnectorContext context;
   private final Scheduler scheduler;
   private final LateResultHandler lateResultHandler;
   private final Runnable onCapacityChange;
+  private final Consumer<QueuedCall> onUnprocessedCall;
   private final Channel channel = new EpollSocketChannel();
   private final AcquirerLink link;
   private final EchoMonitor echoMonitor = new EchoMonitor();
+  private final StallDetector stallDetector = new StallDetector();
 
   /** In the order of sending, so that the calls that time out first come first. */
   private final SequenceMap<OpenCall> openCalls = new SequenceMap<>();
@@ -69,7 +67,9 @@ final class AcquirerConnection implements AcquirerLink.Listener {
       ConnectorContext context,
       LateResultHandler lateResultHandler,
       RequestLimit requestLimit,
-      Runnable onCapacityChange) {
+      Runnable onCapacityChange,
+      Consumer<QueuedCall> onUnprocessedCall) {
+    this.onUnprocessedCall = onUnprocessedCall;
     this.onCapacityChange = onCapacityChange;
     this.profile = profile;
     this.context = context;
@@ -130,6 +130,14 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     return link.isExpiring();
   }
 
+  boolean isStalled() {
+    return stallDetector.isStalled();
+  }
+
+  long getRoundTripNanos() {
+    return echoMonitor.getRoundTripNanos();
+  }
+
   long getMaxOpenCallCount() {
     return link.getMaxOpenCallCount();
   }
@@ -155,8 +163,9 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     return silentTickCount;
   }
 
-  /** Writes {@code call} without flushing; throws as {@link AcquirerLink#writeCall} does. */
-  void writeCall(AcquirerCall call, Consumer<AcquirerResult> onResult) {
+  /** Writes {@code queued} without flushing; throws as {@link AcquirerLink#writeCall} does. */
+  void writeCall(QueuedCall queued) {
+    AcquirerCall call = queued.call();
     long callId = link.writeCall(call);
     openCalls.add(
         callId,
@@ -165,7 +174,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
             getReference(call),
             scheduler.getMonotonicNanos(),
             isBatchCall(call),
-            onResult));
+            queued));
     if (call.getPaced() && !echoMonitor.isAwaitingResponse()) {
       writeEcho();
     }
@@ -208,6 +217,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   @Override
   public void handleResponse(long callId, long reference, AcquirerResult.Builder result) {
     onCapacityChange.run();
+    stallDetector.recordResponse();
     OpenCall call = openCalls.get(callId);
     if (call != null && !isAboutAnotherOperation(call, reference)) {
       openCalls.remove(callId);
@@ -219,6 +229,19 @@ final class AcquirerConnection implements AcquirerLink.Listener {
       scheduler.execute(
           () -> lateResultHandler.handleLateResult(profile.name(), reference, result.build()));
     }
+  }
+
+  @Override
+  public void handleUnprocessedCall(long callId) {
+    if (openCalls.remove(callId) instanceof OpenCall call) {
+      onUnprocessedCall.accept(call.queued());
+    }
+  }
+
+  @Override
+  public boolean mayCompleteCall(long callId) {
+    return openCalls.get(callId) instanceof OpenCall call
+        && call.queued().sendGuard().getAsBoolean();
   }
 
   private static boolean isAboutAnotherOperation(OpenCall call, long reference) {
@@ -252,6 +275,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
             .toList();
     for (OpenCall call : overdueCalls) {
       long callId = call.id();
+      stallDetector.recordTimeout(call.sentAtNanos(), nowNanos);
       scheduler.schedule(LATE_RESPONSE_WINDOW_NANOS, () -> link.abandonCall(callId));
       failCall(call);
     }
@@ -265,7 +289,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   private void failCall(OpenCall call) {
     openCalls.remove(call.id());
     AcquirerResult unknown = AcquirerResult.newBuilder().setStatus(Status.UNKNOWN).build();
-    scheduler.execute(() -> call.onResult().accept(unknown));
+    scheduler.execute(() -> call.queued().onResult().accept(unknown));
   }
 
   /**
@@ -274,7 +298,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
    */
   private static void deliverResponse(OpenCall call, AcquirerResult result) {
     try {
-      call.onResult().accept(result);
+      call.queued().onResult().accept(result);
     } catch (RuntimeException | Error e) {
       FatalErrors.haltProcess(e);
     }

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Sends one event loop's calls to one acquirer. While its connections are full or being replaced, a
- * call waits, unsent, for as long as its send guard permits.
+ * call waits, unsent, for as long as its send guard permits. A call that a connection's GOAWAY
+ * excluded from processing counts as unsent.
  */
 final class AcquirerConnector {
   private static final Logger LOG = LoggerFactory.getLogger(AcquirerConnector.class);
@@ -26,12 +27,8 @@ final class AcquirerConnector {
   private static final long QUEUE_TIMEOUT_NANOS = MILLISECONDS.toNanos(2_000);
   private static final AcquirerResult NOT_SENT =
       AcquirerResult.newBuilder().setStatus(Status.NOT_SENT).build();
-
-  private record QueuedCall(
-      AcquirerCall call,
-      long queuedAtNanos,
-      BooleanSupplier sendGuard,
-      Consumer<AcquirerResult> onResult) {}
+  private static final AcquirerResult NOT_PROCESSED =
+      AcquirerResult.newBuilder().setStatus(Status.NOT_PROCESSED).build();
 
   private final AcquirerProfile profile;
   private final Scheduler scheduler;
@@ -45,7 +42,7 @@ final class AcquirerConnector {
       AcquirerProfile profile, ConnectorContext context, LateResultHandler lateResultHandler) {
     this.profile = profile;
     this.scheduler = context.scheduler();
-    this.pool = new ConnectionPool(profile, context, lateResultHandler, this::scheduleWrite);
+    this.pool = new ConnectionPool(profile, context, lateResultHandler, this::scheduleWrite, this::requeueCall);
     this.ticker = scheduler.schedulePeriodically(TICK_NANOS, this::handleTick);
   }
 
@@ -66,9 +63,13 @@ final class AcquirerConnector {
         && pool.hasCapacity();
   }
 
+  long getRoundTripNanos() {
+    return pool.getRoundTripNanos();
+  }
+
   /** Queues {@code call}, so that all calls of one turn of the loop share one socket write. */
   void send(AcquirerCall call, BooleanSupplier sendGuard, Consumer<AcquirerResult> onResult) {
-    queuedCalls.add(new QueuedCall(call, scheduler.getMonotonicNanos(), sendGuard, onResult));
+    queuedCalls.add(new QueuedCall(call, scheduler.getMonotonicNanos(), sendGuard, onResult, false));
     scheduleWrite();
   }
 
@@ -76,6 +77,22 @@ final class AcquirerConnector {
     ticker.cancel();
     pool.close();
     scheduleWrite();
+  }
+
+  private void requeueCall(QueuedCall unprocessed) {
+    QueuedCall queued = unprocessed.markWritten();
+    if (mayWait(queued)) {
+      queuedCalls.add(queued);
+      scheduleWrite();
+    } else {
+      refuseCall(queued);
+    }
+  }
+
+  /** Unlike NOT_SENT, NOT_PROCESSED counts against the acquirer's circuit breaker. */
+  private void refuseCall(QueuedCall queued) {
+    AcquirerResult result = queued.wasWritten() ? NOT_PROCESSED : NOT_SENT;
+    scheduler.execute(() -> queued.onResult().accept(result));
   }
 
   private void handleTick() {
@@ -110,7 +127,7 @@ final class AcquirerConnector {
     if (isPermitted && connection == null && mayWait(queued)) {
       queuedCalls.add(queued);
     } else if (!isPermitted || connection == null || !writeCall(connection, queued)) {
-      scheduler.execute(() -> queued.onResult().accept(NOT_SENT));
+      refuseCall(queued);
     }
   }
 
@@ -123,7 +140,7 @@ final class AcquirerConnector {
 
   private boolean writeCall(AcquirerConnection connection, QueuedCall queued) {
     try {
-      connection.writeCall(queued.call(), queued.onResult());
+      connection.writeCall(queued);
       return true;
     } catch (IllegalArgumentException e) {
       LOG.warn(

@@ -79,6 +79,12 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
   }
 
   @Override
+  public long getRoundTripNanos(String acquirer) {
+    AcquirerConnector connector = connectors.get(acquirer);
+    return connector == null ? 0 : connector.getRoundTripNanos();
+  }
+
+  @Override
   public void setLateResultHandler(LateResultHandler handler) {
     lateResultHandler = handler;
   }

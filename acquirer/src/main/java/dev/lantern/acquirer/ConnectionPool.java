@@ -9,6 +9,7 @@ import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * and adds more while the acquirer's limit on open calls requires them.
  *
  * <p>A connection that falls silent is kept while a replacement is tried beside it: if the network
- * was only slow, its responses still arrive.
+ * was only slow, its responses still arrive. So is one that answers only echoes.
  */
 final class ConnectionPool {
   private static final Logger LOG = LoggerFactory.getLogger(ConnectionPool.class);
@@ -31,6 +32,7 @@ final class ConnectionPool {
   private final ConnectorContext context;
   private final LateResultHandler lateResultHandler;
   private final Runnable onCapacityChange;
+  private final Consumer<QueuedCall> onUnprocessedCall;
   private final SslContext tlsContext;
   private final AcquirerAddress address;
   private final RequestLimit requestLimit = new RequestLimit();
@@ -52,11 +54,13 @@ final class ConnectionPool {
       AcquirerProfile profile,
       ConnectorContext context,
       LateResultHandler lateResultHandler,
-      Runnable onCapacityChange) {
+      Runnable onCapacityChange,
+      Consumer<QueuedCall> onUnprocessedCall) {
     this.profile = profile;
     this.context = context;
     this.lateResultHandler = lateResultHandler;
     this.onCapacityChange = onCapacityChange;
+    this.onUnprocessedCall = onUnprocessedCall;
     AcquirerProfile.Connection settings = profile.connection();
     this.tlsContext =
         switch (settings.protocol()) {
@@ -92,6 +96,15 @@ final class ConnectionPool {
     return count;
   }
 
+  /** Returns the longest usual round trip of an echo, or 0 before the first. */
+  long getRoundTripNanos() {
+    long roundTripNanos = 0;
+    for (AcquirerConnection connection : activeConnections) {
+      roundTripNanos = Math.max(roundTripNanos, connection.getRoundTripNanos());
+    }
+    return roundTripNanos;
+  }
+
   /** Returns whether a response or a new connection can be expected to make room for a call. */
   boolean expectsCapacity() {
     return !isClosed
@@ -121,7 +134,7 @@ final class ConnectionPool {
     if (candidate == null && ticksUntilReconnect <= 0 && !isClosed && needsConnection()) {
       AcquirerConnection connection =
           new AcquirerConnection(
-              profile, context, lateResultHandler, requestLimit, onCapacityChange);
+              profile, context, lateResultHandler, requestLimit, onCapacityChange, onUnprocessedCall);
       candidate = connection;
       connections.add(connection);
       connection.connect(tlsContext, address.getAddress());
@@ -159,6 +172,7 @@ final class ConnectionPool {
   private static boolean needsReplacement(AcquirerConnection connection) {
     return connection.isClosed()
         || connection.isExpiring()
+        || connection.isStalled()
         || connection.getSilentTickCount() > REPLACEMENT_TICKS;
   }
 

@@ -23,6 +23,10 @@ final class EchoMonitor {
     return isAwaitingResponse;
   }
 
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
   boolean isOverdue(long nowNanos) {
     return isAwaitingResponse && nowNanos - oldestEchoNanos > roundTripNanos + MARGIN_NANOS;
   }

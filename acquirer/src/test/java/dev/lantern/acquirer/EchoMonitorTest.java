@@ -3,7 +3,10 @@ package dev.lantern.acquirer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.payments.resolution.RateLimitedSender;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class EchoMonitorTest {
   private final EchoMonitor monitor = new EchoMonitor();
@@ -37,6 +40,27 @@ final class EchoMonitorTest {
 
     monitor.recordEcho(nowNanos);
     assertThat(isOverdueAfter(29)).isTrue();
+  }
+
+  /** A cut beside the acquirer also holds the calls that were under way, the worst case. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 10, 30, 100, 200})
+  void leavesRoomInTheLimitForTheCallsThatACutHolds(long roundTripMs) {
+    int callsPerSecond = 500;
+    for (int index = 0; index < 100; index++) {
+      exchangeEcho(roundTripMs);
+    }
+    long intervalNanos =
+        RateLimitedSender.computeIntervalNanos(callsPerSecond, monitor.getRoundTripNanos());
+    long firstHeldNanos = nowNanos - MILLISECONDS.toNanos(roundTripMs);
+    monitor.recordEcho(nowNanos);
+    while (!monitor.isOverdue(nowNanos)) {
+      nowNanos += intervalNanos;
+    }
+
+    long heldCount = (nowNanos - firstHeldNanos) / intervalNanos;
+    assertThat(heldCount + Math.ceilDiv(MILLISECONDS.toNanos(1_000), intervalNanos))
+        .isBetween(callsPerSecond * 9L / 10, (long) callsPerSecond);
   }
 
   private void exchangeEcho(long roundTripMs) {

@@ -85,6 +85,16 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
   }
 
   @Override
+  protected void handleUnprocessedRequest(int streamId) {
+    listener.handleUnprocessedCall(streamId);
+  }
+
+  @Override
+  protected boolean mayCompleteRequest(int streamId) {
+    return listener.mayCompleteCall(streamId);
+  }
+
+  @Override
   protected void handleGoAway(int processedRequestCount) {
     lifetimeLimit.recordGoAway(processedRequestCount, requestCount);
   }

@@ -2,7 +2,7 @@ package dev.lantern.acquirer.http;
 
 /**
  * The number of requests after which a server ends each connection, as learned from its GOAWAY
- * frames. A request that crosses the frame is dropped and never repeated (P1), so later connections
+ * frames. A request that crosses the frame must wait for another connection, so later connections
  * stop at that number. Shared by one loop's connections to one acquirer.
  */
 public final class RequestLimit {

@@ -26,6 +26,12 @@ public interface AcquirerLink {
      * @param reference that of an authorization, capture or refund; otherwise {@link #NO_REFERENCE}
      */
     void handleResponse(long callId, long reference, AcquirerResult.Builder result);
+
+    /** Reports the end of a call that, by the protocol's guarantee, the acquirer did not process. */
+    void handleUnprocessedCall(long callId);
+
+    /** Returns whether the rest of a call that the link had to hold back may still be written. */
+    boolean mayCompleteCall(long callId);
   }
 
   /** Appends the protocol's handlers to {@code pipeline}, which ends with TLS. */

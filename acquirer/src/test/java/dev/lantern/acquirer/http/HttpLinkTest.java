@@ -20,6 +20,7 @@ import io.netty.handler.codec.http2.Http2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2FrameAdapter;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.handler.codec.http2.Http2Settings;
 import java.io.ByteArrayOutputStream;
@@ -120,7 +121,38 @@ final class HttpLinkTest {
     long laterCallId = link.writeCall(SALE);
     sendGoAway();
 
+    assertThat(listener.getEvents()).containsExactly("ready", laterCallId + ":unprocessed");
+  }
+
+  @Test
+  void reportsTheCallsAboveTheLastStreamOfAFailingServerAsUnknown() {
+    long laterCallId = link.writeCall(SALE);
+    clientChannel.writeInbound(createGoAwayFrame(streamId, Http2Error.INTERNAL_ERROR));
+
     assertThat(listener.getEvents()).containsExactly("ready", laterCallId + ":UNKNOWN");
+  }
+
+  @Test
+  void distrustsAGoAwayBelowAStreamThatHasResponseHeaders() {
+    server.writeHeaders(new DefaultHttp2Headers().status("103"), false);
+    exchangeBytes();
+    clientChannel.writeInbound(createGoAwayFrame(0, Http2Error.NO_ERROR));
+
+    assertThat(listener.getEvents()).containsExactly("ready", streamId + ":UNKNOWN");
+  }
+
+  @Test
+  void dropsAHeldBackBodyWhoseSendIsNoLongerPermitted() {
+    server.bodies.reset();
+    sendSettings(new Http2Settings().initialWindowSize(0));
+    long callId = link.writeCall(SALE);
+    exchangeBytes();
+
+    listener.forbidCompletion();
+    sendSettings(new Http2Settings().initialWindowSize(65_535));
+
+    assertThat(server.bodies.size()).isZero();
+    assertThat(listener.getEvents()).containsExactly("ready", callId + ":unprocessed");
   }
 
   @Test
@@ -239,6 +271,16 @@ final class HttpLinkTest {
         .encoder()
         .writeSettings(server.getContext(), settings, serverChannel.newPromise());
     exchangeBytes();
+  }
+
+  private static ByteBuf createGoAwayFrame(int lastStreamId, Http2Error error) {
+    return Unpooled.buffer()
+        .writeMedium(2 * Integer.BYTES)
+        .writeByte(Http2FrameTypes.GO_AWAY)
+        .writeByte(0)
+        .writeInt(0)
+        .writeInt(lastStreamId)
+        .writeInt((int) error.code());
   }
 
   private void sendGoAway() {

@@ -7,6 +7,11 @@ import java.util.List;
 /** Records a link's events as {@code ready} or {@code CALL_ID:STATUS}. */
 public final class RecordingListener implements AcquirerLink.Listener {
   private final List<String> events = new ArrayList<>();
+  private boolean mayCompleteCalls = true;
+
+  public void forbidCompletion() {
+    mayCompleteCalls = false;
+  }
 
   public List<String> getEvents() {
     return events;
@@ -23,5 +28,15 @@ public final class RecordingListener implements AcquirerLink.Listener {
   @Override
   public void handleResponse(long callId, long reference, AcquirerResult.Builder result) {
     events.add(callId + ":" + result.getStatus());
+  }
+
+  @Override
+  public void handleUnprocessedCall(long callId) {
+    events.add(callId + ":unprocessed");
+  }
+
+  @Override
+  public boolean mayCompleteCall(long callId) {
+    return mayCompleteCalls;
   }
 }

@@ -22,6 +22,7 @@ public abstract class Http2Client extends Http2Endpoint<Http2Client.ClientStream
   /** A stream whose response is incomplete. */
   static final class ClientStream extends Http2Stream {
     private @Nullable Response response;
+    private boolean hasInboundHeaders;
 
     private ClientStream(int id) {
       super(id);
@@ -59,6 +60,19 @@ public abstract class Http2Client extends Http2Endpoint<Http2Client.ClientStream
 
   /** Called when a stream ends without a response. A closed channel reports nothing. */
   protected void handleStreamFailure(int streamId) {}
+
+  /**
+   * Called when a stream ends whose request the server cannot have processed: its body is
+   * incomplete, or it is above the last stream of a graceful GOAWAY (RFC 9113, section 8.7).
+   */
+  protected void handleUnprocessedRequest(int streamId) {
+    handleStreamFailure(streamId);
+  }
+
+  /** Returns whether the part of a request that flow control held back may still be sent. */
+  protected boolean mayCompleteRequest(int streamId) {
+    return true;
+  }
 
   /** Called at the first GOAWAY, with the number of requests that the server may have processed. */
   protected void handleGoAway(int processedRequestCount) {}
@@ -104,6 +118,7 @@ public abstract class Http2Client extends Http2Endpoint<Http2Client.ClientStream
     if (stream == null) {
       return;
     }
+    stream.hasInboundHeaders = true;
     // An interim response precedes the message's headers, and trailers follow them.
     if (stream.response == null && isFinalResponse(headers)) {
       stream.response = new Response(headers, new BodyBuffer());
@@ -126,16 +141,36 @@ public abstract class Http2Client extends Http2Endpoint<Http2Client.ClientStream
   }
 
   @Override
-  final void receiveGoAway(int lastProcessedId) {
+  final void receiveGoAway(int lastProcessedId, boolean isGraceful) {
     if (!hasReceivedGoAway) {
       handleGoAway(Math.ceilDiv(lastProcessedId, 2));
     }
     hasReceivedGoAway = true;
     for (ClientStream stream : listStreams()) {
-      if (stream.id > lastProcessedId) {
+      if (stream.id <= lastProcessedId) {
+        continue;
+      }
+      // A server that fails, or that has begun to respond, can name too low a stream.
+      if (!isGraceful || stream.hasInboundHeaders) {
         abortStream(stream.id);
+      } else if (closeStream(stream)) {
+        handleUnprocessedRequest(stream.id);
       }
     }
+  }
+
+  @Override
+  final boolean tryResumeStream(ClientStream stream) {
+    if (mayCompleteRequest(stream.id)) {
+      return true;
+    }
+    cancelStream(stream.id);
+    if (stream.hasInboundHeaders) {
+      handleStreamFailure(stream.id);
+    } else {
+      handleUnprocessedRequest(stream.id);
+    }
+    return false;
   }
 
   @Override

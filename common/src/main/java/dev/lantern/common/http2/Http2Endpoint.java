@@ -45,7 +45,7 @@ public abstract class Http2Endpoint<S extends Http2Stream> {
    * the connection's window is ever extended.
    */
   Http2Endpoint(boolean isServer, Http2Settings settings, SensitivityDetector unindexedHeaders) {
-    output = new Http2Output<>(unindexedHeaders, this::finishMessage);
+    output = new Http2Output<>(unindexedHeaders, this::finishMessage, this::tryResumeStream);
     input =
         new Http2Input(
             isServer,
@@ -75,7 +75,12 @@ public abstract class Http2Endpoint<S extends Http2Stream> {
 
   void receiveSettings(Http2Settings settings) {}
 
-  void receiveGoAway(int lastProcessedId) {}
+  void receiveGoAway(int lastProcessedId, boolean isGraceful) {}
+
+  /** Returns true if the held-back body of {@code stream} may be sent, and otherwise closes it. */
+  boolean tryResumeStream(S stream) {
+    return true;
+  }
 
   /** Called after the last frame of an outbound message. */
   void finishMessage(S stream) {}
@@ -263,7 +268,7 @@ public abstract class Http2Endpoint<S extends Http2Stream> {
     @Override
     public void onGoAwayRead(
         ChannelHandlerContext context, int lastProcessedId, long errorCode, ByteBuf debugData) {
-      receiveGoAway(lastProcessedId);
+      receiveGoAway(lastProcessedId, errorCode == Http2Error.NO_ERROR.code());
     }
 
     private static void requireValidConnection(boolean condition, String message)

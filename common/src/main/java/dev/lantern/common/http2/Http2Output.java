@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The outbound half of an HTTP/2 connection (RFC 9113): frames, HPACK state and flow control. All
@@ -36,6 +37,7 @@ final class Http2Output<S extends Http2Stream> extends ChannelOutboundHandlerAda
   private final ByteBuf frames = Unpooled.buffer(MIN_BUFFER_BYTES);
   private final DefaultHttp2HeadersEncoder headersEncoder;
   private final Consumer<S> messageListener;
+  private final Predicate<S> resumeGuard;
 
   // Two sets, so that a WINDOW_UPDATE visits only the streams that it can resume.
   private final Set<S> streamsAwaitingConnectionWindow = new LinkedHashSet<>();
@@ -44,8 +46,13 @@ final class Http2Output<S extends Http2Stream> extends ChannelOutboundHandlerAda
   private long connectionWindow = DEFAULT_WINDOW_SIZE;
   private int initialStreamWindow = DEFAULT_WINDOW_SIZE;
 
-  /** {@code messageListener} is called after the last frame of a message has been queued. */
-  Http2Output(SensitivityDetector unindexedHeaders, Consumer<S> messageListener) {
+  /**
+   * {@code messageListener} is called after the last frame of a message has been queued. The rest
+   * of a body that flow control held back is dropped if {@code resumeGuard} returns false.
+   */
+  Http2Output(
+      SensitivityDetector unindexedHeaders, Consumer<S> messageListener, Predicate<S> resumeGuard) {
+    this.resumeGuard = resumeGuard;
     this.messageListener = messageListener;
     // SETTINGS_MAX_HEADER_LIST_SIZE is advisory, and checking it costs a pass over the headers.
     headersEncoder = new DefaultHttp2HeadersEncoder(unindexedHeaders, true);
@@ -162,7 +169,9 @@ final class Http2Output<S extends Http2Stream> extends ChannelOutboundHandlerAda
   private void resumeStream(S stream) {
     if (stream.blockedBody instanceof byte[] body) {
       discardBlockedBody(stream);
-      writeData(stream, body);
+      if (resumeGuard.test(stream)) {
+        writeData(stream, body);
+      }
     }
   }
 

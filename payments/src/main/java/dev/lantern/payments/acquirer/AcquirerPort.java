@@ -18,7 +18,8 @@ public interface AcquirerPort {
   }
 
   /**
-   * Transmits {@code call} at most once; nothing below this interface retries (P1).
+   * Delivers {@code call} at most once (P1). Below this interface it is written again only if the
+   * protocol guarantees that the acquirer did not process it.
    *
    * @param sendGuard evaluated immediately before the socket write, for the lease and the send
    *     deadline; if it returns false, the result is NOT_SENT
@@ -26,6 +27,11 @@ public interface AcquirerPort {
    *     method
    */
   void send(AcquirerCall call, BooleanSupplier sendGuard, Consumer<AcquirerResult> onResult);
+
+  /** Returns the network's usual round trip to {@code acquirer}, or 0 if it is unknown. */
+  default long getRoundTripNanos(String acquirer) {
+    return 0;
+  }
 
   /** Sets the only handler of late results. Until it is set, they are discarded. */
   void setLateResultHandler(LateResultHandler handler);

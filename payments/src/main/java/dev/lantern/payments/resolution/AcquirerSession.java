@@ -61,6 +61,10 @@ public final class AcquirerSession {
     return ports.scheduler().getWallClockMillis();
   }
 
+  long getRoundTripNanos() {
+    return ports.acquirerPort().getRoundTripNanos(profile.name());
+  }
+
   public void schedule(long delayNanos, Runnable task) {
     ports.scheduler().schedule(delayNanos, guardTask(task));
   }

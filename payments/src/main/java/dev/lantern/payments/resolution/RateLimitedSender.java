@@ -28,6 +28,9 @@ public final class RateLimitedSender {
    */
   static final double UTILIZATION = 0.94;
 
+  /** The longest round trip whose held calls fit in the room that {@link #UTILIZATION} leaves. */
+  private static final long COVERED_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   /** Lets the view that moved the duty reach the previous sender, so that the two never overlap. */
   private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -46,7 +49,7 @@ public final class RateLimitedSender {
   private final AcquirerSession session;
   private final CallFetcher fetcher;
   private final @Nullable SendWindow window;
-  private final long intervalNanos;
+  private final int callsPerSecond;
   private final int bufferSize;
   private long nextSendNanos;
   private boolean isTimerSet;
@@ -58,7 +61,7 @@ public final class RateLimitedSender {
     this.session = session;
     this.fetcher = new CallFetcher(session, limitId, fetchSize, this::sendDueCalls);
     this.window = limit == Limit.OPERATIONS ? new SendWindow() : null;
-    this.intervalNanos = (long) (TimeUnit.SECONDS.toNanos(1) / (callsPerSecond * UTILIZATION));
+    this.callsPerSecond = callsPerSecond;
     this.bufferSize = BUFFERED_FETCH_COUNT * fetchSize;
     this.nextSendNanos = session.getNowNanos();
   }
@@ -71,6 +74,16 @@ public final class RateLimitedSender {
     startSender(session, Limit.OPERATIONS, OPERATIONS_PER_SECOND);
   }
 
+  /**
+   * Returns the time between two calls. A cut network holds the calls of up to two round trips
+   * before an echo is overdue, and a second's limit must have room for them when it heals.
+   */
+  public static long computeIntervalNanos(int callsPerSecond, long roundTripNanos) {
+    long heldNanos = 2 * Math.max(0, roundTripNanos - COVERED_ROUND_TRIP_NANOS);
+    return (long) (TimeUnit.SECONDS.toNanos(1) / (callsPerSecond * UTILIZATION))
+        + heldNanos / callsPerSecond;
+  }
+
   private static void startSender(AcquirerSession session, Limit limit, int callsPerSecond) {
     session.schedule(
         START_DELAY_NANOS, new RateLimitedSender(session, limit, callsPerSecond).fetcher::start);
@@ -78,6 +91,9 @@ public final class RateLimitedSender {
 
   private void sendDueCalls() {
     long nowNanos = session.getNowNanos();
+    // No contract limits operations, so they need no room.
+    long intervalNanos =
+        computeIntervalNanos(callsPerSecond, window == null ? session.getRoundTripNanos() : 0);
     postponeSending(nowNanos - MAX_CATCH_UP_NANOS);
     while (fetcher.hasCalls() && nowNanos - nextSendNanos >= 0) {
       nextSendNanos += intervalNanos;

@@ -40,6 +40,7 @@ import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
 import io.netty.handler.codec.http2.Http2DataFrame;
 import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2FrameStream;
 import io.netty.handler.codec.http2.Http2Settings;
@@ -50,12 +51,14 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,6 +75,9 @@ final class HttpConnectorTest {
   private final List<Long> lateReferences = new CopyOnWriteArrayList<>();
   private final Acquirers acquirers;
   private volatile boolean sendsGoAway;
+  private volatile int crossedRequestCount;
+  private volatile boolean ignoresFirstConnection;
+  private @Nullable Channel firstConnection;
   private volatile String responseBody = "{\"status\":\"declined\"}";
 
   HttpConnectorTest(@TempDir Path directory) throws IOException {
@@ -145,6 +151,29 @@ final class HttpConnectorTest {
   }
 
   @Test
+  void writesACallThatCrossedGoAwayOnTheNextConnection() {
+    crossedRequestCount = 1;
+
+    assertThat(startSale().join()).isEqualTo(Status.DECLINED);
+    assertThat(requestCount).hasValue(1);
+  }
+
+  @Test
+  void endsACallThatCrossesGoAwayOnEveryConnection() {
+    crossedRequestCount = Integer.MAX_VALUE;
+
+    assertThat(startSale().join()).isEqualTo(Status.NOT_PROCESSED);
+  }
+
+  @Test
+  void replacesAConnectionThatAnswersOnlyPings() {
+    ignoresFirstConnection = true;
+
+    assertThat(Stream.generate(() -> startSale().join()).limit(8).anyMatch(Status.DECLINED::equals))
+        .isTrue();
+  }
+
+  @Test
   void decidesNoCallWithTheResponseAboutAnotherReference() {
     responseBody =
         "{\"status\":\"approved\",\"transaction_id\":1,\"reference\":\"%s\"}"
@@ -191,6 +220,23 @@ final class HttpConnectorTest {
   private final class RequestHandler extends SimpleChannelInboundHandler<Http2DataFrame> {
     @Override
     protected void channelRead0(ChannelHandlerContext context, Http2DataFrame frame) {
+      firstConnection = Objects.requireNonNullElse(firstConnection, context.channel());
+      if (ignoresFirstConnection && context.channel().equals(firstConnection)) {
+        return;
+      }
+      if (crossedRequestCount > 0) {
+        crossedRequestCount = crossedRequestCount - 1;
+        Http2FrameCodec codec = context.pipeline().get(Http2FrameCodec.class);
+        ChannelHandlerContext codecContext = context.pipeline().context(codec);
+        codec.goAway(
+            codecContext,
+            0,
+            Http2Error.NO_ERROR.code(),
+            Unpooled.EMPTY_BUFFER,
+            codecContext.newPromise());
+        context.flush();
+        return;
+      }
       requestCount.incrementAndGet();
       if (sendsGoAway) {
         context.writeAndFlush(new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR));
