@@ -57,7 +57,7 @@ final class SubmissionService {
         .setMerchant(call.getMerchant().number())
         .setCallTag(call.getCallTag())
         .setIdempotencyKey(IdempotencyKeys.encodeKey(submission.idempotencyKey()))
-        .setFingerprint(computeFingerprint(submission));
+        .setFingerprint(computeFingerprint(call, submission.idempotencyKey()));
     call.releaseRequest();
     // A short request can name a stored payment method with 100 KB of metadata.
     int detailBytes = operation.getDetails().size();
@@ -82,15 +82,42 @@ final class SubmissionService {
       submitOperation(submission, operation);
       return;
     }
-    store.findOriginal(
+    store.findOriginalLazily(
         submission.call(),
         Objects.requireNonNull(submission.target()),
         payment ->
-            submitOperation(
+            runOrReplay(
                 submission,
-                operation.setAmount(
-                    Amounts.convertPartialAmount(
-                        amountKey, amount, PaymentUnits.getUnits(payment)))));
+                () ->
+                    submitOperation(
+                        submission,
+                        operation.setAmount(
+                            Amounts.convertPartialAmount(
+                                amountKey, amount, PaymentUnits.getUnits(payment.get()))))));
+  }
+
+  /**
+   * Wraps {@code endpoint}, so that an invalid request with the key of another request gets {@code
+   * idempotency_error}. Any other error would tell the merchant that the key is unused.
+   */
+  Consumer<ApiCall> addKeyCheck(Consumer<ApiCall> endpoint) {
+    return call -> {
+      try {
+        endpoint.accept(call);
+      } catch (ApiException refusal) {
+        if (!(call.getHead().idempotencyKey() instanceof String key)
+            || !IdempotencyKeys.isValid(key)) {
+          throw refusal;
+        }
+        findRepeatedOperation(
+            call,
+            key,
+            refusal,
+            _ -> {
+              throw refusal;
+            });
+      }
+    };
   }
 
   /**
@@ -102,16 +129,14 @@ final class SubmissionService {
     try {
       task.run();
     } catch (ApiException refusal) {
-      store.findByKey(
+      findRepeatedOperation(
           submission.call(),
-          IdempotencyKeys.encodeKey(submission.idempotencyKey()),
-          true,
-          response -> {
-            OperationView view = response.getView();
-            if (!view.getOperation().getFingerprint().equals(computeFingerprint(submission))) {
-              throw Operations.hasAdoptedKey(view.getOperation())
-                  ? new ApiException(ApiError.KEY_ADOPTED)
-                  : refusal;
+          submission.idempotencyKey(),
+          refusal,
+          view -> {
+            // A claim holds no outcome: that is in the shard of the payment.
+            if (view.getOperation().getKind() == OperationKind.KEY_CLAIM) {
+              throw refusal;
             }
             SubmissionResult answer =
                 view.getOperation().getOutcome() == Outcome.PENDING
@@ -120,6 +145,26 @@ final class SubmissionService {
             submission.call().respond(submission.createResponse(answer));
           });
     }
+  }
+
+  /** Finds the operation that {@code call} repeats, or answers with an error if there is none. */
+  private void findRepeatedOperation(
+      ApiCall call, String key, ApiException refusal, Consumer<OperationView> onFound) {
+    store.findByKey(
+        call,
+        IdempotencyKeys.encodeKey(key),
+        true,
+        response -> {
+          if (!response.hasView()) {
+            throw refusal;
+          }
+          Operation operation = response.getView().getOperation();
+          if (!operation.getFingerprint().equals(computeFingerprint(call, key))) {
+            throw new ApiException(
+                Operations.hasAdoptedKey(operation) ? ApiError.KEY_ADOPTED : ApiError.KEY_REUSED);
+          }
+          onFound.accept(response.getView());
+        });
   }
 
   /** A capture or refund has one possible acquirer, whose daily drain is no overload (S3). */
@@ -143,11 +188,10 @@ final class SubmissionService {
     }
   }
 
-  private ByteString computeFingerprint(OperationRequest submission) {
-    ApiCall call = submission.call();
+  private ByteString computeFingerprint(ApiCall call, String key) {
     return fingerprinter.computeFingerprint(
         call.getMerchant().id(),
-        submission.idempotencyKey(),
+        key,
         call.getHead().getPath(),
         call.getParameterTree());
   }

@@ -364,6 +364,7 @@ final class RequestDispatcherTest {
   void refusesAnEmptyAmountInPlaceOfMovingTheWholeAmount() {
     active.sendPost("/v1/refunds", "amount=&payment_intent=" + PAYMENT_ID);
     active.sendPost("/v1/payment_intents/" + PAYMENT_ID + "/capture", "amount_to_capture=");
+    runFor(10);
 
     assertThat(active.getStatuses()).containsExactly(400, 400);
     assertThat(active.submissionCount).isZero();
