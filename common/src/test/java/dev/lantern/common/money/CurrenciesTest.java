@@ -10,6 +10,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class CurrenciesTest {
   @Test
@@ -30,9 +31,15 @@ final class CurrenciesTest {
         });
   }
 
+  @Test
+  @ExpectedToFail("1.13: nothing in a request shows that its amount is in release 0.1.0's units")
+  void keepsTheValueOfAnAmountOfMgaInIsoUnits() {
+    assertThat(Currencies.getCurrency("mga").toMinorUnits(500_000)).isEqualTo(500_000);
+  }
+
   @ParameterizedTest
   @CsvSource({
-    "usd eur huf twd idr cop, 5000.00",
+    "usd eur huf twd idr cop ved, 5000.00",
     "isk ugx, 5000",
     "mga, 500000.00",
     "bif clp djf gnf jpy kmf krw pyg rwf vnd vuv xaf xof xpf, 500000",
