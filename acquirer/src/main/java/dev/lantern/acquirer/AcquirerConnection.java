@@ -170,11 +170,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     openCalls.add(
         callId,
         new OpenCall(
-            callId,
-            getReference(call),
-            scheduler.getMonotonicNanos(),
-            isBatchCall(call),
-            queued));
+            callId, getReference(call), scheduler.getMonotonicNanos(), isBatchCall(call), queued));
     if (call.getPaced() && !echoMonitor.isAwaitingResponse()) {
       writeEcho();
     }

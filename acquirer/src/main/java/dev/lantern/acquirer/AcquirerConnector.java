@@ -42,7 +42,9 @@ final class AcquirerConnector {
       AcquirerProfile profile, ConnectorContext context, LateResultHandler lateResultHandler) {
     this.profile = profile;
     this.scheduler = context.scheduler();
-    this.pool = new ConnectionPool(profile, context, lateResultHandler, this::scheduleWrite, this::requeueCall);
+    this.pool =
+        new ConnectionPool(
+            profile, context, lateResultHandler, this::scheduleWrite, this::requeueCall);
     this.ticker = scheduler.schedulePeriodically(TICK_NANOS, this::handleTick);
   }
 
@@ -69,7 +71,8 @@ final class AcquirerConnector {
 
   /** Queues {@code call}, so that all calls of one turn of the loop share one socket write. */
   void send(AcquirerCall call, BooleanSupplier sendGuard, Consumer<AcquirerResult> onResult) {
-    queuedCalls.add(new QueuedCall(call, scheduler.getMonotonicNanos(), sendGuard, onResult, false));
+    queuedCalls.add(
+        new QueuedCall(call, scheduler.getMonotonicNanos(), sendGuard, onResult, false));
     scheduleWrite();
   }
 

@@ -134,7 +134,12 @@ final class ConnectionPool {
     if (candidate == null && ticksUntilReconnect <= 0 && !isClosed && needsConnection()) {
       AcquirerConnection connection =
           new AcquirerConnection(
-              profile, context, lateResultHandler, requestLimit, onCapacityChange, onUnprocessedCall);
+              profile,
+              context,
+              lateResultHandler,
+              requestLimit,
+              onCapacityChange,
+              onUnprocessedCall);
       candidate = connection;
       connections.add(connection);
       connection.connect(tlsContext, address.getAddress());

@@ -27,7 +27,9 @@ public interface AcquirerLink {
      */
     void handleResponse(long callId, long reference, AcquirerResult.Builder result);
 
-    /** Reports the end of a call that, by the protocol's guarantee, the acquirer did not process. */
+    /**
+     * Reports the end of a call that, by the protocol's guarantee, the acquirer did not process.
+     */
     void handleUnprocessedCall(long callId);
 
     /** Returns whether the rest of a call that the link had to hold back may still be written. */

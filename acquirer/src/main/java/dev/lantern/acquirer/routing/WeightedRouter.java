@@ -20,7 +20,12 @@ import org.jspecify.annotations.Nullable;
  * a certain refusal, and the cap still bounds how many do.
  */
 public final class WeightedRouter implements AcquirerRouter {
-  private record Route(String name, int weight, CircuitBreaker breaker, DeclineMonitor declines, RecoveryBudget budget) {}
+  private record Route(
+      String name,
+      int weight,
+      CircuitBreaker breaker,
+      DeclineMonitor declines,
+      RecoveryBudget budget) {}
 
   private final Scheduler scheduler;
   private final Predicate<String> isReachable;

@@ -58,7 +58,8 @@ final class IsoLinkTest {
 
     channel.writeInbound(Unpooled.copyInt(4, -1));
     channel.writeInbound(Unpooled.wrappedBuffer(withoutCallId));
-    channel.writeInbound(Unpooled.wrappedBuffer(response.setNumber(IsoField.ECHO_DATA, 7).encode()));
+    channel.writeInbound(
+        Unpooled.wrappedBuffer(response.setNumber(IsoField.ECHO_DATA, 7).encode()));
 
     assertThat(listener.getEvents()).containsExactly("7:UNKNOWN");
   }

@@ -190,10 +190,7 @@ final class SubmissionService {
 
   private ByteString computeFingerprint(ApiCall call, String key) {
     return fingerprinter.computeFingerprint(
-        call.getMerchant().id(),
-        key,
-        call.getHead().getPath(),
-        call.getParameterTree());
+        call.getMerchant().id(), key, call.getHead().getPath(), call.getParameterTree());
   }
 
   /** Answers a call with the result of its operation, and releases its {@code storedDataBytes}. */

@@ -252,10 +252,11 @@ public final class WebhookEndpoints {
     MerchantWebhooks.Builder webhooks = stored.toBuilder();
     WebhookEdit.Builder edit = request.edit().toBuilder();
     request.change().applyChange(webhooks, edit);
+    boolean isUnchanged = webhooks.build().equals(stored);
     if (request.isRecorded()) {
       // Also if it changes nothing: its repetition could undo a later change.
-      webhooks.setEdit(edit);
-    } else if (webhooks.build().equals(stored)) {
+      webhooks.setEdit(edit.setIsUnchanged(isUnchanged));
+    } else if (isUnchanged) {
       respondWithEdit(request, edit.build());
       return;
     }

@@ -28,7 +28,6 @@ import java.util.concurrent.TimeUnit;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Repeated and delayed changes of webhook endpoints, against the system shard's registry. */
 final class WebhookEditTest {
@@ -143,7 +142,6 @@ final class WebhookEditTest {
   }
 
   @Test
-  @ExpectedToFail("Each repeated creation commits a record, and they conflict with each other")
   void simultaneousRepeatsOfACreationAllSucceed() {
     List<MerchantResponse> responses = new ArrayList<>();
 

@@ -367,7 +367,8 @@ final class IntentService {
           .setView(state.getLifecycle().createResultView(intent))
           .build();
     }
-    // Other replicas applied an earlier term's intent sooner, and a draining host takes no late sale.
+    // Other replicas applied an earlier term's intent sooner, and a draining host takes no late
+    // sale.
     if (References.getSequence(intent.getReference()) >= firstSequenceOfTerm
         && settlement.isAccepting(intent)
         && state.getOperations().findOpenOperation(intent.getReference())

@@ -42,7 +42,12 @@ final class QueryService {
   }
 
   void handleFindOperation(FindOperation query, Consumer<Message> responder) {
-    reads.submitRead(query.getMerchant(), () -> serveUnconfirmed(query, responder));
+    // The current state of an object needs a round, and a read before it would count twice.
+    if (query.getReference() != 0 && !query.getAsEvent()) {
+      serveConfirmed(query, responder);
+    } else {
+      reads.submitRead(query.getMerchant(), () -> serveUnconfirmed(query, responder));
+    }
   }
 
   void handleReadOperations(ReadOperations query, Consumer<Message> responder) {
@@ -63,10 +68,14 @@ final class QueryService {
     if (operation != null && isImmutable(query, operation)) {
       responder.accept(describeOperation(query, operation));
     } else {
-      readConfirmed(
-          query.getMerchant(),
-          () -> responder.accept(describeOperation(query, findOperation(query))));
+      serveConfirmed(query, responder);
     }
+  }
+
+  private void serveConfirmed(FindOperation query, Consumer<Message> responder) {
+    readConfirmed(
+        query.getMerchant(),
+        () -> responder.accept(describeOperation(query, findOperation(query))));
   }
 
   /** Needs no confirmation of its own: it follows a confirmed listing, on no older a leader. */

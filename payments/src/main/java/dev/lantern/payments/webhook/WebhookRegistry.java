@@ -29,21 +29,24 @@ public final class WebhookRegistry {
   }
 
   /**
-   * Stores {@code command} if it is the next version, and returns what is stored afterwards. Its
-   * sender found no edit with its key at the previous version, so it replaces none.
+   * Stores {@code command} if it is the next version and its edit's key is unused, and returns what
+   * is stored afterwards.
    */
   public MerchantWebhooks replaceWebhooks(MerchantWebhooks command) {
     int merchant = command.getMerchant();
     long keyHash = command.getEdit().getKeyHash();
     StoredWebhooks previous = getStored(merchant);
-    if (command.getVersion() != previous.getWebhooks().getVersion() + 1) {
-      return command.hasEdit()
-          ? addStoredEdit(previous.getWebhooks(), keyHash)
-          : previous.getWebhooks();
+    MerchantWebhooks current =
+        command.hasEdit() ? addStoredEdit(previous.getWebhooks(), keyHash) : previous.getWebhooks();
+    if (command.getVersion() != current.getVersion() + 1 || current.hasEdit()) {
+      return current;
     }
     if (command.hasEdit()) {
       storage.putEntry(
           TableKeys.WEBHOOK_EDIT.createKey(merchant, keyHash), command.getEdit().toByteArray());
+    }
+    if (command.getEdit().getIsUnchanged()) {
+      return current.toBuilder().setEdit(command.getEdit()).build();
     }
     long changeNumber = findLastChangeNumber() + 1;
     storage.deleteEntry(TableKeys.WEBHOOK_CHANGE.createKey(previous.getChangeNumber()));

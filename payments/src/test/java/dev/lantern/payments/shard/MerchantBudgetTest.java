@@ -29,7 +29,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one merchant with the largest metadata can make a store keep, read and send. */
 final class MerchantBudgetTest {
@@ -159,7 +158,6 @@ final class MerchantBudgetTest {
   }
 
   @Test
-  @ExpectedToFail("A large retrieval counts four times against the store's read budget")
   void retrievalsOfUnderHalfOfTheReadBudgetAreServed() {
     Operation sale = cluster.completeOperation(addDetails(createSale("sale", 100))).getOperation();
     FindOperation query =
