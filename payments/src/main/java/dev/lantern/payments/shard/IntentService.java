@@ -59,16 +59,16 @@ final class IntentService {
   private Set<String> fullCurrencies = Set.of();
 
   IntentService(
-      Scheduler scheduler,
+      PaymentShard.Environment environment,
       AppliedState state,
       Leadership leadership,
       Proposer proposer,
       InDoubtTracker inDoubtTracker,
       SettlementLeader settlement,
       MerchantReads reads,
-      RejectionFences fences,
-      int paymentShardCount) {
-    this.scheduler = scheduler;
+      RejectionFences fences) {
+    this.scheduler = environment.scheduler();
+    this.paymentShardCount = environment.topology().getPaymentShardCount();
     this.state = state;
     this.firstSequenceOfTerm = state.getNextSequence();
     this.leadership = leadership;
@@ -78,7 +78,6 @@ final class IntentService {
     this.reads = reads;
     this.detailQuota = new DetailQuota(state.getOperations(), paymentShardCount);
     this.fences = fences;
-    this.paymentShardCount = paymentShardCount;
   }
 
   void handleBeginIntent(BeginIntent begin, Consumer<Message> responder) {

@@ -77,15 +77,14 @@ final class PaymentShardLeader implements ShardLeader {
             this::resolveOperation);
     this.intents =
         new IntentService(
-            scheduler,
+            environment,
             state,
             leadership,
             proposer,
             inDoubtTracker,
             settlement,
             reads,
-            new RejectionFences(scheduler, state.getStorage(), leadership.getTerm()),
-            topology.getPaymentShardCount());
+            new RejectionFences(scheduler, state.getStorage(), leadership.getTerm()));
     this.outcomes =
         new OutcomeService(
             state.getOperations(), leadership, proposer, inDoubtTracker, intents, settlement);
