@@ -59,6 +59,8 @@ final class AcquirerConnection implements AcquirerLink.Listener {
 
   private boolean isSignedOn;
   private int silentTickCount;
+  private int signedOnTickCount;
+  private long acceptedCallCount;
   private String closeCause = "";
 
   /** {@code onCapacityChange} runs at the sign-on, at each response and at the close. */
@@ -130,6 +132,15 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     return link.isExpiring();
   }
 
+  int getSignedOnTickCount() {
+    return signedOnTickCount;
+  }
+
+  /** Returns whether the acquirer has ended the connection without having taken a call on it. */
+  boolean hasEndedUnused() {
+    return isSignedOn && acceptedCallCount == 0 && (isExpiring() || isClosed());
+  }
+
   boolean isStalled() {
     return stallDetector.isStalled();
   }
@@ -167,6 +178,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   void writeCall(QueuedCall queued) {
     AcquirerCall call = queued.call();
     long callId = link.writeCall(call);
+    acceptedCallCount++;
     openCalls.add(
         callId,
         new OpenCall(
@@ -183,6 +195,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   /** Times out overdue calls, and sends an echo after a silent tick or an overdue echo. */
   void handleTick() {
     expireCalls();
+    signedOnTickCount += isSignedOn ? 1 : 0;
     boolean needsEcho =
         silentTickCount++ > 0 || echoMonitor.isOverdue(scheduler.getMonotonicNanos());
     if (needsEcho && isReady() && channel.isWritable()) {
@@ -230,6 +243,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   @Override
   public void handleUnprocessedCall(long callId) {
     if (openCalls.remove(callId) instanceof OpenCall call) {
+      acceptedCallCount--;
       onUnprocessedCall.accept(call.queued());
     }
   }

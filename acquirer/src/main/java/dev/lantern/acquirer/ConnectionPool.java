@@ -28,6 +28,12 @@ final class ConnectionPool {
   private static final int RECONNECT_TICKS = 3;
   private static final int MAX_ACTIVE_COUNT = 16;
 
+  /** A server that ends this many new connections in a row is draining. One can be a reload. */
+  private static final int DRAINING_REJECTION_COUNT = 2;
+
+  /** How long a connection to a draining server must last before it gets calls. */
+  private static final int CONFIRMATION_TICKS = 3;
+
   private final AcquirerProfile profile;
   private final ConnectorContext context;
   private final LateResultHandler lateResultHandler;
@@ -44,6 +50,11 @@ final class ConnectionPool {
   private final List<AcquirerConnection> activeConnections = new ArrayList<>();
 
   private @Nullable AcquirerConnection candidate;
+
+  /** The newest active connection, until it has lasted for REPLACEMENT_TICKS. */
+  private @Nullable AcquirerConnection unconfirmedConnection;
+
+  private int rejectionCount;
   private int ticksUntilReconnect;
   private boolean hasLastAttemptFailed;
   private boolean isOutageLogged;
@@ -109,6 +120,7 @@ final class ConnectionPool {
   boolean expectsCapacity() {
     return !isClosed
         && (!hasLastAttemptFailed
+            || isServerDraining()
             || activeConnections.stream().anyMatch(it -> isResponsive(it) && !it.isExpiring()));
   }
 
@@ -128,6 +140,9 @@ final class ConnectionPool {
 
   /** Adopts or drops the connection being opened, and opens another if it is needed. */
   void updateConnections() {
+    if (unconfirmedConnection != null) {
+      checkUnconfirmedConnection(unconfirmedConnection);
+    }
     if (candidate != null) {
       checkCandidate(candidate);
     }
@@ -186,19 +201,51 @@ final class ConnectionPool {
   }
 
   private void checkCandidate(AcquirerConnection connection) {
-    if (connection.isReady()) {
+    if (connection.hasEndedUnused()) {
+      recordRejection(connection);
+      connection.close();
+      candidate = null;
+    } else if (connection.isReady()
+        && (!isServerDraining() || connection.getSignedOnTickCount() >= CONFIRMATION_TICKS)) {
       retireConnections();
+      unconfirmedConnection = connection;
       activeConnections.add(connection);
       hasLastAttemptFailed = false;
       candidate = null;
     } else if (connection.isClosed() || connection.getSilentTickCount() > REPLACEMENT_TICKS) {
-      logOutage(connection);
-      connection.close();
-      address.refreshAddress();
-      hasLastAttemptFailed = true;
-      ticksUntilReconnect = RECONNECT_TICKS;
+      recordFailedAttempt(connection);
+      rejectionCount = 0;
       candidate = null;
     }
+  }
+
+  private void checkUnconfirmedConnection(AcquirerConnection connection) {
+    if (connection.hasEndedUnused()) {
+      recordRejection(connection);
+      unconfirmedConnection = null;
+    } else if (connection.getSignedOnTickCount() > REPLACEMENT_TICKS) {
+      rejectionCount = 0;
+      unconfirmedConnection = null;
+    }
+  }
+
+  private boolean isServerDraining() {
+    return rejectionCount >= DRAINING_REJECTION_COUNT;
+  }
+
+  private void recordRejection(AcquirerConnection connection) {
+    rejectionCount = Math.min(rejectionCount + 1, DRAINING_REJECTION_COUNT);
+    if (isServerDraining()) {
+      recordFailedAttempt(connection);
+    }
+  }
+
+  private void recordFailedAttempt(AcquirerConnection connection) {
+    logOutage(connection);
+    connection.close();
+    address.refreshAddress();
+    hasLastAttemptFailed = true;
+    ticksUntilReconnect = RECONNECT_TICKS;
   }
 
   private void retireConnections() {

@@ -44,6 +44,7 @@ import io.netty.handler.codec.http2.Http2FrameCodec;
 import io.netty.handler.codec.http2.Http2FrameCodecBuilder;
 import io.netty.handler.codec.http2.Http2FrameStream;
 import io.netty.handler.codec.http2.Http2Settings;
+import io.netty.handler.codec.http2.Http2SettingsFrame;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -76,6 +77,7 @@ final class HttpConnectorTest {
   private final Acquirers acquirers;
   private volatile boolean sendsGoAway;
   private volatile int crossedRequestCount;
+  private volatile boolean isDraining;
   private volatile boolean ignoresFirstConnection;
   private @Nullable Channel firstConnection;
   private volatile String responseBody = "{\"status\":\"declined\"}";
@@ -166,6 +168,19 @@ final class HttpConnectorTest {
   }
 
   @Test
+  void routesNoPaymentToAServerWhileItEndsEachNewConnection() {
+    assertThat(startSale().join()).isEqualTo(Status.DECLINED);
+    sendsGoAway = true;
+    isDraining = true;
+    assertThat(startSale().join()).isEqualTo(Status.DECLINED);
+
+    waitUntil("the acquirer gets no payment", () -> !isRoutable());
+
+    isDraining = false;
+    waitUntil("the acquirer gets payments", this::isRoutable);
+  }
+
+  @Test
   void replacesAConnectionThatAnswersOnlyPings() {
     ignoresFirstConnection = true;
 
@@ -181,6 +196,18 @@ final class HttpConnectorTest {
 
     assertThat(startSale().join()).isEqualTo(Status.UNKNOWN);
     assertThat(lateReferences).containsExactly(42L);
+  }
+
+  private boolean isRoutable() {
+    Callable<Boolean> reserveAndRelease =
+        () -> {
+          String acquirer = acquirers.getRouter().reserveAcquirer(_ -> false);
+          if (acquirer != null) {
+            acquirers.getRouter().releaseAcquirer(acquirer);
+          }
+          return acquirer != null;
+        };
+    return loop.submit(reserveAndRelease).syncUninterruptibly().getNow();
   }
 
   private CompletableFuture<Status> startSale() {
@@ -218,6 +245,14 @@ final class HttpConnectorTest {
   }
 
   private final class RequestHandler extends SimpleChannelInboundHandler<Http2DataFrame> {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object frame) throws Exception {
+      if (isDraining && frame instanceof Http2SettingsFrame) {
+        context.writeAndFlush(new DefaultHttp2GoAwayFrame(Http2Error.NO_ERROR));
+      }
+      super.channelRead(context, frame);
+    }
+
     @Override
     protected void channelRead0(ChannelHandlerContext context, Http2DataFrame frame) {
       firstConnection = Objects.requireNonNullElse(firstConnection, context.channel());
