@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The recovery commands compare every surviving log. The journal checkers fail a test in which a
@@ -120,12 +119,17 @@ class SurvivorAdoptionTest {
     assertHaltsOnReturn(lateNodes);
   }
 
-  @Test
-  @ExpectedToFail("Only the last adoption is recorded, so a node that misses two loses its log")
-  void haltsANodeThatReturnsAfterTwoAdoptions() {
+  /** With a restart, only the stores' journals can know of the first adoption. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void haltsANodeThatReturnsAfterTwoAdoptions(boolean restartsStores) {
     adoptWithout(LOG_REPLICAS, 0);
     waiter.requireCondition("every replica joins", cluster::isFullyRedundant);
     rebuildWitnesses(WITNESSES);
+    if (restartsStores) {
+      killNodes("a-store", "b-store");
+      findNodes("a-store", "b-store").forEach(Machine::start);
+    }
     findNodes(WITNESSES).forEach(Machine::start);
     waiter.requireCondition("a site serves", () -> isServedBy(""));
 
@@ -133,7 +137,6 @@ class SurvivorAdoptionTest {
   }
 
   @Test
-  @ExpectedToFail("F10: only the certificate authority tells two clusters' directories apart")
   void admitsNoDiskOfAnEarlierClusterWithTheSameSecrets() {
     stopPayments();
     ReplicaMachine store = (ReplicaMachine) findNodes("b-store-1").getFirst();
@@ -149,11 +152,25 @@ class SurvivorAdoptionTest {
     findNodes("a-", "b-store-2", "b-gateway", "third-").forEach(Machine::start);
     waiter.requireCondition("site a serves", () -> isServedBy("a-"));
 
-    // The journal checkers throw when the store applies or serves the other cluster's entries.
-    startAllNodes();
+    assertThatThrownBy(this::startAllNodes).hasMessageContaining("belongs to another cluster");
 
     assertThat(cluster.getView().getShards(SHARD).getInSyncList())
         .noneMatch(member -> member.getDiskId() == oldDiskId);
+  }
+
+  @Test
+  void keepsTheClusterIdForALateNodeWhenWitnessesAreRebuilt() {
+    long clusterId = cluster.getView().getClusterId();
+    killNodes("b-");
+    stopPayments();
+    rebuildWitnesses("third-");
+    findNodes("third-").forEach(Machine::start);
+    waiter.requireCondition("site a serves", () -> isServedBy("a-"));
+
+    startAllNodes();
+
+    waiter.requireCondition("every replica joins", cluster::isFullyRedundant);
+    assertThat(cluster.getView().getClusterId()).isNotZero().isEqualTo(clusterId);
   }
 
   @ParameterizedTest

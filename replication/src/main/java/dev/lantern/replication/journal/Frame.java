@@ -25,15 +25,14 @@ final class Frame {
   }
 
   void addRecord(JournalRecord.Type type, int shard, long index, long term) {
-    reserveBytes(JournalRecord.HEADER_BYTES);
-    JournalRecord.writeHeader(bytes, type, shard, index, term, 0);
+    addRecord(type, shard, index, term, ByteString.EMPTY);
   }
 
-  void addEntry(int shard, long index, long term, ByteString entry) {
-    int length = entry.size();
+  void addRecord(JournalRecord.Type type, int shard, long index, long term, ByteString payload) {
+    int length = payload.size();
     reserveBytes(JournalRecord.HEADER_BYTES + length);
-    JournalRecord.writeHeader(bytes, JournalRecord.Type.ENTRY, shard, index, term, length);
-    entry.copyTo(bytes);
+    JournalRecord.writeHeader(bytes, type, shard, index, term, length);
+    payload.copyTo(bytes);
   }
 
   /** Completes the header and returns the frame's bytes, valid until {@link #clear}. */

@@ -1,5 +1,6 @@
 package dev.lantern.replication.journal;
 
+import dev.lantern.replication.proto.ClusterRecord;
 import com.google.protobuf.ByteString;
 import dev.lantern.replication.proto.LogPosition;
 import java.io.IOException;
@@ -91,6 +92,7 @@ public final class Journal {
   private final BlockReader reader;
   private final SortedMap<Integer, LogIndex> indexesByShard;
 
+  private volatile ClusterRecord clusterRecord;
   private Frame openFrame = new Frame();
   private Frame writtenFrame = new Frame();
   private SegmentHeader openSegment;
@@ -127,6 +129,7 @@ public final class Journal {
     this.files = new SegmentFiles(environment.disk(), recovery.segments);
     this.reader = new BlockReader(environment.disk(), files, settings.blockCacheBytes());
     this.indexesByShard = recovery.indexesByShard;
+    this.clusterRecord = ClusterRecord.parseFrom(recovery.clusterRecord);
     this.openSegment =
         recovery.segments.isEmpty()
             ? new SegmentHeader(randomId, 0, 0, 0)
@@ -139,6 +142,19 @@ public final class Journal {
 
   public synchronized long getDiskId() {
     return openSegment.diskId();
+  }
+
+  /** Returns the default instance if none was stored. May be called from any thread. */
+  public ClusterRecord getClusterRecord() {
+    return clusterRecord;
+  }
+
+  /** Replaces the record. It is durable no later than the changes that follow, or the next probe. */
+  public synchronized void storeClusterRecord(ClusterRecord record) {
+    if (!record.equals(clusterRecord)) {
+      clusterRecord = record;
+      addClusterRecord();
+    }
   }
 
   /** Returns the shards whose log has ever advanced and has not been discarded. */
@@ -188,7 +204,7 @@ public final class Journal {
   synchronized void appendEntry(int shard, LogIndex index, ByteString entry) {
     long term = EncodedEntries.readTerm(entry);
     index.addEntry(term, entry.size(), openBlock);
-    openFrame.addEntry(shard, index.getLastIndex(), term, entry);
+    openFrame.addRecord(JournalRecord.Type.ENTRY, shard, index.getLastIndex(), term, entry);
   }
 
   synchronized void rewindLog(int shard, LogIndex index, LogPosition position) {
@@ -351,6 +367,14 @@ public final class Journal {
       addLastPositionRecord(shard, index);
       addPromiseRecord(shard, index);
     });
+    // Releases before format 3 cannot read the record, and their clusters have no id.
+    if (clusterRecord.getClusterId() != 0) {
+      addClusterRecord();
+    }
+  }
+
+  private void addClusterRecord() {
+    openFrame.addRecord(JournalRecord.Type.CLUSTER, 0, 0, 0, clusterRecord.toByteString());
   }
 
   private void addLastPositionRecord(int shard, LogIndex index) {

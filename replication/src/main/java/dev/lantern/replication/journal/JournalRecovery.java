@@ -1,5 +1,6 @@
 package dev.lantern.replication.journal;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ final class JournalRecovery {
   final SortedMap<Integer, LogIndex> indexesByShard = new TreeMap<>();
   final List<SegmentHeader> segments = new ArrayList<>();
   long lastSegmentLength;
+  ByteString clusterRecord = ByteString.EMPTY;
 
   private final long segmentBytes;
 
@@ -114,6 +116,7 @@ final class JournalRecovery {
       case REWIND -> getIndex(record).rewindTo(record.index(), record.term());
       case PROMISE -> getIndex(record).setPromise(record.term(), record.index());
       case PROBE -> {}
+      case CLUSTER -> clusterRecord = ByteString.copyFrom(record.payload());
     }
   }
 

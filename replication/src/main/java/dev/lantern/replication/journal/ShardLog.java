@@ -74,6 +74,11 @@ public final class ShardLog {
     return index.containsPosition(position.getIndex(), position.getTerm());
   }
 
+  /** Returns the id of the cluster that the journal belongs to, or 0 if it has recorded none. */
+  public long getClusterId() {
+    return journal.getClusterRecord().getClusterId();
+  }
+
   public long getPromisedTerm() {
     return index.getPromisedTerm();
   }

@@ -294,7 +294,7 @@ final class FollowerGroup {
   private Append.Builder createAppend() {
     Append.Builder append =
         Append.newBuilder().setVersion(inSyncSet.getConfiguration().getVersion()).setRound(round);
-    inSyncSet.findAdoption().ifPresent(append::setAdoption);
+    append.addAllAdoptions(inSyncSet.listAdoptions());
     LogPosition base = inSyncSet.getBase();
     return base == null
         ? append

@@ -22,7 +22,10 @@ final class InSyncSet {
   private final ShardContext context;
   private final Location otherSite;
   private final LogPosition conservativeBase;
-  private final LogPosition adoptedEnd;
+
+  /** Applies only while the configuration orders an adoption of survivors. */
+  private final Adoption adoption;
+
   private ShardConfiguration configuration;
   private boolean isOtherSiteRetired;
   private @Nullable MembershipChange pendingChange;
@@ -33,11 +36,9 @@ final class InSyncSet {
   InSyncSet(ShardContext context, ClusterView view, LogPosition conservativeBase) {
     this.conservativeBase = conservativeBase;
     this.context = context;
-    // A committed entry is never left out, because another replica's log can start at it.
-    this.adoptedEnd =
-        context.replicatedLog().findLastCommandPosition(context.replicatedLog().getCommitIndex());
     this.otherSite = context.getLocation(context.getSelf().getNode()).getOtherSite();
     this.configuration = view.getShards(context.shard());
+    this.adoption = context.replicatedLog().createAdoption(configuration.getTerm());
     updateView(view);
   }
 
@@ -63,12 +64,11 @@ final class InSyncSet {
     return base;
   }
 
-  /** Returns the adoption of survivors that this leader performs, or else the shard's last one. */
-  Optional<Adoption> findAdoption() {
+  /** Returns the shard's completed adoptions of survivors, and any that this leader performs. */
+  List<Adoption> listAdoptions() {
     return configuration.getAdoptSurvivors()
-        ? Optional.of(
-            Adoption.newBuilder().setTerm(configuration.getTerm()).setEnd(adoptedEnd).build())
-        : Optional.of(configuration.getAdoption()).filter(_ -> configuration.hasAdoption());
+        ? configuration.toBuilder().addAdoptions(adoption).getAdoptionsList()
+        : configuration.getAdoptionsList();
   }
 
   /** Returns the union of the installed set and the pending one, whose result is unknown (R3). */
@@ -170,7 +170,9 @@ final class InSyncSet {
     if (isInstalled() && Set.copyOf(members).equals(Set.copyOf(configuration.getInSyncList()))) {
       return null;
     }
-    findAdoption().filter(_ -> configuration.getAdoptSurvivors()).ifPresent(change::setAdoption);
+    if (configuration.getAdoptSurvivors()) {
+      change.setAdoption(adoption);
+    }
     pendingChange = change.addAllInSync(members).build();
     return pendingChange;
   }

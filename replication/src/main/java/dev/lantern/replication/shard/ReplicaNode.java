@@ -1,5 +1,6 @@
 package dev.lantern.replication.shard;
 
+import dev.lantern.replication.cluster.ClusterRecords;
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
@@ -91,7 +92,7 @@ public final class ReplicaNode {
 
   /** Returns the node's current state. May be called from any thread. */
   public StoreReport createReport() {
-    StoreReport.Builder report = StoreReport.newBuilder().setMember(self);
+    StoreReport.Builder report = StoreReport.newBuilder().setMember(self).setCluster(journal.getClusterRecord());
     long stallNanos = journal.getStallNanos();
     for (ShardHost host : hosts) {
       ShardHost.Reports reports = host.getReports();
@@ -124,6 +125,7 @@ public final class ReplicaNode {
   }
 
   private void publishView(ClusterView view) {
+    journal.storeClusterRecord(ClusterRecords.updateRecord(journal.getClusterRecord(), view));
     for (int i = 0; i < hosts.size(); i++) {
       ShardHost host = hosts.get(i);
       workerLoops.get(i).scheduler().execute(() -> host.updateView(view));

@@ -129,16 +129,28 @@ final class ReplicatedLog {
     log.releaseThrough(log.getCacheBytes() > MAX_CACHE_BYTES ? log.getLastIndex() : index);
   }
 
+  /** Describes this log as the one that {@code term} adopts. */
+  Adoption createAdoption(long term) {
+    // A committed entry is never left out, because another replica's log can start at it.
+    LogPosition end = findLastCommandPosition(commitIndex);
+    Adoption.Builder adoption = Adoption.newBuilder().setShard(shard).setTerm(term).setEnd(end);
+    for (long index = end.getIndex() + 1; index <= log.getLastIndex(); index++) {
+      adoption.addEmptyEntries(log.getPositionAt(index));
+    }
+    return adoption.build();
+  }
+
   /**
    * Halts a node that was absent from {@code adoption} and has a newer log. Following the cluster
    * would overwrite or discard those entries, although they may have been committed.
    */
   void requireNoAbandonedEntries(Adoption adoption) {
-    if (adoption.getTerm() == 0 || log.getLast().getTerm() >= adoption.getTerm()) {
+    if (log.getLast().getTerm() >= adoption.getTerm()) {
       return;
     }
     LogPosition last = findLastCommandPosition(log.getStart().getIndex());
-    if (LogPositions.isAfter(last, adoption.getEnd())) {
+    // A log can start at an empty entry, which it then cannot recognize.
+    if (LogPositions.isAfter(last, adoption.getEnd()) && !adoption.getEmptyEntriesList().contains(last)) {
       throw new IllegalStateException(
           ("Shard %d adopted a surviving log that ends at index=%d term=%d, but this node's log ends"
                   + " at index=%d term=%d. "
@@ -156,7 +168,7 @@ final class ReplicatedLog {
    * Returns the last position above {@code minIndex} that can have commands, or else that index's.
    * A term's first entry has none, and is all that a failed candidate leaves.
    */
-  LogPosition findLastCommandPosition(long minIndex) {
+  private LogPosition findLastCommandPosition(long minIndex) {
     LogPosition position = log.getLast();
     while (position.getIndex() > minIndex) {
       LogPosition previous = log.getPositionAt(position.getIndex() - 1);

@@ -44,6 +44,7 @@ record ShardContext(int shard, LoopContext loop, ShardLog log, ReplicatedLog rep
   /** Sends {@code message} to the shard's replica on {@code node}, in the promised term. */
   void sendMessage(String node, ShardMessage.Builder message) {
     message.setShard(shard).setTerm(log.getPromisedTerm()).setSender(loop.self());
+    message.setClusterId(log.getClusterId());
     loop.network().send(loop.topology().getShardAddress(node, shard), message.build());
   }
 }

@@ -1,5 +1,6 @@
 package dev.lantern.replication.shard;
 
+import dev.lantern.replication.cluster.ClusterRecords;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.ClusterView;
@@ -47,7 +48,7 @@ final class ShardReplica {
   void updateView(ClusterView newView) {
     view = newView;
     configuration = newView.getShards(context.shard());
-    context.replicatedLog().requireNoAbandonedEntries(configuration.getAdoption());
+    configuration.getAdoptionsList().forEach(context.replicatedLog()::requireNoAbandonedEntries);
     promiseTerm(configuration.getTerm());
     if (snapshots != null) {
       snapshots.updateView(newView);
@@ -63,6 +64,9 @@ final class ShardReplica {
   }
 
   void handleMessage(ShardMessage message) {
+    if (ClusterRecords.isForeign(log.getClusterId(), message.getClusterId())) {
+      return;
+    }
     promiseTerm(message.getTerm());
     String senderNode = message.getSender().getNode();
     switch (message.getBodyCase()) {
@@ -182,7 +186,7 @@ final class ShardReplica {
 
   private void handleCurrentTermMessage(String senderNode, ShardMessage message) {
     if (message.hasAppend() && role instanceof Follower follower) {
-      context.replicatedLog().requireNoAbandonedEntries(message.getAppend().getAdoption());
+      message.getAppend().getAdoptionsList().forEach(context.replicatedLog()::requireNoAbandonedEntries);
       if (follower.handleAppend(senderNode, message.getAppend()) && snapshots != null) {
         snapshots.handleAcceptedRange(message.getAppend().getRange());
       }

@@ -80,6 +80,8 @@ final class ClusterController {
   /** Applies the automatic decisions. {@link #observeCluster} must have seen the committed view. */
   void applyPolicies(WitnessState.Builder next, long wallClockMillis) {
     long epoch = next.getView().getEpoch();
+    ClusterRecordPolicy records = new ClusterRecordPolicy(topology, health);
+    records.restoreAdoptions(next.getViewBuilder());
     epochs.advancePhase(next, wallClockMillis);
     ClusterView.Builder view = next.getViewBuilder();
     if (view.getEpoch() == epoch && view.getPhase() != EpochPhase.EPOCH_PHASE_REVOKING) {
@@ -96,6 +98,7 @@ final class ClusterController {
           .advancePlacement();
     }
     gateways.updateGateways(view);
+    records.assignClusterId(view, wallClockMillis);
   }
 
   CommandResult applyCommand(

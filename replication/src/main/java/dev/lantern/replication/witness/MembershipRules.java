@@ -42,7 +42,7 @@ final class MembershipRules {
           .clearAdoptionTarget()
           .clearBase();
       if (change.hasAdoption()) {
-        next.setAdoption(change.getAdoption());
+        next.addAdoptions(change.getAdoption());
       }
       if (change.hasBase()) {
         next.setBase(change.getBase());

@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import dev.lantern.replication.cluster.ClusterRecords;
 import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeReport;
@@ -34,6 +35,12 @@ final class NodeHealth {
   private double recentRequestCount;
   private long failureMillis;
   private long copyMillis = NEVER_MILLIS;
+  private boolean isLastReportForeign;
+
+  /** Returns whether the journal of {@code report} belongs to another cluster than {@code view}. */
+  static boolean isForeign(NodeReport report, ClusterView view) {
+    return ClusterRecords.isForeign(report.getStore().getCluster().getClusterId(), view.getClusterId());
+  }
 
   /** Keeps {@code next} unless it is a duplicate or was overtaken by a later report. */
   void recordReport(NodeReport next, long nowMillis) {
@@ -70,6 +77,7 @@ final class NodeHealth {
     }
     report = next;
     reportMillis = nowMillis;
+    isLastReportForeign = false;
     replicasByShard.clear();
   }
 
@@ -79,6 +87,11 @@ final class NodeHealth {
   void recordOutdatedReport(NodeReport next, long nowMillis) {
     outdatedReport = next;
     outdatedReportMillis = nowMillis;
+  }
+
+  /** Notes a report that was ignored, because the sender's journal is another cluster's. */
+  void recordForeignReport() {
+    isLastReportForeign = true;
   }
 
   /** Returns the newest report, or the default instance if there has been none. */
@@ -102,6 +115,10 @@ final class NodeHealth {
   }
 
   boolean hasSeenLaterState(ClusterView view) {
+    if (isForeign(report, view)) {
+      // It arrived before this witness knew the cluster's id.
+      return false;
+    }
     for (ReplicaReport replica : report.getStore().getReplicasList()) {
       if (replica.getShard() >= view.getShardsCount()
           || replica.getTerm() > view.getShards(replica.getShard()).getTerm()) {
@@ -157,6 +174,9 @@ final class NodeHealth {
   /** Describes why the node itself has failed, if it has. */
   Optional<String> findFault(long nowMillis) {
     if (getSilenceCondition(nowMillis) == NodeCondition.FAILED) {
+      if (isLastReportForeign) {
+        return Optional.of("has the data directory of another cluster");
+      }
       return Optional.of(
           nowMillis - outdatedReportMillis < FAILED_SILENCE_MILLIS
               ? "runs an older release than the cluster's format allows"

@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import dev.lantern.replication.cluster.ClusterRecords;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Location;
@@ -238,6 +239,12 @@ public final class WitnessNode {
     }
     if (report.getFormatVersion() < state.getView().getFormatVersion()) {
       health.getNode(report.getNode()).recordOutdatedReport(report, health.getNowMillis());
+      return;
+    }
+    if (NodeHealth.isForeign(report, state.getView())) {
+      health.getNode(report.getNode()).recordForeignReport();
+      // The view makes the node halt with the cause.
+      publisher.repairNode(report);
       return;
     }
     health.recordReport(report);
