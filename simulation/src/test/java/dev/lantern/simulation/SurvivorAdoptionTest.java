@@ -142,6 +142,8 @@ class SurvivorAdoptionTest {
     ReplicaMachine store = (ReplicaMachine) findNodes("b-store-1").getFirst();
     long oldDiskId = store.createReport().getMember().getDiskId();
     store.kill();
+    // The journal checkers reject another cluster's checkpoint as soon as it is opened.
+    store.wipeCheckpoints();
     wipeNodes("a-", "b-store-2", "b-gateway", "third-");
     runFor(4);
     List.of(0, SHARD).forEach(shard -> cluster.getJournalChecker(shard).truncateHistory(0));
@@ -151,6 +153,12 @@ class SurvivorAdoptionTest {
         .setContent(InitialState.createContent(cluster.getTopology(), 2));
     findNodes("a-", "b-store-2", "b-gateway", "third-").forEach(Machine::start);
     waiter.requireCondition("site a serves", () -> isServedBy("a-"));
+
+    // The store meets the leaders first. The checkers throw if it applies one of its own entries.
+    killNodes(WITNESSES);
+    store.start();
+    runFor(3);
+    assertThat(store.createReport().getReplicasList()).allMatch(replica -> replica.getCommitIndex() == replica.getStartIndex());
 
     assertThatThrownBy(this::startAllNodes).hasMessageContaining("belongs to another cluster");
 

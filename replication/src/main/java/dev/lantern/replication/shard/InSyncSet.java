@@ -38,7 +38,7 @@ final class InSyncSet {
     this.context = context;
     this.otherSite = context.getLocation(context.getSelf().getNode()).getOtherSite();
     this.configuration = view.getShards(context.shard());
-    this.adoption = context.replicatedLog().createAdoption(configuration.getTerm());
+    this.adoption = context.replicatedLog().createAdoption(configuration);
     updateView(view);
   }
 
@@ -177,7 +177,10 @@ final class InSyncSet {
     return pendingChange;
   }
 
-  /** Returns whether a store that should no longer host the shard has been fully replaced. */
+  /**
+   * Returns whether a store that should no longer host the shard has been replaced. The witnesses
+   * have waited for its successor, and another replica of its site can be lost.
+   */
   private boolean isReplaced(Member member, List<Member> eligibleMembers) {
     String node = member.getNode();
     if (member.equals(context.getSelf())
@@ -187,7 +190,7 @@ final class InSyncSet {
     }
     return configuration.getReplicasList().stream()
         .filter(replica -> context.getLocation(replica) == context.getLocation(node))
-        .allMatch(replica -> eligibleMembers.stream().anyMatch(m -> m.getNode().equals(replica)));
+        .anyMatch(replica -> eligibleMembers.stream().anyMatch(m -> m.getNode().equals(replica)));
   }
 
   private boolean isInOtherSite(Member member) {

@@ -1,5 +1,6 @@
 package dev.lantern.replication.shard;
 
+import dev.lantern.replication.proto.ShardConfiguration;
 import com.google.protobuf.ByteString;
 import dev.lantern.replication.journal.EncodedEntries;
 import dev.lantern.replication.journal.ShardLog;
@@ -129,11 +130,11 @@ final class ReplicatedLog {
     log.releaseThrough(log.getCacheBytes() > MAX_CACHE_BYTES ? log.getLastIndex() : index);
   }
 
-  /** Describes this log as the one that {@code term} adopts. */
-  Adoption createAdoption(long term) {
-    // A committed entry is never left out, because another replica's log can start at it.
-    LogPosition end = findLastCommandPosition(commitIndex);
-    Adoption.Builder adoption = Adoption.newBuilder().setShard(shard).setTerm(term).setEnd(end);
+  /** Describes this log as the one that the term of {@code configuration} adopts. */
+  Adoption createAdoption(ShardConfiguration configuration) {
+    // The empty entry of an ordinary election proves that no older term committed more.
+    LogPosition end = findLastCommandPosition(commitIndex, configuration.getFirstAdoptingTerm());
+    Adoption.Builder adoption = Adoption.newBuilder().setShard(shard).setTerm(configuration.getTerm()).setEnd(end);
     for (long index = end.getIndex() + 1; index <= log.getLastIndex(); index++) {
       adoption.addEmptyEntries(log.getPositionAt(index));
     }
@@ -148,7 +149,7 @@ final class ReplicatedLog {
     if (log.getLast().getTerm() >= adoption.getTerm()) {
       return;
     }
-    LogPosition last = findLastCommandPosition(log.getStart().getIndex());
+    LogPosition last = findLastCommandPosition(log.getStart().getIndex(), 0);
     // A log can start at an empty entry, which it then cannot recognize.
     if (LogPositions.isAfter(last, adoption.getEnd()) && !adoption.getEmptyEntriesList().contains(last)) {
       throw new IllegalStateException(
@@ -165,12 +166,12 @@ final class ReplicatedLog {
   }
 
   /**
-   * Returns the last position above {@code minIndex} that can have commands, or else that index's.
+   * Returns the last position, without empty entries above {@code minIndex} from {@code minTerm} on.
    * A term's first entry has none, and is all that a failed candidate leaves.
    */
-  private LogPosition findLastCommandPosition(long minIndex) {
+  private LogPosition findLastCommandPosition(long minIndex, long minTerm) {
     LogPosition position = log.getLast();
-    while (position.getIndex() > minIndex) {
+    while (position.getIndex() > minIndex && position.getTerm() >= minTerm) {
       LogPosition previous = log.getPositionAt(position.getIndex() - 1);
       if (previous.getTerm() == position.getTerm()) {
         break;

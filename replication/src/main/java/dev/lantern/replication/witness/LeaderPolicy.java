@@ -176,7 +176,7 @@ final class LeaderPolicy {
             .formatted(shard.getShard(), shard.getTerm() + 1, store, cause));
   }
 
-  private static ShardConfiguration.Builder raiseTerm(ShardConfiguration shard, long epoch) {
+  static ShardConfiguration.Builder raiseTerm(ShardConfiguration shard, long epoch) {
     return shard.toBuilder()
         .setTerm(shard.getTerm() + 1)
         .setVersion(shard.getVersion() + 1)

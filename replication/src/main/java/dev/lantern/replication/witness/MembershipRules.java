@@ -39,7 +39,7 @@ final class MembershipRules {
           .addAllInSync(change.getInSyncList())
           .setInstalledTerm(current.getTerm())
           .clearAdoptSurvivors()
-          .clearAdoptionTarget()
+          .clearAdoptionTarget().clearFirstAdoptingTerm()
           .clearBase();
       if (change.hasAdoption()) {
         next.addAdoptions(change.getAdoption());

@@ -141,6 +141,11 @@ final class OperatorCommands {
     ClusterView.Builder adopting = view.toBuilder();
     SurvivingLogs survivors = new SurvivingLogs(topology, health);
     for (int index : shards) {
+      if (!view.getShards(index).getAdoptSurvivors()) {
+        // The order applies from a new term, so that no candidate acts both with and without proof.
+        ShardConfiguration.Builder raised = LeaderPolicy.raiseTerm(view.getShards(index), view.getEpoch());
+        adopting.setShards(index, raised.clearLeader().setFirstAdoptingTerm(raised.getTerm()));
+      }
       // A repeated command gives up a log whose node no longer reports.
       ShardConfiguration.Builder shard = adopting.getShardsBuilder(index).clearAdoptionTarget();
       shard.setAdoptSurvivors(true).setAdoptionTarget(survivors.findTarget(shard.build()));
