@@ -1,5 +1,6 @@
 package dev.lantern.common.runtime;
 
+import java.util.Optional;
 import com.google.protobuf.Message;
 import java.util.function.BiConsumer;
 
@@ -25,4 +26,9 @@ public interface Network {
    * network on which all nodes run one release has no such peer.
    */
   default void requirePeerFormat(int formatVersion) {}
+
+  /** Describes why the last authenticated connection of {@code node} was refused, if it was. */
+  default Optional<String> findRejection(String node) {
+    return Optional.empty();
+  }
 }

@@ -110,6 +110,11 @@ final class LoopNetwork implements Network {
     transport.requirePeerFormat(formatVersion);
   }
 
+  @Override
+  public Optional<String> findRejection(String node) {
+    return transport.findRejection(node);
+  }
+
   int getRequiredPeerFormat() {
     return transport.getRequiredPeerFormat();
   }

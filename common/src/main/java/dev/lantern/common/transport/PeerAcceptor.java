@@ -1,5 +1,8 @@
 package dev.lantern.common.transport;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import java.util.Optional;
 import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.FormatVersions;
@@ -35,6 +38,7 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
   private final PeerDirectory peers;
   private final SslContext tlsContext;
   private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
+  private final Map<String, String> rejectionsByNode = new ConcurrentHashMap<>();
   private final AtomicLong nextLogNanos = new AtomicLong(System.nanoTime());
 
   PeerAcceptor(PeerTransport transport, PeerDirectory peers, SslContext tlsContext) {
@@ -52,14 +56,22 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
     }
   }
 
-  private Preamble checkPreamble(Preamble preamble) {
-    // A gateway with another shard count would send a retry to a shard that never saw its key.
+  Optional<String> findRejection(String node) {
+    return Optional.ofNullable(rejectionsByNode.get(node));
+  }
+
+  /** A gateway with another shard count would send a retry to a shard that never saw its key. */
+  private void checkShardCount(String node, Preamble preamble) {
     int shardCount = peers.getTopology().getPaymentShardCount();
     if (preamble.paymentShardCount() != shardCount) {
-      throw new CorruptedFrameException(
-          "The peer has payment_shard_count=%d, but this node has %d"
-              .formatted(preamble.paymentShardCount(), shardCount));
+      String cause = "has payment_shard_count=%d instead of %d".formatted(preamble.paymentShardCount(), shardCount);
+      rejectionsByNode.put(node, cause);
+      throw new CorruptedFrameException(node + " " + cause);
     }
+    rejectionsByNode.remove(node);
+  }
+
+  private Preamble checkPreamble(Preamble preamble) {
     if (preamble.destinationLoopIndex() >= transport.getLoopCount()) {
       throw new CorruptedFrameException("This node has no loop " + preamble.destinationLoopIndex());
     }
@@ -216,6 +228,7 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
           || !Preamble.decodePreamble(Unpooled.wrappedBuffer(payload)).equals(preamble)) {
         throw new CorruptedFrameException("The first frame does not repeat the preamble");
       }
+      checkShardCount(node, preamble);
       return new Address(node, preamble.sourceLoopIndex());
     }
   }

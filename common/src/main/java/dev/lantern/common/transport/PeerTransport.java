@@ -1,5 +1,6 @@
 package dev.lantern.common.transport;
 
+import java.util.Optional;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.config.NodeConfiguration;
@@ -135,6 +136,10 @@ public final class PeerTransport {
 
   LoopNetwork getLoopNetwork(int loopIndex) {
     return networks.get(loopIndex);
+  }
+
+  Optional<String> findRejection(String peer) {
+    return acceptor.findRejection(peer);
   }
 
   int getRequiredPeerFormat() {

@@ -200,7 +200,7 @@ class PeerTransportTest {
 
   @Test
   void rejectsPeerAndDataDirectoryWithAnotherShardCount() throws Exception {
-    startNode(RECEIVER.node());
+    NodeRuntime receiver = startNode(RECEIVER.node());
     NodeRuntime initialized = startNode("a-gateway");
     runtimes.remove(initialized);
     initialized.close();
@@ -215,6 +215,10 @@ class PeerTransportTest {
             List.of());
 
     assertNothingIsDelivered(startNode("b-store"));
+    await()
+        .untilAsserted(() ->
+            assertThat(receiver.getControlLoop().getNetwork().findRejection("b-store"))
+                .contains("has payment_shard_count=5 instead of 4"));
     assertThatThrownBy(() -> startNode("a-gateway"))
         .hasMessageContainingAll("payment_shard_count is 5", "was created with 4");
   }

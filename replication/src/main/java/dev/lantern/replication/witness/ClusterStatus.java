@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param upgradeWaitingFor the nodes, down or of an older release, that keep the format version
  *     down
  * @param movingReplicas whether replicas are still moving to an added store or off a retired one
+ * @param moveObstacle the failed store for which a move waits, with the remedy, or null
  */
 public record ClusterStatus(
     long epoch,
@@ -38,6 +39,7 @@ public record ClusterStatus(
     boolean standbyInSync,
     boolean fullyReplicated,
     boolean movingReplicas,
+    @Nullable String moveObstacle,
     @Nullable String retiredSite,
     boolean recoveryHold,
     long revision,

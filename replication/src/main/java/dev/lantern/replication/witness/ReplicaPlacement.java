@@ -95,6 +95,15 @@ final class ReplicaPlacement {
             .anyMatch(node -> topology.getNode(node).location() == site && !stores.contains(node));
   }
 
+  /** Returns the store that the current move needs, if that store is down. */
+  Optional<String> findFailedTarget() {
+    return findMovingShard().map(this::getMoveTarget).filter(stores::contains).filter(this::isDown);
+  }
+
+  private String getMoveTarget(int shard) {
+    return replicasByShard.get(shard).getLast();
+  }
+
   private Optional<Integer> findMovingShard() {
     return findShard(replicas -> replicas.size() > replicaCount);
   }
@@ -159,9 +168,13 @@ final class ReplicaPlacement {
                             .thenComparingLong(this::countReplicas))
                     .orElseThrow()));
     // Without a remaining member, the removed store could be the site's only copy of the base.
+    // A lost replica adds no redundancy, so of the stores that are down only the new one counts.
     boolean isReplaced =
         replicas.stream().anyMatch(members::contains)
-            && replicas.stream().filter(stores::contains).allMatch(members::contains);
+            && replicas.stream()
+                .filter(stores::contains)
+                .filter(store -> !isDown(store) || store.equals(getMoveTarget(shard)))
+                .allMatch(members::contains);
     if (isReplaced || members.isEmpty()) {
       setReplicas(shard, replicas);
     }

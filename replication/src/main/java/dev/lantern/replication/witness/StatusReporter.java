@@ -1,5 +1,7 @@
 package dev.lantern.replication.witness;
 
+import java.util.function.Function;
+import java.util.Optional;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
@@ -17,7 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link ClusterStatus} from the committed state and the nodes' reports. */
-record StatusReporter(Topology topology, ClusterHealth health, ClusterController controller) {
+record StatusReporter(Topology topology, ClusterHealth health, ClusterController controller, Function<String, Optional<String>> rejectionFinder) {
   ClusterStatus createStatus(WitnessState state, String witnessLeader) {
     ClusterView view = state.getView();
     Location standbySite = EpochPolicy.getStandbySite(view);
@@ -35,7 +37,8 @@ record StatusReporter(Topology topology, ClusterHealth health, ClusterController
         diagnosis.findTakeoverObstacle().orElse(null),
         shards.stream().allMatch(shard -> isInSync(shard, standbySite)),
         shards.stream().allMatch(this::isFullyReplicated),
-        isMovingReplicas(state),
+        listPlacements(state).anyMatch(ReplicaPlacement::isMoving),
+        findMoveObstacle(state).orElse(null),
         mapEmptyToNull(view.getRetiredSite()),
         view.getRecoveryHold(),
         view.getRevision(),
@@ -49,11 +52,18 @@ record StatusReporter(Topology topology, ClusterHealth health, ClusterController
         state.getAuditLogList().stream().map(ClusterStatus.Audit::fromRecord).toList());
   }
 
-  private boolean isMovingReplicas(WitnessState state) {
+  private Stream<ReplicaPlacement> listPlacements(WitnessState state) {
     return Stream.of(Location.A, Location.B)
-        .anyMatch(site ->
-            new ReplicaPlacement(topology, state.toBuilder(), site, health::isRunning, _ -> {})
-                .isMoving());
+        .map(site -> new ReplicaPlacement(topology, state.toBuilder(), site, health::isRunning, _ -> {}));
+  }
+
+  private Optional<String> findMoveObstacle(WitnessState state) {
+    return listPlacements(state)
+        .flatMap(placement -> placement.findFailedTarget().stream())
+        .findFirst()
+        .map(store ->
+            "a move waits for %s, which %s. Start it, or run 'lantern cluster retire-store %s'"
+                .formatted(store, health.findFault(store).orElseThrow(), store));
   }
 
   private boolean isServing(ShardConfiguration shard) {
@@ -104,7 +114,7 @@ record StatusReporter(Topology topology, ClusterHealth health, ClusterController
         name,
         node.role().getLabel(),
         node.location().getLabel(),
-        fault,
+        fault == null ? null : rejectionFinder.apply(name).orElse(fault),
         node.role() != Role.STORE || state.getStoresInServiceList().contains(name),
         (int) shards.stream().filter(shard -> isHostedBy(shard, name)).count(),
         (int) shards.stream().filter(shard -> shard.getLeader().getNode().equals(name)).count(),

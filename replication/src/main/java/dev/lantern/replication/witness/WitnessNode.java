@@ -33,8 +33,8 @@ import java.util.function.Consumer;
 /**
  * A complete witness on one event loop, as both the process and the simulator construct it.
  *
- * <p>Every witness receives the nodes' reports, grants lease shares and serves views. Followers
- * also relay what they receive to the leader, so a leader that is cut off from a site still sees
+ * <p>Every witness receives the nodes' reports, grants lease shares and serves views. Each
+ * also relays reports to the leader and to any witness that the sender misses, so a witness that is cut off from a site still sees
  * that site.
  */
 public final class WitnessNode {
@@ -112,7 +112,7 @@ public final class WitnessNode {
    * too recently to tell a failed node from one that has yet to report.
    */
   public Optional<ClusterStatus> findStatus() {
-    StatusReporter reporter = new StatusReporter(topology, health, controller);
+    StatusReporter reporter = new StatusReporter(topology, health, controller, network::findRejection);
     return group
         .findLeader()
         .filter(_ -> !isAwaitingFirstReports && health.findLaterState(state.getView()).isEmpty())
@@ -254,7 +254,18 @@ public final class WitnessNode {
       network.send(
           source, response.toBuilder().setAgreedTimeMillis(clocks.getAgreedMillis()).build());
       publisher.repairNode(report);
-      relayToLeader(report);
+      relayReport(report);
+    }
+  }
+
+  /** Relays {@code report} to the leader, and to each witness that its sender cannot reach. */
+  private void relayReport(NodeReport report) {
+    relayToLeader(report);
+    for (String witness : report.getSilentWitnessesList()) {
+      Address peer = Address.ofControlLoop(witness);
+      if (isPeer(peer) && !group.findLeader().equals(Optional.of(peer))) {
+        network.send(peer, report);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import dev.lantern.replication.proto.NodeReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.Location;
@@ -11,7 +12,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ServiceDiagnosisTest {
   private WitnessCluster cluster = WitnessCluster.startCluster(4);
@@ -113,7 +113,6 @@ class ServiceDiagnosisTest {
   }
 
   @Test
-  @ExpectedToFail("2.8: a witness that is cut off from a site reports the site as failed")
   void followerThatIsCutOffFromTheActiveSiteReportsNoOutage() {
     String follower = cluster.getLeader().equals("witness-2") ? "witness-3" : "witness-2";
     cluster.cutOneWay("a-", follower);
@@ -155,6 +154,9 @@ class ServiceDiagnosisTest {
 
   @Test
   void restartedWitnessGivesNoStatusBeforeTheFirstReportsArrive() {
+    // Without this list, the other witnesses relay no report to it.
+    cluster.world.setMessageRewriter(message ->
+        message instanceof NodeReport report ? report.toBuilder().clearSilentWitnesses().build() : message);
     cluster.killNodes("witness-1");
     cluster.runFor(1000);
     cluster.cutOneWay("a-store", "witness-1");
