@@ -1,5 +1,9 @@
 package dev.lantern.cli;
 
+import dev.lantern.common.runtime.Role;
+import dev.lantern.common.config.NodeConfiguration;
+import dev.lantern.common.admin.AdminClient;
+import java.util.List;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.common.config.ClusterConfiguration;
@@ -60,13 +64,26 @@ final class RebuildWitnessesCommand implements Callable<Integer> {
       throw new OperationException("--epoch must be at least 2, got " + epoch);
     }
     ClusterConfiguration configuration = cluster.readConfiguration();
+    NodeConfiguration witness = InitCommand.getWitness(configuration, witnessName);
+    requireStoppedWitnesses(configuration);
     WitnessStateFile.createFile(
-        InitCommand.getWitness(configuration, witnessName),
+        witness,
         InitialState.createRecoveryContent(
             configuration.toTopology(), configuration.replicasPerSite(), createAuditRecord()));
     System.out.println(
         "Start the stores, then the witnesses. Review the reconciliation, then run 'release-hold'.");
     return 0;
+  }
+
+  /** The rebuilt state would replace that of a working group, without revoking its leases. */
+  private static void requireStoppedWitnesses(ClusterConfiguration configuration) {
+    try (AdminClient client = AdminClient.createRelay(configuration)) {
+      List<String> runningWitnesses = client.withNodes(configuration.getNodes(Role.WITNESS)).listRespondingNodes();
+      if (!runningWitnesses.isEmpty()) {
+        throw new OperationException(
+            runningWitnesses + " still run. If 'lantern status' works, no rebuild is needed. Otherwise stop all three witnesses first");
+      }
+    }
   }
 
   private AuditRecord createAuditRecord() {

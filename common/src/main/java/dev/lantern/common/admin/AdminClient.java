@@ -1,5 +1,9 @@
 package dev.lantern.common.admin;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -39,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdminClient implements AutoCloseable {
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_FAILED_PING_COUNT = 3;
   private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
   /** How long a node that is not preferred waits for a preferred one to answer its ping. */
@@ -120,6 +125,11 @@ public final class AdminClient implements AutoCloseable {
     return sendToAnyNode(method, path, body, response -> response);
   }
 
+  /** Returns the names of the nodes that answer a ping, with any status. Needs no token. */
+  public List<String> listRespondingNodes() {
+    return nodes.stream().filter(this::answersPing).map(NodeConfiguration::name).toList();
+  }
+
   @Override
   public void close() {
     httpClient.shutdownNow();
@@ -172,9 +182,7 @@ public final class AdminClient implements AutoCloseable {
   private BlockingQueue<Ping> pingNodes() {
     BlockingQueue<Ping> pings = new LinkedBlockingQueue<>();
     for (NodeConfiguration node : nodes) {
-      HttpRequest request = newRequest(node, AdminServer.PING_PATH).timeout(PING_TIMEOUT).build();
-      httpClient
-          .sendAsync(request, BodyHandlers.discarding())
+      sendPing(node)
           .whenComplete((response, failure) -> {
             Ping ping = new Ping(node, Optional.ofNullable(failure));
             if (failure == null && response.statusCode() == HTTP_UNAVAILABLE && nodes.size() > 1) {
@@ -197,9 +205,9 @@ public final class AdminClient implements AutoCloseable {
           default -> BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body));
         };
     HttpResponse<InputStream> response =
-        httpClient.send(
+        waitForResponse(node, httpClient.sendAsync(
             newRequest(node, path).method(method, publisher).timeout(requestTimeout).build(),
-            BodyHandlers.ofInputStream());
+            BodyHandlers.ofInputStream()));
     if (response.statusCode() == HTTP_OK) {
       return new IdleTimeoutInputStream(response.body(), requestTimeout);
     }
@@ -211,6 +219,37 @@ public final class AdminClient implements AutoCloseable {
       }
       throw new AdminException(response.statusCode(), message);
     }
+  }
+
+  /** Pings {@code node} while it works, because {@code requestTimeout} can be hours. */
+  private <T> T waitForResponse(NodeConfiguration node, Future<T> response)
+      throws IOException, InterruptedException {
+    try {
+      int failedPingCount = 0;
+      while (true) {
+        try {
+          return response.get(PING_TIMEOUT.toMillis(), MILLISECONDS);
+        } catch (TimeoutException e) {
+          if (failedPingCount == MAX_FAILED_PING_COUNT) {
+            throw new IOException("stopped responding during the request", e);
+          }
+          failedPingCount = answersPing(node) ? 0 : failedPingCount + 1;
+        }
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } finally {
+      response.cancel(true);
+    }
+  }
+
+  private boolean answersPing(NodeConfiguration node) {
+    return sendPing(node).handle((_, failure) -> failure == null).join();
+  }
+
+  private CompletableFuture<HttpResponse<Void>> sendPing(NodeConfiguration node) {
+    HttpRequest request = newRequest(node, AdminServer.PING_PATH).timeout(PING_TIMEOUT).build();
+    return httpClient.sendAsync(request, BodyHandlers.discarding());
   }
 
   private HttpRequest.Builder newRequest(NodeConfiguration node, String path) {

@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import java.util.concurrent.TimeUnit;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
@@ -68,7 +69,8 @@ public final class InitialState {
           .addAllInSync(unknownMembers)
           .setAdoptSurvivors(true);
     }
-    return encodeState(state.build());
+    // Proposals are ordered by term, and this one must follow any on a disk that returns later.
+    return encodeState(state.build(), firstNumber + TimeUnit.MILLISECONDS.toSeconds(rebuild.getTimeMillis()));
   }
 
   /** Returns the shards that {@code store} hosts in either kind of initial state. */
@@ -81,8 +83,12 @@ public final class InitialState {
   }
 
   static ByteString encodeState(WitnessState state) {
-    Proposal.Builder proposal = Proposal.newBuilder().setState(state);
-    return RecordFormat.encodeRecord(WitnessRecord.newBuilder().setAccepted(proposal).build());
+    return encodeState(state, 0);
+  }
+
+  private static ByteString encodeState(WitnessState state, long term) {
+    Proposal.Builder proposal = Proposal.newBuilder().setTerm(term).setState(state);
+    return RecordFormat.encodeRecord(WitnessRecord.newBuilder().setPromisedTerm(term).setAccepted(proposal).build());
   }
 
   static WitnessState createState(Topology topology, int replicasPerSite) {

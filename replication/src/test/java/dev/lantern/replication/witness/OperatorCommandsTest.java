@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import dev.lantern.replication.proto.AuditRecord;
 import static dev.lantern.replication.proto.OperatorAction.OPERATOR_ACTION_ADD_STORE;
 import static dev.lantern.replication.proto.OperatorAction.OPERATOR_ACTION_ADOPT_SURVIVORS;
 import static dev.lantern.replication.proto.OperatorAction.OPERATOR_ACTION_REINSTATE_SITE;
@@ -23,7 +24,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OperatorCommandsTest {
   private final WitnessCluster cluster = WitnessCluster.startCluster(4);
@@ -177,7 +177,6 @@ class OperatorCommandsTest {
   }
 
   @Test
-  @ExpectedToFail("F51: a move off a running store waits for the shard's lost replica")
   void finishesTheMovesOffARetiredStoreWhileAnotherIsLost() {
     cluster.killNodes("a-store-2");
     cluster.topology.addNodes(List.of(new Topology.Node("a-store-4", Role.STORE, Location.A, 1)));
@@ -189,6 +188,43 @@ class OperatorCommandsTest {
     cluster.runFor(60_000);
 
     assertThat(cluster.getStatus().movingReplicas()).isFalse();
+  }
+
+  @Test
+  void namesTheFailedStoreThatAMoveWaitsForUntilItIsRetired() {
+    cluster.topology.addNodes(List.of(new Topology.Node("a-store-4", Role.STORE, Location.A, 1)));
+    cluster.startNodes("a-store-4");
+    cluster.runFor(3000);
+    assertCommitted(OPERATOR_ACTION_ADD_STORE, "a-store-4");
+    while (getStoresOfSiteA().getLast().replicaCount() == 0) {
+      cluster.runFor(1);
+    }
+    cluster.killNodes("a-store-4");
+    cluster.runFor(3000);
+
+    assertThat(cluster.getStatus().moveObstacle()).contains("a-store-4, which sends no reports");
+
+    assertCommitted(OPERATOR_ACTION_RETIRE_STORE, "a-store-4");
+    cluster.runFor(30_000);
+    assertThat(cluster.getStatus().movingReplicas()).isFalse();
+    assertThat(cluster.getStatus().moveObstacle()).isNull();
+  }
+
+  @Test
+  void prefersARebuiltStateToAWitnessDiskFromBeforeTheRebuild() {
+    WitnessCluster group = new WitnessCluster(1, 3, 12);
+    group.startNodes("witness-");
+    group.runFor(3000);
+    group.killNodes("witness-");
+    AuditRecord.Builder rebuild = AuditRecord.newBuilder().setEpoch(100);
+    rebuild.getCommandBuilder().setTarget("a");
+    group.getWitnessDisk("witness-1").setContent(InitialState.createRecoveryContent(group.topology, 2, rebuild.build()));
+    group.getWitnessDisk("witness-2").erase();
+
+    group.startNodes("witness-");
+    group.runFor(3000);
+
+    assertThat(group.getWitness("witness-3").getView().getEpoch()).isEqualTo(100);
   }
 
   @Test
