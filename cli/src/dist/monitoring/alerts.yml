@@ -38,10 +38,11 @@ groups:
           sum(rate(lantern_gateway_responses_total{status=~"429|503"}[2m]) and on (instance) lantern_gateway_lease_epoch > 0)
             / sum(rate(lantern_gateway_responses_total[2m]) and on (instance) lantern_gateway_lease_epoch > 0)
             > 0.01
+          or sum(rate(lantern_edge_responses_total{status=~"429|503"}[2m])) / sum(rate(lantern_edge_responses_total[2m])) > 0.01
         for: 3m
         labels: {severity: critical}
         annotations:
-          summary: "The active site refuses more than 1% of requests"
+          summary: "The edges or the active site refuse more than 1% of requests"
           runbook: docs/runbook.md#lanternpaymentsrefused
       - alert: LanternServerErrors
         expr: increase(lantern_gateway_responses_total{status="500"}[10m]) > 0

@@ -176,3 +176,17 @@ tests:
             exp_annotations:
               summary: "The standby cannot take over: site b reaches no acquirer"
               runbook: docs/runbook.md#lanternstandbycannotserve
+
+  # The edges refuse requests that no gateway sees.
+  - interval: 1m
+    input_series:
+      - {series: 'lantern_edge_responses_total{status="200"}', values: 0+1000x20}
+      - {series: 'lantern_edge_responses_total{status="503"}', values: 0+100x20}
+    alert_rule_test:
+      - alertname: LanternPaymentsRefused
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "The edges or the active site refuse more than 1% of requests"
+              runbook: docs/runbook.md#lanternpaymentsrefused

@@ -44,7 +44,10 @@ final class ClusterCommand {
             witnesses.waitUntil(
                 witnesses.executeCommand(action, store, reason),
                 polled -> !polled.movingReplicas(),
-                polled -> "Moving replicas: " + describeStore(polled, store) + (polled.moveObstacle() == null ? "" : "; " + polled.moveObstacle()),
+                polled ->
+                    "Moving replicas: "
+                        + describeStore(polled, store)
+                        + (polled.moveObstacle() == null ? "" : "; " + polled.moveObstacle()),
                 MOVE_TIMEOUT);
         System.out.println(describeStore(status, store));
       }

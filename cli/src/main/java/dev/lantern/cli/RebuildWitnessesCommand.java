@@ -1,19 +1,19 @@
 package dev.lantern.cli;
 
-import dev.lantern.common.runtime.Role;
-import dev.lantern.common.config.NodeConfiguration;
-import dev.lantern.common.admin.AdminClient;
-import java.util.List;
 import dev.lantern.common.OperationException;
+import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.common.config.ClusterConfiguration;
+import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.runtime.Location;
+import dev.lantern.common.runtime.Role;
 import dev.lantern.replication.proto.AuditRecord;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.replication.proto.OperatorCommand;
 import dev.lantern.replication.witness.InitialState;
 import dev.lantern.witness.WitnessStateFile;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -78,10 +78,12 @@ final class RebuildWitnessesCommand implements Callable<Integer> {
   /** The rebuilt state would replace that of a working group, without revoking its leases. */
   private static void requireStoppedWitnesses(ClusterConfiguration configuration) {
     try (AdminClient client = AdminClient.createRelay(configuration)) {
-      List<String> runningWitnesses = client.withNodes(configuration.getNodes(Role.WITNESS)).listRespondingNodes();
+      List<String> runningWitnesses =
+          client.withNodes(configuration.getNodes(Role.WITNESS)).listRespondingNodes();
       if (!runningWitnesses.isEmpty()) {
         throw new OperationException(
-            runningWitnesses + " still run. If 'lantern status' works, no rebuild is needed. Otherwise stop all three witnesses first");
+            runningWitnesses
+                + " still run. If 'lantern status' works, no rebuild is needed. Otherwise stop all three witnesses first");
       }
     }
   }

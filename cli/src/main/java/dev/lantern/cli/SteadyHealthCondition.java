@@ -48,6 +48,9 @@ final class SteadyHealthCondition implements Predicate<Optional<String>> {
     if (!status.payments().causes().isEmpty()) {
       return Optional.of("Payments are " + StatusText.describePayments(status.payments()));
     }
+    if (status.retiredSite() != null) {
+      return Optional.of("Site " + status.retiredSite() + " is retired");
+    }
     if (!status.fullyReplicated()) {
       return Optional.of("Some replicas are not in sync");
     }

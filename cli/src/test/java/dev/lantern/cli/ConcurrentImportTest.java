@@ -23,6 +23,8 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.StdIo;
+import org.junitpioneer.jupiter.StdOut;
 import picocli.CommandLine;
 
 final class ConcurrentImportTest {
@@ -69,6 +71,29 @@ final class ConcurrentImportTest {
           .asString()
           .contains("The result is unknown");
     }
+  }
+
+  @Test
+  @StdIo
+  void printsTheNewKeyOfARotationWhoseResultIsUnknown(StdOut output) throws IOException {
+    String[] arguments = {
+      "merchant",
+      "rotate-key",
+      "acct_000000001",
+      "--revoke-old",
+      "--config",
+      writeConfiguration().toString()
+    };
+    StringWriter errorOutput = new StringWriter();
+
+    int exitCode =
+        Main.createCommandLine(arguments)
+            .setErr(new PrintWriter(errorOutput, true))
+            .execute(arguments);
+
+    assertThat(exitCode).isOne();
+    assertThat(output.capturedString()).contains("{\"api_key\":\"sk_");
+    assertThat(errorOutput.toString()).contains("The result is unknown");
   }
 
   /** Each admin address is a socket of this test that refuses connections. */

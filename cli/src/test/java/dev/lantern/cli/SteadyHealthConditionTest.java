@@ -36,6 +36,7 @@ class SteadyHealthConditionTest {
           {"payments": {"state": "not_served", "causes": ["x", "y"]}} | Payments are NOT served: x; y
           {"recovery_hold": true} | Payments are NOT served: the recovery hold is set
           {"serving": false} | Payments are NOT fully served: a shard or site is down
+          {"retired_site": "a"} | Site a is retired
           {"fully_replicated": false} | Some replicas are not in sync
           {"takeover_obstacle": "x"} | The standby cannot take over: x
           """)

@@ -158,7 +158,8 @@ class SurvivorAdoptionTest {
     killNodes(WITNESSES);
     store.start();
     runFor(3);
-    assertThat(store.createReport().getReplicasList()).allMatch(replica -> replica.getCommitIndex() == replica.getStartIndex());
+    assertThat(store.createReport().getReplicasList())
+        .allMatch(replica -> replica.getCommitIndex() == replica.getStartIndex());
 
     assertThatThrownBy(this::startAllNodes).hasMessageContaining("belongs to another cluster");
 

@@ -54,6 +54,9 @@ final class IngressProbe implements Runnable {
       return true;
     } catch (IOException e) {
       return isCertificateRejection(e);
+    } catch (IllegalArgumentException malformedResponse) {
+      // The client throws this for a header such as a Content-Length that is no number.
+      return true;
     }
   }
 

@@ -54,8 +54,8 @@ final class StatusSource {
   }
 
   /**
-   * Returns the leading witness's status if it arrives in time. A follower's state can be
-   * older, and its reports of a site that it cannot reach arrive late.
+   * Returns the leading witness's status if it arrives in time. A follower's state can be older,
+   * and its reports of a site that it cannot reach arrive late.
    */
   ClusterStatus getLeaderStatus(AdminRequest request) {
     ClusterStatus localStatus = getLocalStatus();

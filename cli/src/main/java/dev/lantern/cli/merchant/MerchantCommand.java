@@ -2,11 +2,16 @@ package dev.lantern.cli.merchant;
 
 import dev.lantern.common.Json;
 import dev.lantern.common.OperationException;
+import dev.lantern.common.admin.AdminException;
 import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.gateway.merchants.MerchantAdminApi;
+import dev.lantern.gateway.merchants.MerchantAdminApi.MerchantView;
 import dev.lantern.gateway.merchants.MerchantAdminApi.NewMerchant;
+import java.net.HttpURLConnection;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -48,8 +53,7 @@ public final class MerchantCommand {
           } catch (IllegalArgumentException e) {
             throw new OperationException("--" + e.getMessage());
           }
-          return IssuedKey.forMerchant(
-              client.createMerchants(List.of(merchant)).getFirst(), apiKey);
+          return issueKey(apiKey, () -> client.createMerchants(List.of(merchant)).getFirst());
         });
   }
 
@@ -80,7 +84,7 @@ public final class MerchantCommand {
         cluster,
         client -> {
           String apiKey = client.generateKey();
-          return IssuedKey.forMerchant(client.addKey(id, apiKey, revokeOld), apiKey);
+          return issueKey(apiKey, () -> client.addKey(id, apiKey, revokeOld));
         });
   }
 
@@ -107,6 +111,22 @@ public final class MerchantCommand {
       @Mixin ClusterOptions cluster,
       @Parameters(paramLabel = "ID", description = ID_HELP) String id) {
     printResult(cluster, client -> client.changeMerchant(id, "enable"));
+  }
+
+  /** A change can commit after its request has failed, so the only copy of the key is printed. */
+  private static IssuedKey issueKey(String apiKey, Supplier<MerchantView> change) {
+    try {
+      return IssuedKey.forMerchant(change.get(), apiKey);
+    } catch (AdminException e) {
+      if (e.getStatus() < HttpURLConnection.HTTP_INTERNAL_ERROR) {
+        throw e;
+      }
+      printLine(Map.of("api_key", apiKey));
+      throw new OperationException(
+          e.getMessage()
+              + "\nThe result is unknown, and the change can still take effect with the printed key."
+              + " Check with 'lantern merchant list', or try that key, before you repeat the command.");
+    }
   }
 
   private static void printResult(ClusterOptions cluster, Function<MerchantClient, Object> call) {

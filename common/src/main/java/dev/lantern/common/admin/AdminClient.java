@@ -1,12 +1,9 @@
 package dev.lantern.common.admin;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lantern.common.Json;
@@ -31,8 +28,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -205,9 +205,11 @@ public final class AdminClient implements AutoCloseable {
           default -> BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body));
         };
     HttpResponse<InputStream> response =
-        waitForResponse(node, httpClient.sendAsync(
-            newRequest(node, path).method(method, publisher).timeout(requestTimeout).build(),
-            BodyHandlers.ofInputStream()));
+        waitForResponse(
+            node,
+            httpClient.sendAsync(
+                newRequest(node, path).method(method, publisher).timeout(requestTimeout).build(),
+                BodyHandlers.ofInputStream()));
     if (response.statusCode() == HTTP_OK) {
       return new IdleTimeoutInputStream(response.body(), requestTimeout);
     }

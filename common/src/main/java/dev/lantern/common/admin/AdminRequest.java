@@ -12,10 +12,23 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.core.exc.StreamConstraintsException;
+import tools.jackson.core.json.JsonFactory;
 
 /** An authenticated request to the admin API. */
 public final class AdminRequest {
-  private static final int MAX_BODY_BYTES = 128 << 20;
+  /** A merchant import of 100 MiB can triple in UTF-8, and JSON adds 130 bytes to each row. */
+  private static final int MAX_BODY_BYTES = 384 << 20;
+
+  private static final JsonFactory BODY_PARSERS =
+      JsonFactory.builder()
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxDocumentLength(MAX_BODY_BYTES).build())
+          .build();
 
   private final HttpExchange exchange;
   private final Map<String, String> pathParameters;
@@ -54,19 +67,16 @@ public final class AdminRequest {
     return exchange.getRemoteAddress().getAddress().getHostAddress();
   }
 
-  public byte[] readBody() throws IOException {
-    byte[] body = exchange.getRequestBody().readNBytes(MAX_BODY_BYTES + 1);
-    if (body.length > MAX_BODY_BYTES) {
-      throw new AdminException(
-          HTTP_ENTITY_TOO_LARGE, "The request body exceeds " + MAX_BODY_BYTES + " bytes");
-    }
-    return body;
-  }
-
-  /** Decodes the body as {@code type}, or answers 400. */
+  /** Decodes the body as {@code type} without buffering it, or answers 400 or 413. */
   public <T> T readJson(Class<T> type) throws IOException {
-    try {
-      return Json.MAPPER.readValue(readBody(), type);
+    try (JsonParser body =
+        BODY_PARSERS.createParser(ObjectReadContext.empty(), exchange.getRequestBody())) {
+      return Json.MAPPER.readValue(body, type);
+    } catch (StreamConstraintsException e) {
+      throw new AdminException(
+          HTTP_ENTITY_TOO_LARGE, "The request body is too large: " + e.getOriginalMessage());
+    } catch (JacksonIOException e) {
+      throw e.getCause();
     } catch (JacksonException e) {
       throw new AdminException(HTTP_BAD_REQUEST, "Invalid JSON body: " + e.getOriginalMessage());
     }

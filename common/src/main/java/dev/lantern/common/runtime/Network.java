@@ -1,7 +1,7 @@
 package dev.lantern.common.runtime;
 
-import java.util.Optional;
 import com.google.protobuf.Message;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**

@@ -1,8 +1,5 @@
 package dev.lantern.common.transport;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.util.Optional;
 import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.FormatVersions;
@@ -22,6 +19,9 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -64,7 +64,9 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
   private void checkShardCount(String node, Preamble preamble) {
     int shardCount = peers.getTopology().getPaymentShardCount();
     if (preamble.paymentShardCount() != shardCount) {
-      String cause = "has payment_shard_count=%d instead of %d".formatted(preamble.paymentShardCount(), shardCount);
+      String cause =
+          "has payment_shard_count=%d instead of %d"
+              .formatted(preamble.paymentShardCount(), shardCount);
       rejectionsByNode.put(node, cause);
       throw new CorruptedFrameException(node + " " + cause);
     }

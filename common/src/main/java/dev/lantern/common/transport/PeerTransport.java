@@ -1,6 +1,5 @@
 package dev.lantern.common.transport;
 
-import java.util.Optional;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.config.NodeConfiguration;
@@ -24,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;

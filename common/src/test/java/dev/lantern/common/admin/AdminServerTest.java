@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -109,6 +110,62 @@ class AdminServerTest {
       isPreferredNodeServing.set(true);
       assertThat(Stream.generate(() -> client.get("/v1/name", String.class)).limit(20))
           .containsOnly("preferred");
+    }
+  }
+
+  @Test
+  void leavesANodeThatStopsAnsweringPingsDuringALongRequest() {
+    Semaphore thaw = new Semaphore(0);
+    AtomicBoolean isFrozen = new AtomicBoolean();
+    Runnable blockIfFrozen =
+        () -> {
+          if (isFrozen.get()) {
+            thaw.acquireUninterruptibly();
+          }
+        };
+    runtime
+        .getAdminServer()
+        .setPreferenceCondition(() -> {
+          blockIfFrozen.run();
+          return true;
+        });
+    runtime
+        .getAdminServer()
+        .addRoute(
+            "GET",
+            "/v1/long",
+            _ -> {
+              isFrozen.set(true);
+              blockIfFrozen.run();
+              return "";
+            });
+
+    try {
+      assertThatThrownBy(
+              () -> client.withRequestTimeout(Duration.ofMinutes(2)).get("/v1/long", String.class))
+          .hasMessageContaining("witness-3: stopped responding");
+    } finally {
+      thaw.release(100);
+    }
+  }
+
+  @Test
+  void readsABodyOfTheLargestImport() {
+    runtime.getAdminServer().addRoute("POST", "/v1/echo", request -> request.readJson(Echo.class));
+    // A CSV file of 100 MiB, and the member names and key hashes of 500,000 merchants.
+    byte[] body = new byte[165 << 20];
+    Arrays.fill(body, (byte) ' ');
+    body[0] = '{';
+    body[body.length - 1] = '}';
+
+    assertThat(client.post("/v1/echo", body, Echo.class).bodyCount()).isZero();
+  }
+
+  @Test
+  void listsTheRespondingNodesWithoutAToken() {
+    try (AdminClient relay = AdminClient.createRelay(configuration)) {
+      assertThat(relay.withNodes(configuration.getNodes(Role.WITNESS)).listRespondingNodes())
+          .containsExactly("witness-3");
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.lantern.replication.journal;
 
-import dev.lantern.replication.proto.ClusterRecord;
 import com.google.protobuf.ByteString;
+import dev.lantern.replication.proto.ClusterRecord;
 import dev.lantern.replication.proto.LogPosition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -149,7 +149,9 @@ public final class Journal {
     return clusterRecord;
   }
 
-  /** Replaces the record. It is durable no later than the changes that follow, or the next probe. */
+  /**
+   * Replaces the record. It is durable no later than the changes that follow, or the next probe.
+   */
   public synchronized void storeClusterRecord(ClusterRecord record) {
     if (!record.equals(clusterRecord)) {
       clusterRecord = record;

@@ -1,10 +1,10 @@
 package dev.lantern.replication.shard;
 
-import dev.lantern.replication.cluster.ClusterRecords;
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.ClusterRecords;
 import dev.lantern.replication.cluster.StoreWitnessClient;
 import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.proto.ClusterView;
@@ -92,7 +92,8 @@ public final class ReplicaNode {
 
   /** Returns the node's current state. May be called from any thread. */
   public StoreReport createReport() {
-    StoreReport.Builder report = StoreReport.newBuilder().setMember(self).setCluster(journal.getClusterRecord());
+    StoreReport.Builder report =
+        StoreReport.newBuilder().setMember(self).setCluster(journal.getClusterRecord());
     long stallNanos = journal.getStallNanos();
     for (ShardHost host : hosts) {
       ShardHost.Reports reports = host.getReports();

@@ -1,6 +1,5 @@
 package dev.lantern.replication.shard;
 
-import dev.lantern.replication.proto.ShardConfiguration;
 import com.google.protobuf.ByteString;
 import dev.lantern.replication.journal.EncodedEntries;
 import dev.lantern.replication.journal.ShardLog;
@@ -8,6 +7,7 @@ import dev.lantern.replication.proto.Adoption;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.LogSummary;
+import dev.lantern.replication.proto.ShardConfiguration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,7 +134,8 @@ final class ReplicatedLog {
   Adoption createAdoption(ShardConfiguration configuration) {
     // The empty entry of an ordinary election proves that no older term committed more.
     LogPosition end = findLastCommandPosition(commitIndex, configuration.getFirstAdoptingTerm());
-    Adoption.Builder adoption = Adoption.newBuilder().setShard(shard).setTerm(configuration.getTerm()).setEnd(end);
+    Adoption.Builder adoption =
+        Adoption.newBuilder().setShard(shard).setTerm(configuration.getTerm()).setEnd(end);
     for (long index = end.getIndex() + 1; index <= log.getLastIndex(); index++) {
       adoption.addEmptyEntries(log.getPositionAt(index));
     }
@@ -151,7 +152,8 @@ final class ReplicatedLog {
     }
     LogPosition last = findLastCommandPosition(log.getStart().getIndex(), 0);
     // A log can start at an empty entry, which it then cannot recognize.
-    if (LogPositions.isAfter(last, adoption.getEnd()) && !adoption.getEmptyEntriesList().contains(last)) {
+    if (LogPositions.isAfter(last, adoption.getEnd())
+        && !adoption.getEmptyEntriesList().contains(last)) {
       throw new IllegalStateException(
           ("Shard %d adopted a surviving log that ends at index=%d term=%d, but this node's log ends"
                   + " at index=%d term=%d. "
@@ -166,8 +168,8 @@ final class ReplicatedLog {
   }
 
   /**
-   * Returns the last position, without empty entries above {@code minIndex} from {@code minTerm} on.
-   * A term's first entry has none, and is all that a failed candidate leaves.
+   * Returns the last position, without empty entries above {@code minIndex} from {@code minTerm}
+   * on. A term's first entry has none, and is all that a failed candidate leaves.
    */
   private LogPosition findLastCommandPosition(long minIndex, long minTerm) {
     LogPosition position = log.getLast();

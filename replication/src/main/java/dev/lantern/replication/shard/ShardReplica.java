@@ -1,7 +1,7 @@
 package dev.lantern.replication.shard;
 
-import dev.lantern.replication.cluster.ClusterRecords;
 import dev.lantern.common.runtime.Location;
+import dev.lantern.replication.cluster.ClusterRecords;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
@@ -186,7 +186,10 @@ final class ShardReplica {
 
   private void handleCurrentTermMessage(String senderNode, ShardMessage message) {
     if (message.hasAppend() && role instanceof Follower follower) {
-      message.getAppend().getAdoptionsList().forEach(context.replicatedLog()::requireNoAbandonedEntries);
+      message
+          .getAppend()
+          .getAdoptionsList()
+          .forEach(context.replicatedLog()::requireNoAbandonedEntries);
       if (follower.handleAppend(senderNode, message.getAppend()) && snapshots != null) {
         snapshots.handleAcceptedRange(message.getAppend().getRange());
       }

@@ -1,11 +1,11 @@
 package dev.lantern.replication.witness;
 
+import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.Adoption;
 import dev.lantern.replication.proto.ClusterRecord;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.ShardConfiguration;
-import dev.lantern.common.runtime.Topology;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,7 +64,12 @@ record ClusterRecordPolicy(Topology topology, ClusterHealth health) {
 
   private boolean hasReportingLeader(ShardConfiguration shard) {
     return shard.hasLeader()
-        && health.getNode(shard.getLeader().getNode()).getReport().getStore().getMember().equals(shard.getLeader());
+        && health
+            .getNode(shard.getLeader().getNode())
+            .getReport()
+            .getStore()
+            .getMember()
+            .equals(shard.getLeader());
   }
 
   private Stream<String> listNodes() {

@@ -1,6 +1,5 @@
 package dev.lantern.replication.witness;
 
-import java.util.concurrent.TimeUnit;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
@@ -15,6 +14,7 @@ import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.WitnessRecord;
 import dev.lantern.replication.proto.WitnessState;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The state of a new cluster: epoch 1 at site a, with replicas placed and no leaders. It precedes
@@ -70,7 +70,8 @@ public final class InitialState {
           .setAdoptSurvivors(true);
     }
     // Proposals are ordered by term, and this one must follow any on a disk that returns later.
-    return encodeState(state.build(), firstNumber + TimeUnit.MILLISECONDS.toSeconds(rebuild.getTimeMillis()));
+    return encodeState(
+        state.build(), firstNumber + TimeUnit.MILLISECONDS.toSeconds(rebuild.getTimeMillis()));
   }
 
   /** Returns the shards that {@code store} hosts in either kind of initial state. */
@@ -88,7 +89,8 @@ public final class InitialState {
 
   private static ByteString encodeState(WitnessState state, long term) {
     Proposal.Builder proposal = Proposal.newBuilder().setTerm(term).setState(state);
-    return RecordFormat.encodeRecord(WitnessRecord.newBuilder().setPromisedTerm(term).setAccepted(proposal).build());
+    return RecordFormat.encodeRecord(
+        WitnessRecord.newBuilder().setPromisedTerm(term).setAccepted(proposal).build());
   }
 
   static WitnessState createState(Topology topology, int replicasPerSite) {

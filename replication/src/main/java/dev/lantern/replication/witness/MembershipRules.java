@@ -39,7 +39,8 @@ final class MembershipRules {
           .addAllInSync(change.getInSyncList())
           .setInstalledTerm(current.getTerm())
           .clearAdoptSurvivors()
-          .clearAdoptionTarget().clearFirstAdoptingTerm()
+          .clearAdoptionTarget()
+          .clearFirstAdoptingTerm()
           .clearBase();
       if (change.hasAdoption()) {
         next.addAdoptions(change.getAdoption());

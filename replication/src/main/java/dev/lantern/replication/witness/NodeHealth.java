@@ -39,7 +39,8 @@ final class NodeHealth {
 
   /** Returns whether the journal of {@code report} belongs to another cluster than {@code view}. */
   static boolean isForeign(NodeReport report, ClusterView view) {
-    return ClusterRecords.isForeign(report.getStore().getCluster().getClusterId(), view.getClusterId());
+    return ClusterRecords.isForeign(
+        report.getStore().getCluster().getClusterId(), view.getClusterId());
   }
 
   /** Keeps {@code next} unless it is a duplicate or was overtaken by a later report. */

@@ -143,7 +143,8 @@ final class OperatorCommands {
     for (int index : shards) {
       if (!view.getShards(index).getAdoptSurvivors()) {
         // The order applies from a new term, so that no candidate acts both with and without proof.
-        ShardConfiguration.Builder raised = LeaderPolicy.raiseTerm(view.getShards(index), view.getEpoch());
+        ShardConfiguration.Builder raised =
+            LeaderPolicy.raiseTerm(view.getShards(index), view.getEpoch());
         adopting.setShards(index, raised.clearLeader().setFirstAdoptingTerm(raised.getTerm()));
       }
       // A repeated command gives up a log whose node no longer reports.

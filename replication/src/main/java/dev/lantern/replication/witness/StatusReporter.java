@@ -1,7 +1,5 @@
 package dev.lantern.replication.witness;
 
-import java.util.function.Function;
-import java.util.Optional;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
@@ -13,13 +11,19 @@ import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.WitnessState;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a {@link ClusterStatus} from the committed state and the nodes' reports. */
-record StatusReporter(Topology topology, ClusterHealth health, ClusterController controller, Function<String, Optional<String>> rejectionFinder) {
+record StatusReporter(
+    Topology topology,
+    ClusterHealth health,
+    ClusterController controller,
+    Function<String, Optional<String>> rejectionFinder) {
   ClusterStatus createStatus(WitnessState state, String witnessLeader) {
     ClusterView view = state.getView();
     Location standbySite = EpochPolicy.getStandbySite(view);
@@ -54,7 +58,8 @@ record StatusReporter(Topology topology, ClusterHealth health, ClusterController
 
   private Stream<ReplicaPlacement> listPlacements(WitnessState state) {
     return Stream.of(Location.A, Location.B)
-        .map(site -> new ReplicaPlacement(topology, state.toBuilder(), site, health::isRunning, _ -> {}));
+        .map(site ->
+            new ReplicaPlacement(topology, state.toBuilder(), site, health::isRunning, _ -> {}));
   }
 
   private Optional<String> findMoveObstacle(WitnessState state) {

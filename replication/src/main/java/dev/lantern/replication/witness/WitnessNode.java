@@ -1,6 +1,5 @@
 package dev.lantern.replication.witness;
 
-import dev.lantern.replication.cluster.ClusterRecords;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Location;
@@ -33,9 +32,9 @@ import java.util.function.Consumer;
 /**
  * A complete witness on one event loop, as both the process and the simulator construct it.
  *
- * <p>Every witness receives the nodes' reports, grants lease shares and serves views. Each
- * also relays reports to the leader and to any witness that the sender misses, so a witness that is cut off from a site still sees
- * that site.
+ * <p>Every witness receives the nodes' reports, grants lease shares and serves views. Each also
+ * relays reports to the leader and to any witness that the sender misses, so a witness that is cut
+ * off from a site still sees that site.
  */
 public final class WitnessNode {
   /** Lets relayed reports reach a new leader before it judges any node. */
@@ -112,7 +111,8 @@ public final class WitnessNode {
    * too recently to tell a failed node from one that has yet to report.
    */
   public Optional<ClusterStatus> findStatus() {
-    StatusReporter reporter = new StatusReporter(topology, health, controller, network::findRejection);
+    StatusReporter reporter =
+        new StatusReporter(topology, health, controller, network::findRejection);
     return group
         .findLeader()
         .filter(_ -> !isAwaitingFirstReports && health.findLaterState(state.getView()).isEmpty())

@@ -26,7 +26,8 @@ final class AbandonedEntriesTest {
   void openJournal(@TempDir Path directory) throws IOException {
     journal =
         new Journal(
-            new Journal.Environment(new FileDisk(directory), _ -> {}, _ -> {}, () -> 0, new SplittableRandom(1)),
+            new Journal.Environment(
+                new FileDisk(directory), _ -> {}, _ -> {}, () -> 0, new SplittableRandom(1)),
             Journal.Settings.DEFAULT);
   }
 
@@ -47,12 +48,17 @@ final class AbandonedEntriesTest {
     ReplicatedLog log = createLog();
     log.resetTo(LogPosition.newBuilder().setIndex(3).setTerm(2).build());
 
-    assertThatCode(() -> log.requireNoAbandonedEntries(createAdoption(2))).doesNotThrowAnyException();
+    assertThatCode(() -> log.requireNoAbandonedEntries(createAdoption(2)))
+        .doesNotThrowAnyException();
   }
 
   private Adoption createAdoption(long firstAdoptingTerm) {
     return createLog(1, 1, 2)
-        .createAdoption(ShardConfiguration.newBuilder().setTerm(9).setFirstAdoptingTerm(firstAdoptingTerm).build());
+        .createAdoption(
+            ShardConfiguration.newBuilder()
+                .setTerm(9)
+                .setFirstAdoptingTerm(firstAdoptingTerm)
+                .build());
   }
 
   private ReplicatedLog createLog(long... entryTerms) {

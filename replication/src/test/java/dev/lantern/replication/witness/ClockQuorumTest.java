@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ClockQuorumTest {
   private static final long MAX_ERROR_MILLIS = 50;
@@ -55,6 +56,15 @@ final class ClockQuorumTest {
     cluster.resumeNodes("a-store-1");
 
     checkClocksFor("", 1_000);
+  }
+
+  @Test
+  @ExpectedToFail("1.14: two locations with the same wrong clock outvote the third")
+  void keepsTheTimeWhenTwoLocationsHaveTheSameWrongClock() {
+    setClockErrors("a-", Duration.ofDays(8));
+    setClockErrors("b-", Duration.ofDays(8));
+
+    checkClocksFor("", 40_000);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.lantern.replication.witness;
 
-import dev.lantern.replication.proto.AuditRecord;
 import static dev.lantern.replication.proto.OperatorAction.OPERATOR_ACTION_ADD_STORE;
 import static dev.lantern.replication.proto.OperatorAction.OPERATOR_ACTION_ADOPT_SURVIVORS;
 import static dev.lantern.replication.proto.OperatorAction.OPERATOR_ACTION_REINSTATE_SITE;
@@ -16,6 +15,7 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.cluster.LocalSettings;
 import dev.lantern.replication.gateway.GatewayMode;
+import dev.lantern.replication.proto.AuditRecord;
 import dev.lantern.replication.proto.EpochPhase;
 import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.OperatorAction;
@@ -218,7 +218,9 @@ class OperatorCommandsTest {
     group.killNodes("witness-");
     AuditRecord.Builder rebuild = AuditRecord.newBuilder().setEpoch(100);
     rebuild.getCommandBuilder().setTarget("a");
-    group.getWitnessDisk("witness-1").setContent(InitialState.createRecoveryContent(group.topology, 2, rebuild.build()));
+    group
+        .getWitnessDisk("witness-1")
+        .setContent(InitialState.createRecoveryContent(group.topology, 2, rebuild.build()));
     group.getWitnessDisk("witness-2").erase();
 
     group.startNodes("witness-");

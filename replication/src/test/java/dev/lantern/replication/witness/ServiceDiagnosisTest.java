@@ -1,9 +1,9 @@
 package dev.lantern.replication.witness;
 
-import dev.lantern.replication.proto.NodeReport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.Location;
+import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.replication.witness.ClusterStatus.Payments;
 import java.util.List;
@@ -156,7 +156,9 @@ class ServiceDiagnosisTest {
   void restartedWitnessGivesNoStatusBeforeTheFirstReportsArrive() {
     // Without this list, the other witnesses relay no report to it.
     cluster.world.setMessageRewriter(message ->
-        message instanceof NodeReport report ? report.toBuilder().clearSilentWitnesses().build() : message);
+        message instanceof NodeReport report
+            ? report.toBuilder().clearSilentWitnesses().build()
+            : message);
     cluster.killNodes("witness-1");
     cluster.runFor(1000);
     cluster.cutOneWay("a-store", "witness-1");
