@@ -1,5 +1,6 @@
 package dev.lantern.cli;
 
+import dev.lantern.common.security.Secrets;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.admin.AdminClient;
@@ -102,8 +103,10 @@ final class BackupCommand {
       @Mixin ClusterOptions cluster,
       @Parameters(paramLabel = "ARCHIVE", description = ARCHIVE_DESCRIPTION) Path directory)
       throws IOException {
-    int shardCount = cluster.readConfiguration().paymentShardCount();
+    ClusterConfiguration configuration = cluster.readConfiguration();
+    int shardCount = configuration.paymentShardCount();
     DataDirectoryLock.requireShardCount(directory, shardCount);
+    DataDirectoryLock.requireCluster(directory, new Secrets(configuration.secretsDirectory()));
     List<String> failures = new ArrayList<>();
     for (int shard = 0; shard <= shardCount; shard++) {
       ShardArchive archive = new ShardArchive(directory, shard);

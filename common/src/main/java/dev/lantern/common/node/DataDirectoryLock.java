@@ -65,8 +65,15 @@ public final class DataDirectoryLock implements AutoCloseable {
    * replication cannot tell whose entries a directory holds.
    */
   public void bindToCluster(Secrets secrets) throws IOException {
-    List<String> expectedNames =
-        secrets.readAuthorityIds().stream().map(id -> AUTHORITY_PREFIX + id).toList();
+    requireCluster(directory, secrets);
+    for (String name : listAuthorityMarkers(secrets)) {
+      createMarker(name);
+    }
+  }
+
+  /** Throws if {@code directory} records authorities, and none is one of {@code secrets}. */
+  public static void requireCluster(Path directory, Secrets secrets) throws IOException {
+    List<String> expectedNames = listAuthorityMarkers(secrets);
     List<String> names = new ArrayList<>();
     try (var markers = Files.newDirectoryStream(directory, AUTHORITY_PREFIX + "*")) {
       markers.forEach(marker -> names.add(marker.getFileName().toString()));
@@ -77,12 +84,13 @@ public final class DataDirectoryLock implements AutoCloseable {
                   + " has the markers %s, but %s matches %s. Do not erase it: it may hold the only"
                   + " copy of approvals. After a replacement, add the old certificate to the end of"
                   + " ca.crt for one start, or delete only those markers. Otherwise check"
-                  + " secrets_directory, and give the node another data_directory")
+                  + " secrets_directory, and use another directory")
               .formatted(directory, names, secrets.getCaCertificateFile(), expectedNames));
     }
-    for (String name : expectedNames) {
-      createMarker(name);
-    }
+  }
+
+  private static List<String> listAuthorityMarkers(Secrets secrets) throws IOException {
+    return secrets.readAuthorityIds().stream().map(id -> AUTHORITY_PREFIX + id).toList();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.lantern.store.backup;
 
+import dev.lantern.common.security.Secrets;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.admin.AdminException;
@@ -74,6 +75,12 @@ public final class Archiver implements AutoCloseable {
     this.lock =
         new DataDirectoryLock(
             PrivateFiles.createDirectories(directory), configuration.paymentShardCount());
+    try {
+      lock.bindToCluster(new Secrets(configuration.secretsDirectory()));
+    } catch (IOException | OperationException e) {
+      lock.close();
+      throw e;
+    }
     // An older release would misread the commands that this archive can come to hold.
     lock.pinFormatVersion(FormatVersions.CURRENT);
     this.client = new AdminClient(configuration);

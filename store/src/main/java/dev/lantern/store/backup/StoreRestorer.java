@@ -59,6 +59,8 @@ public final class StoreRestorer {
     Path dataDirectory = store.dataDirectory();
     int shardCount = configuration.paymentShardCount();
     DataDirectoryLock.requireShardCount(archiveDirectory, shardCount);
+    Secrets secrets = new Secrets(configuration.secretsDirectory());
+    DataDirectoryLock.requireCluster(archiveDirectory, secrets);
     try (DataDirectoryLock lock = new DataDirectoryLock(dataDirectory, shardCount)) {
       Path marker = dataDirectory.resolve(INCOMPLETE_MARKER);
       List<Path> directories = DIRECTORY_NAMES.stream().map(dataDirectory::resolve).toList();
@@ -67,7 +69,7 @@ public final class StoreRestorer {
             dataDirectory
                 + " holds data, which may be newer than the archive. Move it aside first");
       }
-      lock.bindToCluster(new Secrets(configuration.secretsDirectory()));
+      lock.bindToCluster(secrets);
       // An older release would ignore the marker, and misread the archive's commands.
       lock.pinFormatVersion(FormatVersions.CURRENT);
       DurableFiles.replaceFile(marker, new byte[0], "rw-r--r--");

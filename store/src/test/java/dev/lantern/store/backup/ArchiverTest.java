@@ -1,5 +1,6 @@
 package dev.lantern.store.backup;
 
+import java.nio.file.Files;
 import static dev.lantern.store.backup.TestClusters.STORE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -55,6 +56,22 @@ class ArchiverTest {
     retention = Duration.ZERO;
 
     assertThatThrownBy(this::archiveOnce).hasMessageContaining("cannot be restored");
+  }
+
+  @Test
+  void neitherContinuesNorRestoresTheArchiveOfAnotherCluster() throws Exception {
+    archiveOnce();
+    configuration = TestClusters.createCluster(Files.createDirectory(directory.resolve("other")));
+
+    assertThatThrownBy(this::archiveOnce).hasMessageContaining("belongs to another cluster");
+    assertThatThrownBy(() ->
+            StoreRestorer.restoreStore(
+                configuration,
+                configuration.getNode(STORE),
+                directory.resolve("archive"),
+                (_, _) -> {}))
+        .hasMessageContaining("belongs to another cluster");
+    assertThat(configuration.getNode(STORE).dataDirectory()).doesNotExist();
   }
 
   private void archiveOnce() throws Exception {
