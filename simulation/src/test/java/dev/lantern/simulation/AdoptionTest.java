@@ -1,5 +1,9 @@
 package dev.lantern.simulation;
 
+import java.util.List;
+import dev.lantern.payments.proto.Decision;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.lantern.replication.proto.OperatorAction;
 import static dev.lantern.simulation.LostHistoryTest.assertBalanceIsSettled;
 import static dev.lantern.simulation.LostHistoryTest.rejectCalls;
 import static dev.lantern.simulation.LostHistoryTest.releaseHold;
@@ -77,11 +81,11 @@ class AdoptionTest {
   }
 
   @Test
-  void refusesAKeyThatARetryHasUsedAfterTheHold() {
+  void refusesAKeyThatAnotherRequestHasUsedAfterTheHold() {
     lostHistory.sendSale();
     SettlementException sale = searchGap(fixture).getFirst();
     releaseHold(fixture);
-    submitRequest(createSale());
+    submitRequest(createSale().setAmount(501));
 
     assertThat(resolveException(fixture, sale, createAdoption().setIdempotencyKey(key)))
         .contains("another request");
@@ -181,16 +185,149 @@ class AdoptionTest {
         .isEqualTo(new SubmissionResult.Rejected(Rejection.PAYMENT_NOT_FOUND));
   }
 
-  @ExpectedToFail("1.4: after the hold, only an adopted key identifies the retry of a lost payment")
   @Test
   void chargesNoRetryOfALostPaymentWhoseKeyIsNotAdopted() {
     lostHistory.sendSale();
+    SettlementException sale = searchGap(fixture).getFirst();
+    releaseHold(fixture);
+
+    assertThat(submitRequest(createSale())).isInstanceOf(SubmissionResult.Unavailable.class);
+
+    assertThat(fixture.getSentCalls(KindCase.AUTHORIZE)).isEmpty();
+    assertThat(resolveException(fixture, sale, createAdoption().setIdempotencyKey(key))).isEmpty();
+    assertKeyIsAdopted(createSale());
+  }
+
+  @Test
+  void admitsTheRetryOfALostPaymentOnceThatIsVoided() {
+    lostHistory.sendSale();
+    SettlementException sale = searchGap(fixture).getFirst();
+    releaseHold(fixture);
+    submitRequest(createSale());
+
+    assertThat(resolveException(fixture, sale, ResolveException.Action.VOID)).isEmpty();
+
+    assertThat(submitRequest(createSale())).isInstanceOf(SubmissionResult.Completed.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "AUTHORIZATION, 900, usd, true",
+    "AUTHORIZATION, 699, usd, false",
+    "AUTHORIZATION, 900, eur, false",
+    "SALE, 700, usd, false"
+  })
+  void refusesOnlyAPaymentThatALostPartialCaptureCanBelongTo(
+      OperationKind kind, long amount, String currency, boolean isRefused) {
+    lostHistory.sendCapture(lostHistory.sendAuthorization(), 700);
     searchGap(fixture);
+    releaseHold(fixture);
+
+    submitRequest(createSale().setKind(kind).setAmount(amount).setCurrency(currency));
+
+    assertThat(fixture.getSentCalls(KindCase.AUTHORIZE)).hasSize(isRefused ? 0 : 1);
+  }
+
+  @ExpectedToFail("1.4: nothing identifies the retry of a payment that is adopted without its key")
+  @Test
+  void chargesNoRetryOfAPaymentThatIsAdoptedWithoutItsKey() {
+    lostHistory.sendSale();
+    resolveException(fixture, searchGap(fixture).getFirst(), createAdoption());
     releaseHold(fixture);
 
     submitRequest(createSale());
 
     assertThat(fixture.getSentCalls(KindCase.AUTHORIZE)).isEmpty();
+  }
+
+  @Test
+  void refundsNoChargeThatALostRefundMayHaveReturned() {
+    long saleId = lostHistory.sendSale();
+    Operation.Builder sale = Operation.newBuilder().setReference(References.createReference(1, 1));
+    sale.getDecisionBuilder().setTransactionId(saleId);
+    long refundId = lostHistory.sendRefund(sale.build(), 500);
+    SettlementScenarios.closeUnrecordedBatch(fixture, 1, true);
+    searchGap(fixture);
+
+    assertThat(resolveException(fixture, findException(saleId), ResolveException.Action.VOID))
+        .contains("may have returned it already");
+
+    resolveException(fixture, findException(refundId), ResolveException.Action.MARK_APPROVED);
+    assertThat(resolveException(fixture, findException(saleId), ResolveException.Action.VOID))
+        .isEmpty();
+  }
+
+  @Test
+  void adoptsTheCaptureOfADuplicateOfTheLedgersApproval() {
+    Operation duplicate = lostHistory.sendAuthorization();
+    long duplicateId = duplicate.getDecision().getTransactionId();
+    Operation captured = lostHistory.sendAuthorization(duplicate::getReference);
+    long capturedId = lostHistory.sendCapture(captured, 700);
+    searchGap(fixture);
+    assertThat(resolveException(fixture, findException(duplicateId), createAdoption())).isEmpty();
+    releaseHold(fixture);
+    Operation.Builder capture =
+        createRefundRequest(duplicate, 700).setKind(OperationKind.CAPTURE);
+    assertThat(submitRequest(capture)).isInstanceOf(SubmissionResult.Unavailable.class);
+
+    assertThat(resolveException(fixture, findException(capturedId), createAdoption())).isEmpty();
+    fixture.submitOperation(createRefundRequest(duplicate, 20));
+    fixture.runFor(Duration.ofSeconds(6));
+    fixture.closeBatch();
+
+    assertThat(fixture.acquirer.getTransaction(capturedId).isSettled()).isTrue();
+    assertThat(fixture.acquirer.getTransaction(duplicateId).isLive()).isFalse();
+    assertThat(findRefundedIds(fixture)).containsExactly(capturedId);
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    assertBalanceIsSettled(fixture);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"700, KEY_ADOPTED", "0, KEY_ADOPTED", "600, UNEXPECTED_STATE"})
+  void reportsTheSuccessOfAnAdoptedCaptureToItsRetry(long amount, Rejection expectedRejection) {
+    Operation authorization = lostHistory.sendAuthorization();
+    lostHistory.sendCapture(authorization, 700);
+    resolveException(fixture, searchGap(fixture).getFirst(), createAdoption());
+    releaseHold(fixture);
+
+    assertThat(
+            submitRequest(
+                createRefundRequest(authorization, amount).setKind(OperationKind.CAPTURE)))
+        .isEqualTo(new SubmissionResult.Rejected(expectedRejection));
+  }
+
+  @Test
+  void derivesTheEventIdOfAnAdoptedCaptureFromItsPayment() {
+    Operation authorization = lostHistory.sendAuthorization();
+    lostHistory.sendCapture(authorization);
+    resolveException(fixture, searchGap(fixture).getFirst(), createAdoption());
+
+    long reference =
+        findByReference(authorization.getReference()).getView().getState().getCaptureReference();
+    assertThat(findByReference(reference).getView().getOperation().getDecision())
+        .matches(Decision::getHasPaymentEventId);
+  }
+
+  @Test
+  void cancelsOnlyTheAuthorizationThatALostHistoryHasVoided() {
+    List<Operation> authorizations =
+        fixture.createAuthorizations(12).stream()
+            .filter(payment -> References.getShard(payment.getReference()) == 1)
+            .toList();
+    Operation canceled = authorizations.getLast();
+    lostHistory.sendCancellation(canceled);
+    searchGap(fixture);
+    releaseHold(fixture);
+
+    // A loss of entries always starts a new term.
+    fixture.cluster.submitCommand(OperatorAction.OPERATOR_ACTION_SWITCHOVER, "b", () -> {});
+    fixture.runFor(Duration.ofSeconds(30));
+
+    assertThat(authorizations)
+        .hasSizeGreaterThan(1)
+        .filteredOn(payment ->
+            findByReference(payment.getReference()).getView().getState().getCancelReference() != 0)
+        .containsExactly(canceled);
   }
 
   @ExpectedToFail("F26: an acquirer has only the reference of a deferred refund's attempt")
@@ -276,7 +413,7 @@ class AdoptionTest {
     assertThat(fixture.readOutcomes()).hasSize(1);
   }
 
-  @ExpectedToFail("3.6: a lost refund stops every full refund of its shard and acquirer")
+  @ExpectedToFail("3.6: a lost refund stops the full refund of any payment that can own it")
   @Test
   void acceptsAFullRefundWhileALostRefundOfAnotherPaymentIsOpen() {
     Operation sale = createApprovedSale();
@@ -287,6 +424,19 @@ class AdoptionTest {
             .orElseThrow();
     lostHistory.sendRefund(otherSale, 20);
     searchGap(fixture);
+    releaseHold(fixture);
+
+    assertThat(submitRequest(createRefundRequest(sale, 0)))
+        .isInstanceOf(SubmissionResult.Completed.class);
+  }
+
+  @Test
+  void acceptsAFullRefundWhileALostRefundExceedsItsPayment() {
+    Operation sale = createApprovedSale();
+    Operation.Builder lostSale = sale.toBuilder();
+    lostSale.getDecisionBuilder().setTransactionId(lostHistory.sendSale());
+    lostHistory.sendRefund(lostSale.build(), sale.getAmount() + 1);
+    assertThat(searchGap(fixture)).hasSize(2);
     releaseHold(fixture);
 
     assertThat(submitRequest(createRefundRequest(sale, 0)))

@@ -126,8 +126,12 @@ class LostDecisionTest {
     List<SettlementException> exceptions = findOpenExceptions(fixture);
     assertThat(exceptions).hasSize(1);
     assertThat(exceptions.getFirst().getKey().getSubject()).isEqualTo(duplicate.getId());
-    assertThat(resolveException(fixture, exceptions.getFirst(), Action.ADOPT))
-        .contains("another approval");
+
+    assertThat(resolveException(fixture, exceptions.getFirst(), Action.ADOPT)).isEmpty();
+    fixture.closeBatch();
+    assertThat(duplicate.isSettled()).isTrue();
+    assertThat(original.isLive()).isFalse();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
   }
 
   @ParameterizedTest

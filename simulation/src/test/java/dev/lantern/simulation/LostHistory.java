@@ -1,5 +1,9 @@
 package dev.lantern.simulation;
 
+import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.acquirer.proto.ReverseCall;
+import java.util.function.LongSupplier;
 import static dev.lantern.simulation.SettlementScenarios.createOperation;
 import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedCall;
 import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
@@ -38,10 +42,14 @@ final class LostHistory {
 
   /** Returns the reference and the transaction id of an approved authorization. */
   Operation sendAuthorization() {
+    return sendAuthorization(() -> assignReference(1));
+  }
+
+  Operation sendAuthorization(LongSupplier referenceSource) {
     long reference;
     AcquirerResult result;
     do {
-      reference = assignReference(1);
+      reference = referenceSource.getAsLong();
       var authorization =
           AuthorizeCall.newBuilder()
               .setOperation(createOperation(fixture, reference, 900))
@@ -65,6 +73,15 @@ final class LostHistory {
             .setAuthorizationTransactionId(authorization.getDecision().getTransactionId());
     return sendUnrecordedCall(fixture, AcquirerCall.newBuilder().setCapture(capture))
         .getTransactionId();
+  }
+
+  void sendCancellation(Operation authorization) {
+    var reversal =
+        ReverseCall.newBuilder()
+            .setOperation(Operations.toAcquirerOperation(authorization))
+            .setOriginalKind(TransactionKind.TRANSACTION_KIND_AUTHORIZATION)
+            .setTransactionId(authorization.getDecision().getTransactionId());
+    sendUnrecordedCall(fixture, AcquirerCall.newBuilder().setReverse(reversal));
   }
 
   long sendRefund(Operation sale, long amount) {

@@ -1,5 +1,7 @@
 package dev.lantern.gateway.api;
 
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.Operation;
 import com.google.protobuf.ByteString;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
@@ -100,15 +102,42 @@ final class OperationStore {
 
   /** Finds an event, which is one of those of its operation. */
   void findEvent(ApiCall call, ObjectId id, Consumer<Event> onFound) {
-    findOriginal(
-        call,
-        id,
+    Consumer<OperationView> selectEvent =
         view ->
             onFound.accept(
                 Event.listEvents(view).stream()
                     .filter(event -> EventIds.formatId(event).equals(id.text()))
                     .findFirst()
-                    .orElseThrow(id::createMissingError)));
+                    .orElseThrow(id::createMissingError));
+    findOriginal(
+        call,
+        id,
+        view -> {
+          Operation operation = view.getOperation();
+          if (operation.getKind() == OperationKind.AUTHORIZATION
+              && id.text().equals(EventIds.formatCaptureEventId(operation.getReference()))) {
+            findCapture(call, id, selectEvent);
+          } else {
+            selectEvent.accept(view);
+          }
+        });
+  }
+
+  /** Finds the capture of the payment in {@code id}, as it left that payment. */
+  private void findCapture(ApiCall call, ObjectId id, Consumer<OperationView> onFound) {
+    findCurrent(
+        call,
+        id,
+        payment -> {
+          long reference = payment.getState().getCaptureReference();
+          if (reference == 0) {
+            throw id.createMissingError();
+          }
+          findOperation(
+              call,
+              FindOperation.newBuilder().setAsEvent(true).setReference(reference),
+              response -> onFound.accept(requireObject(id, response).getView()));
+        });
   }
 
   /** Finds the position of an object in {@code listing}, without a replication round. */

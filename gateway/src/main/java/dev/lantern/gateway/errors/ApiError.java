@@ -58,8 +58,8 @@ public record ApiError(
   static final ApiError PAYMENT_BUSY =
       ofUnavailable(
           "service_unavailable",
-          "The answer depends on a capture or refund that is pending, or that a data recovery may"
-              + " have lost.");
+          "The answer depends on a capture or refund that is pending, or on an operation that a"
+              + " data recovery may have lost.");
   public static final ApiError INTERNAL =
       new ApiError(500, API_ERROR, null, null, null, "An internal error occurred." + RETRY_ADVICE);
 

@@ -66,6 +66,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   final List<MerchantResponse> responses = new ArrayList<>();
   FindOperationResponse findResponse = FindOperationResponse.getDefaultInstance();
   final Map<ByteString, FindOperationResponse> responsesByKey = new HashMap<>();
+  final Map<Long, FindOperationResponse> responsesByReference = new HashMap<>();
   OperationPage readResponse = OperationPage.getDefaultInstance();
   int submissionCount;
   long submittedAgeNanos;
@@ -93,7 +94,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
         1,
         FindOperation.getDefaultInstance(),
         (query, responder) ->
-            responder.accept(responsesByKey.getOrDefault(query.getIdempotencyKey(), findResponse)));
+            responder.accept(responsesByReference.getOrDefault(query.getReference(), responsesByKey.getOrDefault(query.getIdempotencyKey(), findResponse))));
     rpc.registerHandler(
         1, ReadOperations.getDefaultInstance(), (_, responder) -> responder.accept(readResponse));
     shardClient = new ShardClient(process, rpc, topology);

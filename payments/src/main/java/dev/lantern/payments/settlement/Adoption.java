@@ -69,7 +69,7 @@ final class Adoption {
           ? NO_REFUSAL
           : "a payment needs its merchant";
     }
-    if (existing.hasDeferral()) {
+    if (existing.hasDeferral() || findDuplicatedAuthorization() != null) {
       return NO_REFUSAL;
     }
     return existing.getOutcome() == Outcome.APPROVED
@@ -79,6 +79,10 @@ final class Adoption {
 
   String adoptTransaction(ResolveException command) {
     String refusal = checkTransaction(command);
+    Operation duplicatedAuthorization = findDuplicatedAuthorization();
+    if (refusal.isEmpty() && duplicatedAuthorization != null) {
+      return adoptCapturedDuplicate(duplicatedAuthorization);
+    }
     if (refusal.isEmpty()
         && settlement.checkTransaction(acquirer, line, true) == Verdict.UNKNOWN_REFERENCE) {
       refusal = adoptOriginal(command);
@@ -86,6 +90,28 @@ final class Adoption {
     return refusal.isEmpty() && line.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
         ? adoptCapture()
         : refusal;
+  }
+
+  /** Returns the ledger's approval, if the line is the capture of another under its reference. */
+  private @Nullable Operation findDuplicatedAuthorization() {
+    Operation payment = settlement.findRecordedOperation(line.getReference());
+    return shard.hasFormat3()
+            && line.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
+            && payment != null
+            && payment.getKind() == OperationKind.AUTHORIZATION
+            && payment.getOutcome() == Outcome.APPROVED
+            && payment.getCurrency().equals(line.getCurrency())
+            && payment.getDecision().getTransactionId() != line.getTransactionId()
+        ? payment
+        : null;
+  }
+
+  private String adoptCapturedDuplicate(Operation authorization) {
+    String refusal = adoptCapture();
+    if (refusal.isEmpty()) {
+      settlement.recordStrayApproval(authorization, authorization.getDecision().getTransactionId());
+    }
+    return refusal;
   }
 
   private String adoptOriginal(ResolveException command) {

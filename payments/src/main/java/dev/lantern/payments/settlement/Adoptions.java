@@ -58,7 +58,7 @@ record Adoptions(ShardSettlement settlement, ShardState shard, ExceptionTable ex
     return isBatchClosing(exception)
         || (Transactions.isRefund(exception.getTransaction())
             && (settlement.hasOpenFollowUp(paymentReference)
-                || findPendingAdoption(paymentReference) != null));
+                || exceptions.findPendingAdoption(paymentReference) != null));
   }
 
   /** A batch that is closing may already hold the transaction, and its content is fixed (S2). */
@@ -178,7 +178,7 @@ record Adoptions(ShardSettlement settlement, ShardState shard, ExceptionTable ex
 
   private String checkAdoption(SettlementException exception, ResolveException command) {
     AcquirerTransaction line = exception.getTransaction();
-    SettlementException pending = findPendingAdoption(line.getReference());
+    SettlementException pending = exceptions.findPendingAdoption(line.getReference());
     if (pending != null && !pending.getKey().equals(exception.getKey())) {
       return Adoption.OTHER_APPROVAL_REFUSAL;
     }
@@ -241,15 +241,8 @@ record Adoptions(ShardSettlement settlement, ShardState shard, ExceptionTable ex
     if (payment != null) {
       return Operations.isPayment(payment.getKind()) ? payment.getMerchant() : 0;
     }
-    SettlementException pending = findPendingAdoption(command.getPaymentReference());
+    SettlementException pending = exceptions.findPendingAdoption(command.getPaymentReference());
     return pending == null ? 0 : pending.getAdoption().getMerchant();
-  }
-
-  private @Nullable SettlementException findPendingAdoption(long reference) {
-    return exceptions.findUnrecordedExceptions(reference).stream()
-        .filter(exception -> exception.getRemedy() == Remedy.ADOPTION_PENDING)
-        .findFirst()
-        .orElse(null);
   }
 
   /** Returns the reference in the id that the merchant holds. */

@@ -1,5 +1,6 @@
 package dev.lantern.payments.settlement;
 
+import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
@@ -30,6 +31,7 @@ final class ExceptionTable {
   private final ShardState shard;
   private final Map<String, Long> openCounts;
   private final LostRefunds lostRefunds;
+  private @Nullable UnrecordedTransactions unrecordedTransactions;
 
   ExceptionTable(ShardState shard, SettlementImage image) {
     this.shard = shard;
@@ -140,7 +142,7 @@ final class ExceptionTable {
     long change = (exception.getIsClosed() ? 0L : 1L) - (wasOpen ? 1 : 0);
     openCounts.merge(key.getAcquirer(), change, Long::sum);
     countLostRefund(exception, change);
-    if (shard.hasFormat3() && key.getKind() == ExceptionKind.UNRECORDED_TRANSACTION) {
+    if (key.getKind() == ExceptionKind.UNRECORDED_TRANSACTION) {
       indexUnrecordedException(exception, previous);
     }
     byte[] value = exception.toByteArray();
@@ -154,31 +156,50 @@ final class ExceptionTable {
 
   private void indexUnrecordedException(
       SettlementException exception, @Nullable SettlementException previous) {
-    ShardStorage storage = shard.getStorage();
-    long subject = exception.getKey().getSubject();
-    if (previous != null) {
-      long previousReference = previous.getTransaction().getReference();
-      storage.deleteEntry(SettlementKeys.createUnrecordedKey(previousReference, subject));
-      if (previous.getRemedy() == Remedy.ADOPTION_PENDING) {
-        storage.deleteEntry(SettlementKeys.createPendingAdoptionKey(previousReference, subject));
-      }
+    if (previous != null && previous.getRemedy() == Remedy.ADOPTION_PENDING) {
+      shard.getStorage().deleteEntry(createPendingAdoptionKey(previous));
     }
-    if (!exception.getIsClosed()) {
-      long reference = exception.getTransaction().getReference();
-      byte[] value = exception.getKey().toByteArray();
-      storage.putEntry(SettlementKeys.createUnrecordedKey(reference, subject), value);
-      if (exception.getRemedy() == Remedy.ADOPTION_PENDING) {
-        storage.putEntry(SettlementKeys.createPendingAdoptionKey(reference, subject), value);
-      }
+    if (!exception.getIsClosed() && exception.getRemedy() == Remedy.ADOPTION_PENDING) {
+      shard
+          .getStorage()
+          .putEntry(createPendingAdoptionKey(exception), exception.getKey().toByteArray());
+    }
+    if (unrecordedTransactions != null && previous != null) {
+      unrecordedTransactions.removeException(previous);
+    }
+    if (unrecordedTransactions != null && !exception.getIsClosed()) {
+      unrecordedTransactions.addException(exception);
     }
   }
 
-  /** Returns the open UNRECORDED_TRANSACTIONs under {@code reference} that format 3 has stored. */
-  List<SettlementException> findUnrecordedExceptions(long reference) {
-    return scanIndex(
-        SettlementKeys.createUnrecordedKey(reference, 0),
-        SettlementKeys.createUnrecordedKey(reference + 1, 0),
-        MAX_SCAN_COUNT);
+  private static byte[] createPendingAdoptionKey(SettlementException exception) {
+    return SettlementKeys.createPendingAdoptionKey(
+        exception.getTransaction().getReference(), exception.getKey().getSubject());
+  }
+
+  /** Returns the index. The first call reads every exception, unless none is open. */
+  UnrecordedTransactions loadUnrecordedTransactions() {
+    if (unrecordedTransactions == null) {
+      UnrecordedTransactions index = new UnrecordedTransactions(shard);
+      if (openCounts.values().stream().anyMatch(count -> count > 0)) {
+        visitOpenExceptions(exception -> {
+          if (exception.getKey().getKind() == ExceptionKind.UNRECORDED_TRANSACTION) {
+            index.addException(exception);
+          }
+        });
+      }
+      unrecordedTransactions = index;
+    }
+    return unrecordedTransactions;
+  }
+
+  @Nullable SettlementException findPendingAdoption(long reference) {
+    List<SettlementException> adoptions =
+        scanIndex(
+            SettlementKeys.createPendingAdoptionKey(reference, 0),
+            SettlementKeys.createPendingAdoptionKey(reference + 1, 0),
+            1);
+    return adoptions.isEmpty() ? null : adoptions.getFirst();
   }
 
   /** Returns up to {@code limit} pending adoptions, in ascending order of reference. */
@@ -220,10 +241,14 @@ final class ExceptionTable {
    */
   void recountLostRefunds() {
     lostRefunds.clearCounts();
+    visitOpenExceptions(exception -> countLostRefund(exception, 1));
+  }
+
+  private void visitOpenExceptions(Consumer<SettlementException> visitor) {
     ListExceptions.Builder request = ListExceptions.newBuilder();
     do {
       ExceptionPage page = readPage(request.build());
-      page.getExceptionsList().forEach(exception -> countLostRefund(exception, 1));
+      page.getExceptionsList().forEach(visitor);
       request.setCursor(page.getNextCursor());
     } while (!request.getCursor().isEmpty());
   }

@@ -42,9 +42,11 @@ final class LostRefunds {
     return counts.containsKey(new Key(acquirer, amount));
   }
 
-  long sumAmounts(String acquirer) {
+  /** Sums the refunds of at most {@code maxAmount} each. */
+  long sumAmounts(String acquirer, long maxAmount) {
     return counts.entrySet().stream()
         .filter(entry -> entry.getKey().acquirer().equals(acquirer))
+        .filter(entry -> entry.getKey().amount() <= maxAmount)
         .mapToLong(entry -> entry.getKey().amount() * entry.getValue())
         .sum();
   }

@@ -27,7 +27,7 @@ final class PreGapRefunds {
 
   /**
    * Returns whether {@code request} must wait until an operator has dealt with the lost refunds. An
-   * acquirer's line does not name its payment, so each of them may belong to this one.
+   * acquirer's line does not name its payment, so any that is no larger may belong to this one.
    */
   boolean mustWait(Operation request) {
     if (request.getKind() != OperationKind.REFUND
@@ -51,7 +51,7 @@ final class PreGapRefunds {
     return settlement.hasUnsearchedGap(acquirer)
         || settlement.maySearchResume(payment.getReference())
         || lostRefunds.containsAmount(acquirer, refund.getAmount())
-        || lostRefunds.sumAmounts(acquirer) > spareAmount;
+        || lostRefunds.sumAmounts(acquirer, payment.getAmount()) > spareAmount;
   }
 
   /** Returns whether a pending refund from before a gap may be the lost one of {@code amount}. */

@@ -13,15 +13,9 @@ final class SettlementKeys {
   private static final byte ADJUSTMENT_PREFIX = BATCH_PREFIX + 2;
   private static final byte PENDING_REFUND_PREFIX = BATCH_PREFIX + 3;
   private static final byte PAID_REFUND_PREFIX = BATCH_PREFIX + 4;
-  private static final byte UNRECORDED_PREFIX = BATCH_PREFIX + 0x10;
   private static final byte PENDING_ADOPTION_PREFIX = BATCH_PREFIX + 0x11;
 
   private SettlementKeys() {}
-
-  /** These keys are ordered by reference, and their values are {@link ExceptionKey}s. */
-  static byte[] createUnrecordedKey(long reference, long transactionId) {
-    return createKey(UNRECORDED_PREFIX, "", reference, transactionId);
-  }
 
   /** These keys are ordered by reference, and their values are {@link ExceptionKey}s. */
   static byte[] createPendingAdoptionKey(long reference, long transactionId) {

@@ -1,5 +1,6 @@
 package dev.lantern.payments.settlement;
 
+import dev.lantern.payments.resolution.proto.CallRank;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
@@ -174,6 +175,11 @@ final class SettlementService implements SettlementLeader {
   }
 
   @Override
+  public void inquireInBackground(Operation payment, Consumer<AcquirerResult> onResult) {
+    SingleInquiry.inquirePayment(context, payment, CallRank.Priority.BACKGROUND, onResult);
+  }
+
+  @Override
   public void stop() {
     dispatcher.stop();
     resolver.stop();
@@ -232,11 +238,29 @@ final class SettlementService implements SettlementLeader {
         && !isHostCapture(request.getKey().getAcquirer())) {
       // Replicas can have different profiles, so the application cannot check this.
       respond.accept("the acquirer pays only the refunds that a batch lists: use mark-failed");
+    } else if (mayRepeatLostRefund(request)) {
+      respond.accept(
+          "an unrecorded refund of its amount may have returned it already: decide that one first."
+              + " If it is this charge's, use mark-approved for it and close-exception here");
     } else if (unlistedPayment != null) {
       adoptAfterInquiry(request, unlistedPayment, respond);
     } else {
       decisions.proposeDecision(request, respond);
     }
+  }
+
+  /** Returns whether {@code request} refunds a charge that a lost history may have refunded. */
+  private boolean mayRepeatLostRefund(ResolveException request) {
+    SettlementException exception = state.getExceptions().findException(request.getKey());
+    return request.getAction() == ResolveException.Action.VOID
+        && exception != null
+        && OperatorRemedies.listActions(exception).contains(ResolveException.Action.VOID)
+        && !Transactions.isRefund(exception.getTransaction())
+        && (exception.getTransaction().getIsSettled() || exception.getBatchId() != 0)
+        && state
+            .getExceptions()
+            .loadUnrecordedTransactions()
+            .hasRefundOf(request.getKey().getAcquirer(), exception.getTransaction());
   }
 
   /** Format 2 ignores a refund's id, and all fields of an adoption that is repeated. */
@@ -262,6 +286,7 @@ final class SettlementService implements SettlementLeader {
     SingleInquiry.inquirePayment(
         context,
         payment,
+        CallRank.Priority.PAYMENT_IN_DOUBT,
         result -> {
           if (result.getStatus() != AcquirerResult.Status.APPROVED) {
             respond.accept(

@@ -223,7 +223,9 @@ public final class ShardSettlement implements SettlementState {
         || findRecordedOperation(reference) != null) {
       return false;
     }
-    return isHeld || isSearching() || !exceptions.findUnrecordedExceptions(reference).isEmpty();
+    return isHeld
+        || isSearching()
+        || !exceptions.loadUnrecordedTransactions().findExceptions(reference).isEmpty();
   }
 
   @Override
@@ -253,16 +255,20 @@ public final class ShardSettlement implements SettlementState {
   }
 
   boolean mayRepeatLostOperation(Operation request) {
-    if (!Attempts.isDeferrable(request.getKind())
-        || Attempts.hasParent(request)
-        || gaps.getGaps().isEmpty()) {
+    if (gaps.getGaps().isEmpty() || Attempts.hasParent(request)) {
       return false;
+    }
+    if (Operations.isPayment(request.getKind())) {
+      return exceptions.loadUnrecordedTransactions().mayBeRepeatedBy(request);
     }
     if (request.getKind() == OperationKind.CAPTURE) {
       Operation payment = shard.findOperation(request.getPaymentReference());
-      return payment != null && findLostCapture(payment) != LostCapture.NONE;
+      return payment != null
+          && (findLostCapture(payment) != LostCapture.NONE
+              || exceptions.loadUnrecordedTransactions().hasCapture(payment.getReference()));
     }
-    return preGapRefunds.mayConflictWithLostRefund(request)
+    return request.getKind() == OperationKind.REFUND
+        && preGapRefunds.mayConflictWithLostRefund(request)
         && isKnownToLostHistory(request.getPaymentReference());
   }
 
@@ -311,7 +317,8 @@ public final class ShardSettlement implements SettlementState {
     return preGapRefunds;
   }
 
-  boolean precedesGap(long reference) {
+  @Override
+  public boolean precedesGap(long reference) {
     return gaps.precedesGap(References.getSequence(reference));
   }
 
@@ -406,7 +413,8 @@ public final class ShardSettlement implements SettlementState {
           : Verdict.UNDECIDED;
     }
     if (operation.getOutcome() == Outcome.APPROVED
-        && operation.getDecision().getTransactionId() == transaction.getTransactionId()
+        && (operation.getDecision().getTransactionId() == transaction.getTransactionId()
+            || isCapturedDuplicate(operation, transaction))
         && operation.getAcquirer().equals(acquirer)) {
       return checkApproval(operation, transaction, hasFormat2);
     }
@@ -414,6 +422,13 @@ public final class ShardSettlement implements SettlementState {
       return Verdict.UNKNOWN_REFERENCE;
     }
     return isInOldestBatch(acquirer, reference) ? Verdict.STRAY : Verdict.LATER_STRAY;
+  }
+
+  /** Returns whether an operator has adopted {@code line} as the capture of {@code payment}. */
+  private boolean isCapturedDuplicate(Operation payment, AcquirerTransaction line) {
+    return line.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
+        && payment.getKind() == OperationKind.AUTHORIZATION
+        && shard.getChargeTransactionId(payment) == line.getTransactionId();
   }
 
   void reserveReference(String acquirer, long reference) {

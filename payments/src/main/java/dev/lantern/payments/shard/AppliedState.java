@@ -233,6 +233,11 @@ final class AppliedState implements ShardState {
   }
 
   @Override
+  public long getChargeTransactionId(Operation payment) {
+    return lifecycle.getChargeTransactionId(payment, lifecycle.getState(payment));
+  }
+
+  @Override
   public boolean decideCapture(long reference, boolean isApproved) {
     return attemptOutcomes.decideCapture(reference, isApproved);
   }
@@ -253,6 +258,10 @@ final class AppliedState implements ShardState {
     Operation intent = adoptIntent(request);
     if (intent == null) {
       return null;
+    }
+    if (hasFormat3() && intent.getKind() == OperationKind.CAPTURE && !Attempts.hasParent(intent)) {
+      // The lost history may have captured a duplicate of the approval that the ledger holds.
+      intent = intent.toBuilder().setOriginalTransactionId(transactionId).build();
     }
     Operation approval =
         attemptOutcomes.applyOutcome(intent, Outcome.APPROVED, decision.build(), false);
@@ -478,6 +487,8 @@ final class AppliedState implements ShardState {
     }
     Operation payment = operations.getOperation(intent.getPaymentReference());
     return decision.toBuilder()
+        .setHasPaymentEventId(
+            hasFormat3() && intent.getKind() == OperationKind.CAPTURE && outcome == Outcome.APPROVED)
         .setPaymentState(Event.computeStateAfter(intent, outcome, lifecycle.getState(payment)));
   }
 

@@ -88,7 +88,7 @@ final class AuthorizationExpirer {
   }
 
   /** Sequence order is creation order, so the scan ends at the first newer authorization. */
-  private List<Long> findSequences(long firstSequence, long maxCreatedAtMs, int limit) {
+  List<Long> findSequences(long firstSequence, long maxCreatedAtMs, int limit) {
     List<Long> sequences = new ArrayList<>();
     state
         .getStorage()
@@ -106,7 +106,8 @@ final class AuthorizationExpirer {
     return sequences;
   }
 
-  private void proposeCancel(Operation payment) {
+  /** Returns false, unless {@code payment} can be canceled now. */
+  boolean proposeCancel(Operation payment) {
     Operation cancel =
         Operation.newBuilder()
             .setKind(OperationKind.CANCEL)
@@ -119,6 +120,8 @@ final class AuthorizationExpirer {
       proposer.proposeCommand(
           ShardCommand.newBuilder().setIntent(IntentCommand.newBuilder().setRequest(cancel)),
           unused -> {});
+      return true;
     }
+    return false;
   }
 }

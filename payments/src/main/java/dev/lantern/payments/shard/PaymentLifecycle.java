@@ -81,6 +81,9 @@ final class PaymentLifecycle {
     if (!isCaptured && state.getCaptureReference() != 0) {
       return new Admission.Busy();
     }
+    if (repeatsAdoptedCapture(request, payment, state)) {
+      return new Admission.Rejected(Rejection.KEY_ADOPTED);
+    }
     boolean isRefund = request.getKind() == OperationKind.REFUND;
     if (isRefund != isCaptured) {
       return isRefund && mayHaveLostCapture(payment)
@@ -98,6 +101,15 @@ final class PaymentLifecycle {
           : new Admission.Busy();
     }
     return checkAmount(request, payment, state, formatVersion);
+  }
+
+  /** An adopted capture has no key, but a payment has one capture, so its amount identifies it. */
+  private boolean repeatsAdoptedCapture(Operation request, Operation payment, PaymentState state) {
+    return request.getKind() == OperationKind.CAPTURE
+        && state.getCaptureReference() != 0
+        && state.getCapturedAmount()
+            == (request.getAmount() == 0 ? payment.getAmount() : request.getAmount())
+        && operations.getOperation(state.getCaptureReference()).getFingerprint().isEmpty();
   }
 
   private boolean mayHaveLostCapture(Operation payment) {
@@ -132,7 +144,7 @@ final class PaymentLifecycle {
             .setAmount(request.getAmount() > 0 ? request.getAmount() : remainingAmount)
             .setCurrency(payment.getCurrency())
             .setAcquirer(payment.getAcquirer())
-            .setOriginalTransactionId(payment.getDecision().getTransactionId())
+            .setOriginalTransactionId(getChargeTransactionId(payment, state))
             .build());
   }
 
@@ -149,6 +161,12 @@ final class PaymentLifecycle {
     return isNext
         ? new Admission.Admitted(request)
         : new Admission.Rejected(Rejection.UNEXPECTED_STATE);
+  }
+
+  long getChargeTransactionId(Operation payment, PaymentState state) {
+    return state.getCaptureReference() == 0
+        ? payment.getDecision().getTransactionId()
+        : operations.getOperation(state.getCaptureReference()).getOriginalTransactionId();
   }
 
   long getUnreservedAmount(Operation payment) {

@@ -54,6 +54,7 @@ final class PaymentShardLeader implements ShardLeader {
   private final OutcomeService outcomes;
   private final DecisionWatchers watchers;
   private final AuthorizationExpirer expirer;
+  private final LostCancellationSearch cancellationSearch;
   private final AcquirerUsageTracker usageTracker;
   private Cancellable sweepTimer;
   private boolean isStopped;
@@ -90,6 +91,8 @@ final class PaymentShardLeader implements ShardLeader {
             state.getOperations(), leadership, proposer, inDoubtTracker, intents, settlement);
     this.watchers = new DecisionWatchers(state.getOperations());
     this.expirer = new AuthorizationExpirer(scheduler, state, leadership, proposer);
+    this.cancellationSearch =
+        new LostCancellationSearch(scheduler, state, leadership, settlement, expirer);
     this.usageTracker = new AcquirerUsageTracker(state, environment, proposer);
     this.sweepTimer = scheduler.schedule(0, this::sweepOperations);
     leadership.registerHandler(BeginIntent.getDefaultInstance(), intents::handleBeginIntent);
@@ -146,6 +149,7 @@ final class PaymentShardLeader implements ShardLeader {
     reads.stop();
     sweepTimer.cancel();
     expirer.stop();
+    cancellationSearch.stop();
     usageTracker.stop();
     settlement.stop();
   }

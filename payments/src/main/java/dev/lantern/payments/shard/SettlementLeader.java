@@ -1,5 +1,7 @@
 package dev.lantern.payments.shard;
 
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
+import java.util.function.Consumer;
 import dev.lantern.payments.proto.Operation;
 
 /** The resolver, void queue and batch closing of one payment shard, for one term. */
@@ -39,4 +41,9 @@ public interface SettlementLeader {
 
   /** Cancels all timers. */
   void stop();
+
+  /** Asks about {@code payment} once, after all other calls. The result is UNKNOWN on a timeout. */
+  default void inquireInBackground(Operation payment, Consumer<AcquirerResult> onResult) {
+    onResult.accept(AcquirerResult.getDefaultInstance());
+  }
 }

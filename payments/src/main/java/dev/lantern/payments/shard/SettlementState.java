@@ -72,6 +72,11 @@ public interface SettlementState {
    */
   void recordJournalGap();
 
+  /** Returns whether {@code reference} was assigned before the last gap. */
+  default boolean precedesGap(long reference) {
+    return false;
+  }
+
   /** Returns whether a lost history captured {@code payment}, or may have (S5). */
   default LostCapture findLostCapture(Operation payment) {
     return LostCapture.NONE;

@@ -85,6 +85,12 @@ public interface ShardState {
   /** Returns the captured amount of {@code payment}, less its approved and pending refunds. */
   long getUnreservedAmount(Operation payment);
 
+  /**
+   * Returns the id under which {@code payment} settles: that of its approval, or of a duplicate
+   * whose capture an operator has adopted.
+   */
+  long getChargeTransactionId(Operation payment);
+
   /** Returns false, unless it decided the pending capture that {@code reference} belongs to. */
   boolean decideCapture(long reference, boolean isApproved);
 

@@ -60,10 +60,9 @@ final class LostRefundsTest {
 
     LostRefunds lostRefunds = settlement.getExceptions().getLostRefunds();
     assertThat(lostRefunds.containsAmount("e", 500)).isEqualTo(!isClosed);
-    assertThat(lostRefunds.sumAmounts("e")).isEqualTo(isClosed ? 0 : 500);
+    assertThat(lostRefunds.sumAmounts("e", 500)).isEqualTo(isClosed ? 0 : 500);
   }
 
-  @ExpectedToFail("2.1: format 2 does not index an unrecorded transaction by its reference")
   @Test
   void findsAnUnrecordedTransactionOfThePreviousReleaseByItsReference() {
     ExceptionTable exceptions = new ExceptionTable(shard, SettlementImage.getDefaultInstance());
@@ -73,6 +72,6 @@ final class LostRefundsTest {
     exception.getTransactionBuilder().setReference(4_097);
     exceptions.raiseException(exception);
 
-    assertThat(exceptions.findUnrecordedExceptions(4_097)).hasSize(1);
+    assertThat(exceptions.loadUnrecordedTransactions().findExceptions(4_097)).hasSize(1);
   }
 }
