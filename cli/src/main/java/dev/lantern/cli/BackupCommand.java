@@ -1,6 +1,5 @@
 package dev.lantern.cli;
 
-import dev.lantern.common.security.Secrets;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.admin.AdminClient;
@@ -10,6 +9,7 @@ import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.node.DataDirectoryLock;
 import dev.lantern.common.runtime.Role;
+import dev.lantern.common.security.Secrets;
 import dev.lantern.replication.witness.ClusterStatus;
 import dev.lantern.store.backup.Archiver;
 import dev.lantern.store.backup.ShardArchive;

@@ -1,9 +1,5 @@
 package dev.lantern.simulation;
 
-import java.util.List;
-import dev.lantern.payments.proto.Decision;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.lantern.replication.proto.OperatorAction;
 import static dev.lantern.simulation.LostHistoryTest.assertBalanceIsSettled;
 import static dev.lantern.simulation.LostHistoryTest.rejectCalls;
 import static dev.lantern.simulation.LostHistoryTest.releaseHold;
@@ -21,6 +17,7 @@ import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.Decision;
 import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.Operation;
@@ -34,11 +31,14 @@ import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.Verdict;
 import dev.lantern.payments.settlement.proto.Verdicts;
+import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.simulation.acquirer.ModelAcquirer;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -266,8 +266,7 @@ class AdoptionTest {
     searchGap(fixture);
     assertThat(resolveException(fixture, findException(duplicateId), createAdoption())).isEmpty();
     releaseHold(fixture);
-    Operation.Builder capture =
-        createRefundRequest(duplicate, 700).setKind(OperationKind.CAPTURE);
+    Operation.Builder capture = createRefundRequest(duplicate, 700).setKind(OperationKind.CAPTURE);
     assertThat(submitRequest(capture)).isInstanceOf(SubmissionResult.Unavailable.class);
 
     assertThat(resolveException(fixture, findException(capturedId), createAdoption())).isEmpty();

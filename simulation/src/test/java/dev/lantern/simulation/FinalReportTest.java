@@ -21,6 +21,7 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.settlement.CorrectedBatches;
 import dev.lantern.payments.settlement.Transactions;
+import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ListSettledBatches;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
@@ -138,6 +139,32 @@ class FinalReportTest {
     assertThat(resolveException(fixture, unrecorded, Action.ADOPT)).isEmpty();
 
     assertThatTotalsAgree(fixture, 1);
+  }
+
+  @Test
+  void countsNoLineThatAShardLostAfterAnotherStoredTheSummary() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.startPayments(12);
+    fixture.runFor(Duration.ofSeconds(3));
+    fixture.acquirer.setMode(Mode.DOWN);
+    SettledBatch.Builder summary = SettledBatch.newBuilder().setBatchId(1);
+    summary.addLedgerTotalsBuilder().setCurrency("usd").setChargeCount(99).setChargeAmount(99_000);
+
+    for (int shard = 1; shard <= fixture.cluster.getTopology().getPaymentShardCount(); shard++) {
+      for (BatchCommand.Builder step :
+          List.of(
+              BatchCommand.newBuilder().setDrain(BatchCommand.Drain.getDefaultInstance()),
+              BatchCommand.newBuilder().setMarkSubmitted(true),
+              BatchCommand.newBuilder().setSettle(summary))) {
+        var command =
+            SettlementCommand.newBuilder().setBatch(step.setAcquirer(ACQUIRER_NAME).setBatchId(1));
+        fixture.callShard(shard, command.build(), Empty.getDefaultInstance());
+      }
+    }
+
+    assertThat(readBatch(fixture, 1).getLedgerTotalsList())
+        .singleElement()
+        .returns(readBalance(fixture).getAvailable(), BatchTotal::getChargeAmount);
   }
 
   private static void assertThatTotalsAgree(SettlementFixture fixture, long batchId) {

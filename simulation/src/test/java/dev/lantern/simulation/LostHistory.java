@@ -1,9 +1,5 @@
 package dev.lantern.simulation;
 
-import dev.lantern.payments.operation.Operations;
-import dev.lantern.payments.acquirer.proto.TransactionKind;
-import dev.lantern.payments.acquirer.proto.ReverseCall;
-import java.util.function.LongSupplier;
 import static dev.lantern.simulation.SettlementScenarios.createOperation;
 import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedCall;
 import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
@@ -14,6 +10,9 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.acquirer.proto.CaptureCall;
 import dev.lantern.payments.acquirer.proto.RefundCall;
+import dev.lantern.payments.acquirer.proto.ReverseCall;
+import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Decision;
 import dev.lantern.payments.proto.Operation;
@@ -21,6 +20,7 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** Sends operations under the references that the shards would assign next. */
 final class LostHistory {

@@ -1,7 +1,5 @@
 package dev.lantern.gateway.api;
 
-import dev.lantern.payments.proto.OperationKind;
-import dev.lantern.payments.proto.Operation;
 import com.google.protobuf.ByteString;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
@@ -18,6 +16,8 @@ import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.ListCursor;
 import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Listing;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.OperationView;
 import java.util.List;

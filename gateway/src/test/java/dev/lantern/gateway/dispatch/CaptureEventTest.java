@@ -1,32 +1,22 @@
 package dev.lantern.gateway.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.lantern.common.Json;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
-import dev.lantern.gateway.http.MerchantRequest;
-import dev.lantern.gateway.parameters.RequestDecoder;
-import dev.lantern.gateway.parameters.RequestFingerprinter;
-import dev.lantern.gateway.proto.ObjectDetails;
-import dev.lantern.payments.merchants.MerchantIds;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
-import dev.lantern.payments.proto.PaymentState;
-import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.testkit.SimulatedWorld;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import javax.crypto.spec.SecretKeySpec;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.FieldSource;
 import tools.jackson.databind.JsonNode;
 
 /** The event of a capture keeps its id when an adoption gives the capture another reference. */

@@ -94,7 +94,10 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
         1,
         FindOperation.getDefaultInstance(),
         (query, responder) ->
-            responder.accept(responsesByReference.getOrDefault(query.getReference(), responsesByKey.getOrDefault(query.getIdempotencyKey(), findResponse))));
+            responder.accept(
+                responsesByReference.getOrDefault(
+                    query.getReference(),
+                    responsesByKey.getOrDefault(query.getIdempotencyKey(), findResponse))));
     rpc.registerHandler(
         1, ReadOperations.getDefaultInstance(), (_, responder) -> responder.accept(readResponse));
     shardClient = new ShardClient(process, rpc, topology);

@@ -20,7 +20,8 @@ public final class SingleInquiry implements RecoveryTask {
   private final Consumer<AcquirerResult> onResult;
   private boolean isFinished;
 
-  private SingleInquiry(Operation payment, CallRank.Priority priority, Consumer<AcquirerResult> onResult) {
+  private SingleInquiry(
+      Operation payment, CallRank.Priority priority, Consumer<AcquirerResult> onResult) {
     this.priority = priority;
     this.payment = payment;
     this.onResult = onResult;
@@ -28,7 +29,10 @@ public final class SingleInquiry implements RecoveryTask {
 
   /** Reports the result once. It is UNKNOWN after a timeout, even if the term has ended. */
   public static void inquirePayment(
-      LeaderContext context, Operation payment, CallRank.Priority priority, Consumer<AcquirerResult> onResult) {
+      LeaderContext context,
+      Operation payment,
+      CallRank.Priority priority,
+      Consumer<AcquirerResult> onResult) {
     SingleInquiry inquiry = new SingleInquiry(payment, priority, onResult);
     context.dispatcher().submitTask(payment.getAcquirer(), RateLimitId.Limit.INQUIRIES, inquiry, 0);
     context
@@ -43,10 +47,7 @@ public final class SingleInquiry implements RecoveryTask {
 
   @Override
   public CallRank getRank() {
-    return CallRank.newBuilder()
-        .setPriority(priority)
-        .setTimeMs(payment.getCreatedAtMs())
-        .build();
+    return CallRank.newBuilder().setPriority(priority).setTimeMs(payment.getCreatedAtMs()).build();
   }
 
   @Override

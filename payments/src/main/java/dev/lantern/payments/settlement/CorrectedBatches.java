@@ -11,12 +11,18 @@ public final class CorrectedBatches {
   /** Returns {@code batch} with the corrections that {@code shardResponses} hold for its id. */
   public static SettledBatch applyCorrections(
       SettledBatch batch, List<SettledBatches> shardResponses) {
+    List<SettledBatch> records =
+        shardResponses.stream()
+            .flatMap(response -> response.getBatchesList().stream())
+            .filter(record -> record.getBatchId() == batch.getBatchId())
+            .toList();
     RunningTotals totals = new RunningTotals();
-    totals.addTotals(batch.getLedgerTotalsList());
-    shardResponses.stream()
-        .flatMap(response -> response.getBatchesList().stream())
-        .filter(record -> record.getBatchId() == batch.getBatchId())
-        .forEach(record -> totals.addTotals(record.getLedgerCorrectionsList()));
+    if (records.stream().filter(SettledBatch::hasShardTotals).count() == shardResponses.size()) {
+      records.forEach(record -> totals.addTotals(record.getShardTotals().getTotalsList()));
+    } else {
+      totals.addTotals(batch.getLedgerTotalsList());
+    }
+    records.forEach(record -> totals.addTotals(record.getLedgerCorrectionsList()));
     return batch.toBuilder()
         .clearLedgerCorrections()
         .clearLedgerTotals()

@@ -1,6 +1,5 @@
 package dev.lantern.payments.settlement;
 
-import java.util.function.Consumer;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
@@ -16,12 +15,12 @@ import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.SettlementImage;
 import dev.lantern.payments.shard.ShardState;
-import dev.lantern.replication.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's durable record of differences between the ledger and the acquirers. */

@@ -1,6 +1,5 @@
 package dev.lantern.payments.settlement;
 
-import dev.lantern.payments.resolution.proto.CallRank;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
@@ -20,6 +19,7 @@ import dev.lantern.payments.resolution.RecoveryCapacity;
 import dev.lantern.payments.resolution.Resolver;
 import dev.lantern.payments.resolution.SingleInquiry;
 import dev.lantern.payments.resolution.VoidSender;
+import dev.lantern.payments.resolution.proto.CallRank;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.settlement.proto.BatchCommand;

@@ -16,6 +16,7 @@ import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.GapRange;
 import dev.lantern.payments.settlement.proto.ReadBatchPage;
 import dev.lantern.payments.settlement.proto.SettledBatch;
+import dev.lantern.payments.settlement.proto.ShardTotals;
 import dev.lantern.payments.shard.OpenOperation;
 import dev.lantern.payments.shard.ShardState;
 import java.util.ArrayList;
@@ -322,6 +323,12 @@ final class ShardBatches {
 
   private void settleBatch(SettledBatch summary) {
     long batchId = state.getBatchId();
+    SettledBatch.Builder batch = summary.toBuilder();
+    if (shard.hasFormat3()) {
+      batch.setShardTotals(
+          ShardTotals.newBuilder()
+              .addAllTotals(shard.getLedger().getBatchTotals(acquirer, batchId)));
+    }
     shard.getLedger().postSettlement(acquirer, batchId);
     if (shard.getShard() == Transactions.HOME_SHARD) {
       for (var fee : summary.getFeesList()) {
@@ -330,7 +337,7 @@ final class ShardBatches {
     }
     putSettledBatch(
         batchId,
-        summary.toBuilder()
+        batch
             .setFirstSequence(state.getFirstSequence())
             .setEndSequence(state.getEndSequence())
             .clearLedgerCorrections()

@@ -488,7 +488,9 @@ final class AppliedState implements ShardState {
     Operation payment = operations.getOperation(intent.getPaymentReference());
     return decision.toBuilder()
         .setHasPaymentEventId(
-            hasFormat3() && intent.getKind() == OperationKind.CAPTURE && outcome == Outcome.APPROVED)
+            hasFormat3()
+                && intent.getKind() == OperationKind.CAPTURE
+                && outcome == Outcome.APPROVED)
         .setPaymentState(Event.computeStateAfter(intent, outcome, lifecycle.getState(payment)));
   }
 

@@ -1,8 +1,8 @@
 package dev.lantern.payments.shard;
 
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
-import java.util.function.Consumer;
 import dev.lantern.payments.proto.Operation;
+import java.util.function.Consumer;
 
 /** The resolver, void queue and batch closing of one payment shard, for one term. */
 public interface SettlementLeader {

@@ -1,6 +1,5 @@
 package dev.lantern.store.backup;
 
-import dev.lantern.common.security.Secrets;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.admin.AdminException;
@@ -9,6 +8,7 @@ import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.node.DataDirectoryLock;
 import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Role;
+import dev.lantern.common.security.Secrets;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.witness.ClusterStatus;
 import dev.lantern.store.backup.ShardArchiveWriter.Progress;

@@ -1,6 +1,5 @@
 package dev.lantern.store.backup;
 
-import java.nio.file.Files;
 import static dev.lantern.store.backup.TestClusters.STORE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,6 +17,7 @@ import dev.lantern.replication.witness.ClusterStatus;
 import dev.lantern.store.proto.BackupRecord;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
