@@ -1,5 +1,7 @@
 package dev.lantern.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.Location;
@@ -53,6 +55,20 @@ class SlowLogReplicaTest {
     fixture.submitPayment();
     fixture.runFor(Duration.ofSeconds(10));
     assertThat(fixture.readOutcomes()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("5.4: each step of a takeover waits for the saturated log replicas")
+  void takesOverWithin30SecondsBehindLogReplicasThatAnswer15SecondsLate() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    fixture.runFor(Duration.ofSeconds(3));
+    MachineSpeed saturated = new MachineSpeed(0, 0, Duration.ofSeconds(15).toNanos());
+    applyToLogReplicas(fixture, machine -> machine.setSpeed(saturated));
+
+    fixture.applyToSite(Location.A, Machine::kill);
+    fixture.runFor(Duration.ofSeconds(30));
+
+    assertThat(isInstalled(fixture, 2)).isTrue();
   }
 
   private static SettlementFixture createClusterWithoutSiteB(long seed) {

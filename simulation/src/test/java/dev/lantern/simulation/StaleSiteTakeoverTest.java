@@ -1,5 +1,7 @@
 package dev.lantern.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.Test;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +54,29 @@ class StaleSiteTakeoverTest {
         .allMatch(shard -> shard.getTerm() == before.getShards(shard.getShard()).getTerm() + 1);
     merchants.replayAllKeys();
     waiter.requireCondition("every key is replayed", merchants::isFinished);
+  }
+
+  @Test
+  @ExpectedToFail("5.1: a shard serves only after its whole tail is copied and applied")
+  void takesOverWithin30SecondsWhateverTheLengthOfTheTail() {
+    SimulatedWorld world = new SimulatedWorld(2);
+    SimulatedCluster cluster = new SimulatedCluster(world, _ -> {}, 2);
+    ClusterWaiter waiter = new ClusterWaiter(cluster);
+    waiter.requireCondition("the cluster serves", cluster::isFullyRedundant);
+    findMachines(cluster, Location.B).forEach(Machine::kill);
+    Merchants merchants = new Merchants(cluster);
+    merchants.start();
+    waiter.requireCondition("the tail has grown", () -> measureTailBytes(cluster) >= 150_000);
+    merchants.stop();
+
+    // Reading the tail once takes 45 s.
+    findMachines(cluster, Location.THIRD)
+        .forEach(machine -> machine.setSpeed(new MachineSpeed(300_000, 0, 0)));
+    findMachines(cluster, Location.A).forEach(Machine::kill);
+    findMachines(cluster, Location.B).forEach(Machine::start);
+
+    assertThat(waiter.waitUntil(() -> isInstalledInEpoch2(cluster.getView()), SECONDS.toNanos(30)))
+        .isTrue();
   }
 
   private static long measureTailBytes(SimulatedCluster cluster) {

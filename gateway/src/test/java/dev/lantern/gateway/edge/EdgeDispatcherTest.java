@@ -1,5 +1,6 @@
 package dev.lantern.gateway.edge;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -120,6 +121,19 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
 
     runFor(1_700);
     assertEveryRequestApprovedOnce();
+  }
+
+  @Test
+  @ExpectedToFail("5.11: a gateway loop takes at most 1,000 held requests a second at first")
+  void releasesTheBacklogOfAGapAtPeakWithin500Millis() {
+    active.setServing(false);
+    runFor(20);
+    // 1.7 s of 12,000 payments a second, for one of 16 gateway loops.
+    sendRequests(1_275);
+    standby.setServing(true);
+    runFor(500);
+
+    assertThat(standby.requests.size()).isEqualTo(1_275);
   }
 
   @Test
