@@ -26,10 +26,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class WeightedRouterTest {
-  /** Each of 2 loops resolves 1 / (1/20 + 1/20) / 2 = 5 a second, for 540 s - 40 s of lag. */
-  private static final int CAP = 2_500;
+  /** Each of 2 loops resolves 0.94 * 20 / 2 = 9.4 a second, for 420 s - 40 s of lag. */
+  private static final int CAP = 3_571;
+
+  /** 12,000 payments a second that each take 2 s. */
+  private static final int PEAK_IN_FLIGHT_COUNT = 24_000;
 
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final Set<String> unreachable = new HashSet<>();
@@ -141,7 +145,29 @@ final class WeightedRouterTest {
 
     world.runFor(SECONDS.toNanos(10));
 
-    assertThat(reserveAcquirers(CAP)).hasSizeBetween(49, 50);
+    assertThat(reserveAcquirers(CAP)).hasSizeBetween(93, 94);
+  }
+
+  @Test
+  void countsAHostsInquiriesAndReversalsInSequence() {
+    Recovery limits = new Recovery(20, 20, 38_000, ReversalKey.REFERENCE, 0, false);
+    AcquirerProfile host = createProfile("host", 1, limits, CaptureKind.HOST);
+    WeightedRouter site =
+        new WeightedRouter(world.startProcess("site"), List.of(host), 2, _ -> true);
+
+    // 1 / (1/20 + 1/20) / 2 = 5 a second, for 540 s - 40 s of lag.
+    assertThat(reserveAcquirers(site, CAP)).hasSize(2_500);
+  }
+
+  @Test
+  void hasRoomForThePeak30SecondsAfterNineTakeovers() {
+    assertThat(countFreeSlotsAfterTakeovers(9)).isEqualTo(PEAK_IN_FLIGHT_COUNT);
+  }
+
+  @Test
+  @ExpectedToFail("5.3: takeovers put payments in doubt faster than inquiries resolve them")
+  void hasRoomForThePeak30SecondsAfterTwelveTakeovers() {
+    assertThat(countFreeSlotsAfterTakeovers(12)).isEqualTo(PEAK_IN_FLIGHT_COUNT);
   }
 
   @Test
@@ -178,6 +204,26 @@ final class WeightedRouterTest {
     assertThat(reserveAcquirers(100)).hasSize(100);
   }
 
+  /** Every 15 s, all payments in flight go in doubt. The limits are the six simulators' sums. */
+  private int countFreeSlotsAfterTakeovers(int takeoverCount) {
+    Recovery limits = new Recovery(500, 850, 8_000, ReversalKey.REFERENCE, 0, false);
+    WeightedRouter site =
+        new WeightedRouter(
+            world.startProcess("site"),
+            List.of(createProfile("x", 1, limits, CaptureKind.TERMINAL)),
+            1,
+            _ -> true);
+    for (int index = 0; index < takeoverCount; index++) {
+      for (String acquirer : reserveAcquirers(site, PEAK_IN_FLIGHT_COUNT)) {
+        site.recordResult(acquirer, Status.UNKNOWN);
+        site.releaseAcquirer(acquirer);
+      }
+      world.runFor(SECONDS.toNanos(15));
+    }
+    world.runFor(SECONDS.toNanos(15));
+    return reserveAcquirers(site, PEAK_IN_FLIGHT_COUNT).size();
+  }
+
   private List<String> routePayments(int count, int ratePerSecond) {
     List<String> choices = new ArrayList<>();
     for (int index = 0; index < count; index++) {
@@ -194,11 +240,15 @@ final class WeightedRouterTest {
     }
   }
 
-  /** Returns the reservations that succeeded. */
   private List<String> reserveAcquirers(int attemptCount) {
+    return reserveAcquirers(router, attemptCount);
+  }
+
+  /** Returns the reservations that succeeded. */
+  private List<String> reserveAcquirers(WeightedRouter source, int attemptCount) {
     List<String> choices = new ArrayList<>();
     for (int attempt = 0; attempt < attemptCount; attempt++) {
-      String acquirer = router.reserveAcquirer(draining::contains);
+      String acquirer = source.reserveAcquirer(draining::contains);
       if (acquirer != null) {
         choices.add(acquirer);
       }
@@ -207,6 +257,15 @@ final class WeightedRouterTest {
   }
 
   private static AcquirerProfile createProfile(String name, int weight) {
+    return createProfile(
+        name,
+        weight,
+        new Recovery(20, 20, 38_000, ReversalKey.REFERENCE, 0, false),
+        CaptureKind.TERMINAL);
+  }
+
+  private static AcquirerProfile createProfile(
+      String name, int weight, Recovery limits, CaptureKind captureKind) {
     Endpoint endpoint = new Endpoint("127.0.0.1", 1);
     return new AcquirerProfile(
         name,
@@ -218,7 +277,8 @@ final class WeightedRouterTest {
             Map.of(Location.A, endpoint, Location.B, endpoint),
             "acquirer.test",
             Path.of("ca.crt")),
-        new Recovery(20, 20, 38_000, ReversalKey.REFERENCE, 0, false),
-        new Settlement(CaptureKind.TERMINAL, ReportKind.NONE, LocalTime.NOON, ZoneOffset.UTC, 0));
+        limits,
+        new Settlement(
+            captureKind, ReportKind.TRANSACTION_LIST, LocalTime.NOON, ZoneOffset.UTC, 0));
   }
 }
