@@ -2,7 +2,6 @@ package dev.lantern.witness;
 
 import dev.lantern.common.config.Endpoint;
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -25,9 +24,7 @@ final class IngressProbe implements Runnable {
   IngressProbe(HttpClient client, Endpoint merchantAddress, Consumer<Boolean> onResult) {
     this.client = client;
     this.request =
-        HttpRequest.newBuilder(URI.create("https://" + merchantAddress + "/ready"))
-            .timeout(TIMEOUT)
-            .build();
+        HttpRequest.newBuilder(merchantAddress.toHttpsUri("/ready")).timeout(TIMEOUT).build();
     this.onResult = onResult;
   }
 

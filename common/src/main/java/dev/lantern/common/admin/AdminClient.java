@@ -16,7 +16,6 @@ import dev.lantern.common.security.TlsContexts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -255,7 +254,7 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private HttpRequest.Builder newRequest(NodeConfiguration node, String path) {
-    return HttpRequest.newBuilder(URI.create("https://" + node.admin().advertised() + path))
+    return HttpRequest.newBuilder(node.admin().advertised().toHttpsUri(path))
         .header("Authorization", "Bearer " + token);
   }
 

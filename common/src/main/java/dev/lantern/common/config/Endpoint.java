@@ -2,7 +2,9 @@ package dev.lantern.common.config;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.lantern.common.OperationException;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -28,6 +30,16 @@ public record Endpoint(String host, int port) {
   /** Resolves the host, which blocks unless it is an IP address. */
   public InetSocketAddress toSocketAddress() {
     return new InetSocketAddress(host, port);
+  }
+
+  /** Returns the URI of {@code path} at this address, for the JDK's HTTP client. */
+  public URI toHttpsUri(String path) {
+    URI uri = URI.create("https://" + this + path);
+    if (uri.getHost() == null) {
+      throw new OperationException(
+          "host=" + host + " is not valid in a URL: use only letters, digits, hyphens and dots");
+    }
+    return uri;
   }
 
   @JsonValue
