@@ -26,7 +26,9 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** One TLS connection to an acquirer, and the calls that await a response on it. */
@@ -56,6 +58,9 @@ final class AcquirerConnection implements AcquirerLink.Listener {
 
   /** In the order of sending, so that the calls that time out first come first. */
   private final SequenceMap<OpenCall> openCalls = new SequenceMap<>();
+
+  /** By call id: the refusals of open captures, which are delivered at the call's timeout. */
+  private final Map<Long, AcquirerResult> heldRefusals = new HashMap<>();
 
   private boolean isSignedOn;
   private int silentTickCount;
@@ -229,10 +234,18 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     stallDetector.recordResponse();
     OpenCall call = openCalls.get(callId);
     if (call != null && !isAboutAnotherOperation(call, reference)) {
-      openCalls.remove(callId);
       long durationNanos = scheduler.getMonotonicNanos() - call.sentAtNanos();
-      deliverResponse(
-          call, result.setDurationMicros((int) NANOSECONDS.toMicros(durationNanos)).build());
+      AcquirerResult response =
+          result.setDurationMicros((int) NANOSECONDS.toMicros(durationNanos)).build();
+      if (mayRefuseCopy(call, response.getStatus())) {
+        heldRefusals.put(callId, response);
+      } else {
+        openCalls.remove(callId);
+        if (!heldRefusals.isEmpty()) {
+          heldRefusals.remove(callId);
+        }
+        deliverResponse(call, response);
+      }
     } else if (reference != AcquirerLink.NO_REFERENCE
         && (result.getStatus() == Status.APPROVED || result.getStatus() == Status.DECLINED)) {
       scheduler.execute(
@@ -252,6 +265,16 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   public boolean mayCompleteCall(long callId) {
     return openCalls.get(callId) instanceof OpenCall call
         && call.queued().sendGuard().getAsBoolean();
+  }
+
+  /**
+   * An ISO 8583 host answers each copy of a capture that the network duplicated, and can refuse the
+   * second before it approves the first. Unlike other stray approvals, a capture cannot be voided.
+   */
+  private boolean mayRefuseCopy(OpenCall call, Status status) {
+    return call.queued().call().hasCapture()
+        && (status == Status.DECLINED || status == Status.REJECTED)
+        && profile.connection().protocol() == AcquirerProfile.Protocol.ISO_8583;
   }
 
   private static boolean isAboutAnotherOperation(OpenCall call, long reference) {
@@ -285,6 +308,10 @@ final class AcquirerConnection implements AcquirerLink.Listener {
             .toList();
     for (OpenCall call : overdueCalls) {
       long callId = call.id();
+      if (heldRefusals.remove(callId) instanceof AcquirerResult refusal) {
+        finishCall(call, refusal);
+        continue;
+      }
       stallDetector.recordTimeout(call.sentAtNanos(), nowNanos);
       scheduler.schedule(LATE_RESPONSE_WINDOW_NANOS, () -> link.abandonCall(callId));
       failCall(call);
@@ -297,9 +324,12 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   }
 
   private void failCall(OpenCall call) {
+    finishCall(call, AcquirerResult.newBuilder().setStatus(Status.UNKNOWN).build());
+  }
+
+  private void finishCall(OpenCall call, AcquirerResult result) {
     openCalls.remove(call.id());
-    AcquirerResult unknown = AcquirerResult.newBuilder().setStatus(Status.UNKNOWN).build();
-    scheduler.execute(() -> call.queued().onResult().accept(unknown));
+    scheduler.execute(() -> call.queued().onResult().accept(result));
   }
 
   /**

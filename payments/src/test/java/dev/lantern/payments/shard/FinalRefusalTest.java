@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rejection or a decline is final only if no other attempt of its key can take effect. */
 final class FinalRefusalTest {
@@ -133,6 +134,22 @@ final class FinalRefusalTest {
     cluster.runForSeconds(1);
 
     assertThat(cluster.submitOperation(capture)).isInstanceOf(SubmissionResult.Pending.class);
+  }
+
+  @Test
+  @ExpectedToFail("F1: the only timely response to a capture's first send decides it")
+  void approvesACaptureWhoseCopyWasDeclinedLongBeforeItsApprovalArrives() {
+    Operation capture = createFollowUp(CAPTURE, "capture", authorizePayment(), 0);
+    cluster.acquirers.nextStatus = () -> Status.DECLINED;
+    cluster.submitOperation(capture);
+    Operation intent = cluster.findByKey("capture").getOperation();
+
+    cluster.acquirers.lateResultHandler.handleLateResult(
+        intent.getAcquirer(), intent.getReference(), TestAcquirers.createApproval(1));
+    cluster.runForSeconds(1);
+
+    assertThat(cluster.findByKey("capture").getOperation().getOutcome())
+        .isEqualTo(Outcome.APPROVED);
   }
 
   @Test

@@ -1,0 +1,67 @@
+package dev.lantern.sandbox.acquirer;
+
+import static dev.lantern.sandbox.acquirer.Calls.createCapture;
+import static dev.lantern.sandbox.acquirer.Calls.createOperation;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lantern.acquirer.iso.IsoCodes;
+import dev.lantern.acquirer.iso.IsoField;
+import dev.lantern.acquirer.iso.IsoMessage;
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The connector against an ISO 8583 host with behaviors that the simulators lack. */
+final class IsoConnectorTest {
+  private final ScriptedAcquirer server;
+  private volatile List<String> responseCodes = List.of();
+
+  IsoConnectorTest(@TempDir Path directory) throws IOException {
+    server =
+        new ScriptedAcquirer(
+            directory,
+            "e",
+            pipeline -> pipeline.addLast(IsoMessage.createFrameDecoder(), new RequestHandler()));
+  }
+
+  @AfterEach
+  void stopLoops() {
+    server.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12 00, APPROVED", "30 00, APPROVED", "00 12, APPROVED", "12, DECLINED"})
+  void approvesACaptureIfTheHostApprovesAnyCopy(String codes, Status expectedStatus) {
+    responseCodes = List.of(codes.split(" ", -1));
+
+    assertThat(server.startCall(createCapture(createOperation(), 7)).join())
+        .isEqualTo(expectedStatus);
+  }
+
+  private final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+      IsoMessage request = IsoMessage.decode(frame);
+      IsoMessage response = new IsoMessage(IsoCodes.getResponseType(request.getType()));
+      for (IsoField field : IsoField.values()) {
+        if (request.findField(field) instanceof String value) {
+          response.setField(field, value);
+        }
+      }
+      for (String code : request.getType() == IsoCodes.CAPTURE ? responseCodes : List.of("00")) {
+        context.write(
+            Unpooled.wrappedBuffer(response.setField(IsoField.RESPONSE_CODE, code).encode()));
+      }
+      context.flush();
+    }
+  }
+}
