@@ -1,5 +1,7 @@
 package dev.lantern.replication.witness;
 
+import java.util.stream.IntStream;
+import java.util.function.IntFunction;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
@@ -10,9 +12,11 @@ import java.util.OptionalInt;
 /** Ends a rolling upgrade: raises the view's format version once every node supports it. */
 record FormatUpgrade(Topology topology, ClusterHealth health) {
   /** Returns whether it raised the version, which it never lowers. */
-  boolean raiseVersion(ClusterView.Builder next) {
+  boolean raiseVersion(ClusterView.Builder next, IntFunction<ShardProgress> progressByShard) {
     boolean isDue =
-        next.getFormatVersion() < ClusterFormat.CURRENT && findBlockingNodes(next).isEmpty();
+        next.getFormatVersion() < ClusterFormat.CURRENT
+            && findBlockingNodes(next).isEmpty()
+            && !mayHaveUnrecordedGap(next, progressByShard);
     if (isDue) {
       if (!ClusterFormat.hasFormat3(next) && next.getRecoveryId() != 0) {
         replaceRecoveryId(next);
@@ -34,6 +38,16 @@ record FormatUpgrade(Topology topology, ClusterHealth health) {
         .filter(node -> isBlocking(node, view.getRetiredSite()))
         .map(Topology.Node::name)
         .toList();
+  }
+
+  /** After the hold, only the id that {@link #replaceRecoveryId} clears demands the gap. */
+  private boolean mayHaveUnrecordedGap(
+      ClusterViewOrBuilder view, IntFunction<ShardProgress> progressByShard) {
+    return view.getRecoveryId() != 0
+        && !view.getRecoveryHold()
+        && !IntStream.range(0, view.getShardsCount())
+            .mapToObj(progressByShard)
+            .allMatch(progress -> progress.hasAppliedFirstProposal(health.getNowMillis()));
   }
 
   /** A retired site may never return, but a node of it that runs can be in an in-sync set. */

@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import java.util.OptionalInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.Topology;
@@ -60,6 +61,29 @@ final class FormatUpgradeTest {
 
     assertThat(oldId).isPositive();
     assertThat(cluster.getView().getRecoveryId()).matches(id -> isHeld ? id > oldId : id == 0);
+  }
+
+  @Test
+  void keepsTheRecoveryIdOfAnAdoptionUntilEveryLeaderHasRecordedItsGap() {
+    startOldCluster("a-gateway-1");
+    cluster.killNodes("a-");
+    cluster.startNodes("b-");
+    cluster.runFor(10_000);
+    List<ModelStore> stores = cluster.findNodes("b-store").stream().map(cluster::getStore).toList();
+    stores.forEach(store -> store.copiedShard = OptionalInt.of(0));
+    cluster.executeCommand(OperatorAction.OPERATOR_ACTION_ADOPT_SURVIVORS, "");
+    cluster.executeCommand(OperatorAction.OPERATOR_ACTION_RELEASE_HOLD, "");
+
+    cluster.oldReleaseNodes.clear();
+    cluster.startNodes("a-");
+    cluster.findNodes("a-store").forEach(node -> cluster.getStore(node).failsElections = true);
+    cluster.runFor(5_000);
+
+    assertThat(cluster.getStatus().serving()).isFalse();
+    assertThat(cluster.getView().getRecoveryId()).isPositive();
+    stores.forEach(store -> store.copiedShard = OptionalInt.empty());
+    cluster.findNodes("a-store").forEach(node -> cluster.getStore(node).failsElections = false);
+    cluster.waitUntil(this::hasCurrentFormat, 15_000);
   }
 
   @Test
