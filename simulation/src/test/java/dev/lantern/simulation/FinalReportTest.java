@@ -167,7 +167,7 @@ class FinalReportTest {
         .returns(readBalance(fixture).getAvailable(), BatchTotal::getChargeAmount);
   }
 
-  private static void assertThatTotalsAgree(SettlementFixture fixture, long batchId) {
+  static void assertThatTotalsAgree(SettlementFixture fixture, long batchId) {
     SettledBatch batch = readBatch(fixture, batchId);
     assertThat(batch.getLedgerTotalsList()).isNotEmpty().isEqualTo(batch.getReportedTotalsList());
   }

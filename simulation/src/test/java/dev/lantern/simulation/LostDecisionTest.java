@@ -197,6 +197,28 @@ class LostDecisionTest {
     fixture.checkSettlement();
   }
 
+  @Test
+  void countsAnAdoptedRefundInTheBatchThatPaidIt() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.acquirer.hideReversalResults();
+    ModelTransaction sale = sendResolvedSale(fixture);
+    rejectInquiries(fixture);
+    sendRefund(fixture, sale);
+    closeUnrecordedBatch(fixture, 1, true);
+    LostHistoryTest.setHold(fixture);
+    SettlementScenarios.restartGateways(fixture);
+    fixture.runFor(Duration.ofSeconds(20));
+    releaseHold(fixture);
+    fixture.waitUntilResolved(Duration.ofMinutes(10));
+    fixture.runFor(Duration.ofMinutes(2));
+    fixture.startPayments(3);
+
+    fixture.closeBatch();
+
+    FinalReportTest.assertThatTotalsAgree(fixture, 1);
+    FinalReportTest.assertThatTotalsAgree(fixture, 2);
+  }
+
   /** The lost history may have told the merchant that the voided attempt succeeded. */
   @ParameterizedTest
   @EnumSource(names = {"DECLINE", "REJECTION"})

@@ -14,6 +14,7 @@ import dev.lantern.payments.settlement.proto.RefundAttempt;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.shard.ShardState;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -158,7 +159,18 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
   /** A match that is repeated after the adoption of a refund raises both kinds for its line. */
   private boolean closeEarlierListings(SettlementException missing) {
     boolean wasUnexpected = closeCounterpart(missing, ExceptionKind.UNEXPECTED_IN_REPORT);
-    return closeCounterpart(missing, ExceptionKind.STRAY_REFUND) || wasUnexpected;
+    boolean wasStray = closeCounterpart(missing, ExceptionKind.STRAY_REFUND);
+    if (wasUnexpected || wasStray) {
+      ExceptionKind kind =
+          wasStray ? ExceptionKind.STRAY_REFUND : ExceptionKind.UNEXPECTED_IN_REPORT;
+      SettlementException listing =
+          Objects.requireNonNull(
+              exceptions.findException(missing.getKey().toBuilder().setKind(kind).build()));
+      settlement
+          .openBatches(missing.getKey().getAcquirer())
+          .moveAdoptedRefund(missing.getTransaction(), listing.getBatchId());
+    }
+    return wasUnexpected || wasStray;
   }
 
   /**

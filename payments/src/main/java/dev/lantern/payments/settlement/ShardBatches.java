@@ -165,6 +165,26 @@ final class ShardBatches {
             new FundsSource(line.getCurrency(), acquirer, batchId));
   }
 
+  /**
+   * Moves {@code line} from the oldest batch to the earlier {@code settledBatchId}, if it is a
+   * refund that was adopted after that batch had paid it. The postings of both have the same
+   * effect.
+   */
+  void moveAdoptedRefund(AcquirerTransaction line, long settledBatchId) {
+    Operation attempt = shard.findOperation(line.getReference());
+    long batchId = state.getBatchId();
+    if (shard.hasFormat3()
+        && settledBatchId < batchId
+        && attempt != null
+        && attempt.getDecision().getAdoptedReference() != 0
+        && attempt.getBatchId() == batchId) {
+      pages.removeLine(batchId, line);
+      correctTotals(batchId, line, -1);
+      pages.addLine(settledBatchId, line, attempt);
+      correctTotals(settledBatchId, line, 1);
+    }
+  }
+
   /** Adds {@code line} {@code count} times to the corrections of the batch's ledger totals. */
   private void correctTotals(long batchId, AcquirerTransaction line, int count) {
     if (!shard.hasFormat3()) {

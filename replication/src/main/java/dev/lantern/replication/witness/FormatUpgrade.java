@@ -1,13 +1,13 @@
 package dev.lantern.replication.witness;
 
-import java.util.stream.IntStream;
-import java.util.function.IntFunction;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.ClusterViewOrBuilder;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Ends a rolling upgrade: raises the view's format version once every node supports it. */
 record FormatUpgrade(Topology topology, ClusterHealth health) {

@@ -1,6 +1,5 @@
 package dev.lantern.replication.witness;
 
-import java.util.OptionalInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.Topology;
@@ -9,6 +8,7 @@ import dev.lantern.replication.consensus.RecordFormat;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.replication.proto.WitnessRecord;
 import java.util.List;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
