@@ -199,6 +199,11 @@ public final class Journal {
     return Math.max(getWriteStallNanos(), persistentStallNanos);
   }
 
+  /** Returns the stall of a disk that is slow at every write, or 0. */
+  public synchronized long getPersistentStallNanos() {
+    return persistentStallNanos;
+  }
+
   private long getWriteStallNanos() {
     return isWriting ? Math.max(0, environment.clock().getAsLong() - writeDueNanos) : 0;
   }

@@ -103,8 +103,14 @@ public final class ReplicaNode {
       long tickNanos = TimeUnit.MILLISECONDS.toNanos(ReplicationSettings.TICK_MILLIS);
       stallNanos = Math.max(stallNanos, ageNanos - tickNanos);
     }
-    long stallMillis = Math.min(TimeUnit.NANOSECONDS.toMillis(stallNanos), Integer.MAX_VALUE);
-    return report.setDiskStallMillis((int) stallMillis).build();
+    return report
+        .setDiskStallMillis(convertToMillis(stallNanos))
+        .setPersistentStallMillis(convertToMillis(journal.getPersistentStallNanos()))
+        .build();
+  }
+
+  private static int convertToMillis(long nanos) {
+    return (int) Math.min(TimeUnit.NANOSECONDS.toMillis(nanos), Integer.MAX_VALUE);
   }
 
   /** Returns the replica of {@code shard}. Called on its loop, which has {@code loopIndex}. */

@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import java.util.function.Predicate;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
@@ -41,6 +42,11 @@ final class CandidateSelector {
 
   /** Returns the stores of {@code site} that could lead {@code shard}, best first. */
   List<String> findCandidates(ClusterView view, ShardConfiguration shard, Location site) {
+    return findCandidates(view, shard, site, store -> health.getCondition(store) != NodeCondition.FAILED);
+  }
+
+  /** Returns the candidates among the stores that satisfy {@code canLead}, whatever their fault. */
+  List<String> findCandidates(ClusterView view, ShardConfiguration shard, Location site, Predicate<String> canLead) {
     List<String> hosts = findLiveHosts(shard);
     Map<Member, Long> lastTermsByProcess = new LinkedHashMap<>();
     for (String host : hosts) {
@@ -60,7 +66,7 @@ final class CandidateSelector {
     }
     hosts.removeIf(node ->
         topology.getNode(node).location() != site
-            || health.getCondition(node) == NodeCondition.FAILED
+            || !canLead.test(node)
             || getReplica(node, shard).getNeedsSnapshot()
             || getStanding(node, shard) == Standing.INELIGIBLE);
     hosts.sort(order);

@@ -83,6 +83,11 @@ final class ClusterHealth {
     return findFault(node).isPresent() ? NodeCondition.FAILED : getProcessCondition(node);
   }
 
+  /** Returns whether {@code store} is FAILED as a leader, but could lead at the pace of its disk. */
+  boolean hasOnlySlowDisk(String store) {
+    return getNode(store).hasOnlySlowDisk(nowMillis) && !unreachableStores.contains(store);
+  }
+
   /** Describes why {@code node} is FAILED, if it is. */
   Optional<String> findFault(String node) {
     Optional<String> fault = getNode(node).findFault(nowMillis);

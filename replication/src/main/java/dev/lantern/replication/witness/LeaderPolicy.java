@@ -68,6 +68,7 @@ final class LeaderPolicy {
         }
         ShardConfiguration shard = next.getShards(index);
         selectReplacement(view, shard)
+            .or(() -> selectSlowReplacement(view, shard))
             .ifPresent(store -> appointLeader(next, shard, store, progress.getCause()));
       }
     }
@@ -151,6 +152,19 @@ final class LeaderPolicy {
                 .filter(this::isHealthy)
                 .findFirst()
                 .filter(_ -> areAllHealthy && !isStalled));
+  }
+
+  /** A leader with a slow disk is better than none, but is no reason to replace one that runs. */
+  private Optional<String> selectSlowReplacement(ClusterView view, ShardConfiguration shard) {
+    String leader = shard.getLeader().getNode();
+    Location site = getActiveSite(view);
+    boolean isLeaderRunning =
+        shard.hasLeader()
+            && health.getNode(leader).findJournalReport(health.getNowMillis()).filter(report -> report.getMember().equals(shard.getLeader())).isPresent();
+    if (isLeaderRunning || shard.getInstalledTerm() == 0 || !selector.findCandidates(view, shard, site).isEmpty()) {
+      return Optional.empty();
+    }
+    return selector.findCandidates(view, shard, site, health::hasOnlySlowDisk).stream().findFirst();
   }
 
   private boolean isHealthy(String store) {

@@ -68,7 +68,7 @@ final class NodeHealth {
     if (next.hasSettings()) {
       settings = Optional.of(next.getSettings());
     }
-    if (getProcessCondition(nowMillis) == NodeCondition.FAILED) {
+    if (getProcessCondition(nowMillis) == NodeCondition.FAILED || isDiskSlow()) {
       failureMillis = nowMillis;
     }
     for (ReplicaReport replica : next.getStore().getReplicasList()) {
@@ -172,6 +172,14 @@ final class NodeHealth {
     return report.getSilentWitnessesCount() >= 2;
   }
 
+  /** Returns whether the node's only fault is a disk that completes every write late. */
+  boolean hasOnlySlowDisk(long nowMillis) {
+    return isDiskSlow()
+        && getProcessCondition(nowMillis) != NodeCondition.FAILED
+        && report.getSettingsConflict().isEmpty()
+        && !missesWitnessResponses();
+  }
+
   /** Describes why the node itself has failed, if it has. */
   Optional<String> findFault(long nowMillis) {
     if (getSilenceCondition(nowMillis) == NodeCondition.FAILED) {
@@ -183,7 +191,7 @@ final class NodeHealth {
               ? "runs an older release than the cluster's format allows"
               : "sends no reports");
     }
-    if (getDiskCondition() == NodeCondition.FAILED) {
+    if (getDiskCondition() == NodeCondition.FAILED || isDiskSlow()) {
       return Optional.of("has a stalled disk");
     }
     if (!report.getSettingsConflict().isEmpty()) {
@@ -206,9 +214,15 @@ final class NodeHealth {
         nowMillis - reportMillis, SUSPECT_SILENCE_MILLIS, FAILED_SILENCE_MILLIS);
   }
 
+  private boolean isDiskSlow() {
+    return report.getStore().getPersistentStallMillis() != 0;
+  }
+
+  /** A slow disk still serves as a follower's, until a write takes over twice its usual time. */
   private NodeCondition getDiskCondition() {
     return NodeCondition.classifyDelay(
-        Integer.toUnsignedLong(report.getStore().getDiskStallMillis()),
+        Integer.toUnsignedLong(report.getStore().getDiskStallMillis())
+            - 2 * Integer.toUnsignedLong(report.getStore().getPersistentStallMillis()),
         SUSPECT_DISK_STALL_MILLIS,
         FAILED_DISK_STALL_MILLIS);
   }

@@ -1,5 +1,7 @@
 package dev.lantern.replication.witness;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -133,6 +135,29 @@ class LeaderRepairTest {
     }
 
     assertThat(cluster.sumTerms()).isEqualTo(termSum);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "a-store"})
+  void replacesADeadLeaderWhileTheStandbyIsDownAndDisksAreSlow(String slowNodes) {
+    cluster.killNodes("b-");
+    cluster.runFor(3000);
+    cluster.findNodes(slowNodes).forEach(node -> cluster.getStore(node).persistentStallMillis = 1000);
+    cluster.runFor(3000);
+
+    cluster.killNodes("a-store-1");
+
+    cluster.waitUntil(() -> countPaymentLeaders().getFirst() == 0, 900);
+    long termSum = cluster.sumTerms();
+    cluster.runFor(10_000);
+    assertThat(cluster.sumTerms()).isEqualTo(termSum);
+  }
+
+  @Test
+  void takesOverFromASiteWhoseDisksAreSlow() {
+    cluster.findNodes("a-store").forEach(node -> cluster.getStore(node).persistentStallMillis = 1000);
+
+    cluster.waitUntilServing("b", 5000);
   }
 
   @Test

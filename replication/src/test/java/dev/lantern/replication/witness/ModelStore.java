@@ -37,6 +37,10 @@ final class ModelStore {
   final SimulatedProcess process;
   final Member member;
   int diskStallMillis;
+
+  /** Only reported: the writes of such a disk complete. */
+  int persistentStallMillis;
+
   boolean failsElections;
 
   /** While set, no election ends, and only this shard's candidate receives entries. */
@@ -143,7 +147,7 @@ final class ModelStore {
 
   private StoreReport createReport() {
     StoreReport.Builder report =
-        StoreReport.newBuilder().setMember(member).setDiskStallMillis(diskStallMillis);
+        StoreReport.newBuilder().setMember(member).setDiskStallMillis(Math.max(diskStallMillis, persistentStallMillis)).setPersistentStallMillis(persistentStallMillis);
     for (ShardConfiguration shard : view.getShardsList()) {
       long lastTerm = disk.lastTermsByShard().getOrDefault(shard.getShard(), 0L);
       long index = lastTerm == 0 ? 0 : JOURNAL_START_INDEX;
