@@ -7,12 +7,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Role;
+import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.replication.cluster.ClusterRecords;
 import dev.lantern.replication.proto.AuditRecord;
+import dev.lantern.replication.proto.ClusterRecord;
+import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.MembershipChange;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.ShardMessage;
+import dev.lantern.replication.proto.SnapshotManifest;
+import dev.lantern.replication.proto.ViewUpdate;
+import dev.lantern.replication.shard.SnapshotFiles;
+import dev.lantern.replication.storage.MemoryShardStorage;
 import dev.lantern.replication.witness.InitialState;
 import dev.lantern.simulation.machine.Machine;
 import dev.lantern.simulation.machine.ReplicaMachine;
@@ -27,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The recovery commands compare every surviving log. The journal checkers fail a test in which a
@@ -136,9 +145,14 @@ class SurvivorAdoptionTest {
     assertHaltsOnReturn(LOG_REPLICAS);
   }
 
-  @Test
-  void admitsNoDiskOfAnEarlierClusterWithTheSameSecrets() {
+  /** A journal of a release before format 3 has no cluster id. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void admitsNoDiskOfAnEarlierClusterWithTheSameSecrets(boolean hasClusterId) {
     stopPayments();
+    if (!hasClusterId) {
+      rebuildStoreWithoutClusterId();
+    }
     ReplicaMachine store = (ReplicaMachine) findNodes("b-store-1").getFirst();
     long oldDiskId = store.createReport().getMember().getDiskId();
     store.kill();
@@ -165,6 +179,37 @@ class SurvivorAdoptionTest {
 
     assertThat(cluster.getView().getShards(SHARD).getInSyncList())
         .noneMatch(member -> member.getDiskId() == oldDiskId);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "F10: only a cluster that has had its id from the start refuses a journal without one")
+  void refusesAJournalWithoutAnIdOnceAnUpgradedClusterHasOne() {
+    ClusterView upgraded = cluster.getView().toBuilder().clearRequiresClusterId().build();
+
+    assertThat(ClusterRecords.isForeign(ClusterRecord.getDefaultInstance(), true, upgraded))
+        .isTrue();
+  }
+
+  @Test
+  void discardsTheInterruptedImportOfAStoreThatBecomesLeader() {
+    stopPayments();
+    killNodes("a-store", "b-store");
+    Scheduler scheduler = cluster.getWorld().startProcess("importer");
+    List<SnapshotFiles> imports =
+        findNodes("a-store").stream()
+            .map(store -> ((ReplicaMachine) store).getShardDisk(SHARD))
+            .map(disk -> new MemoryShardStorage(scheduler, disk).getSnapshotFiles())
+            .toList();
+    imports.forEach(
+        files -> files.prepareImport("b-store-1", SnapshotManifest.getDefaultInstance(), _ -> {}));
+    runFor(1);
+    assertThat(imports).noneMatch(files -> files.getInterruptedSource().isEmpty());
+
+    startAllNodes();
+
+    waiter.requireCondition("site a serves", () -> isServedBy("a-"));
+    assertThat(imports).allMatch(files -> files.getInterruptedSource().isEmpty());
   }
 
   @Test
@@ -227,6 +272,33 @@ class SurvivorAdoptionTest {
           sent.toBuilder().setShard(99).build();
       default -> message;
     };
+  }
+
+  private void rebuildStoreWithoutClusterId() {
+    long clusterId = cluster.getView().getClusterId();
+    cluster
+        .getWorld()
+        .setMessageRewriter(message ->
+            switch (message) {
+              case ViewUpdate update ->
+                  update.toBuilder()
+                      .setView(
+                          update.getView().toBuilder().clearClusterId().clearRequiresClusterId())
+                      .build();
+              case ShardMessage sent -> sent.toBuilder().clearClusterId().build();
+              case NodeReport report when report.hasStore() ->
+                  report.toBuilder()
+                      .setStore(
+                          report.getStore().toBuilder()
+                              .setCluster(ClusterRecord.newBuilder().setClusterId(clusterId)))
+                      .build();
+              default -> message;
+            });
+    wipeNodes("b-store-1");
+    startAllNodes();
+    waiter.requireCondition("every replica joins", cluster::isFullyRedundant);
+    killNodes("b-store-1");
+    cluster.getWorld().setMessageRewriter(message -> message);
   }
 
   private void adoptWithout(String lateNodes, int blockedSeconds) {

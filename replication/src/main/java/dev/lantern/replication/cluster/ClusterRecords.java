@@ -1,5 +1,6 @@
 package dev.lantern.replication.cluster;
 
+import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.proto.ClusterRecord;
 import dev.lantern.replication.proto.ClusterView;
 
@@ -15,12 +16,21 @@ public final class ClusterRecords {
     return clusterId != 0 && otherClusterId != 0 && clusterId != otherClusterId;
   }
 
+  /** Returns whether a journal with {@code record} belongs to another cluster than {@code view}. */
+  public static boolean isForeign(ClusterRecord record, boolean hasEntries, ClusterView view) {
+    return record.getClusterId() == 0
+        ? hasEntries && view.getRequiresClusterId()
+        : isForeign(record.getClusterId(), view.getClusterId());
+  }
+
   /**
-   * Returns what replaces {@code stored} once {@code view} has arrived, or halts the node if they
-   * are of different clusters. A view without an id can lack adoptions, and changes nothing.
+   * Returns what replaces the record of {@code journal} once {@code view} has arrived, or halts the
+   * node if they are of different clusters. A view without an id can lack adoptions, and changes
+   * nothing.
    */
-  public static ClusterRecord updateRecord(ClusterRecord stored, ClusterView view) {
-    if (isForeign(stored.getClusterId(), view.getClusterId())) {
+  public static ClusterRecord createRecord(Journal journal, ClusterView view) {
+    ClusterRecord stored = journal.getClusterRecord();
+    if (isForeign(stored, !journal.getStoredShards().isEmpty(), view)) {
       throw new IllegalStateException(
           ("This node's data directory belongs to another cluster, or predates a restore: it has"
                   + " clusterId=%d, but the witnesses have clusterId=%d. Do not erase it: it may"

@@ -132,7 +132,7 @@ public final class ReplicaNode {
   }
 
   private void publishView(ClusterView view) {
-    journal.storeClusterRecord(ClusterRecords.updateRecord(journal.getClusterRecord(), view));
+    journal.storeClusterRecord(ClusterRecords.createRecord(journal, view));
     for (int i = 0; i < hosts.size(); i++) {
       ShardHost host = hosts.get(i);
       workerLoops.get(i).scheduler().execute(() -> host.updateView(view));

@@ -130,16 +130,21 @@ final class ReplicaRebuilder {
   /** The log has accepted {@code range} from the leader, so no snapshot is needed. */
   void handleAcceptedRange(EntryRange range) {
     stopTransfer();
-    if (mayHaveImport) {
-      mayHaveImport = false;
-      sources.reset();
-      files.discardImport();
-    }
+    discardImport();
     leaderCommitIndex = range.getCommitIndex();
     if (state == State.CATCHING_UP && CatchUpPacer.isBacklog(range)) {
       recordProgress();
     } else if (range.getEntriesCount() > 0) {
       activeTicks = SnapshotServer.LEASE_TICKS;
+    }
+  }
+
+  /** Frees the files and the reserved space of a transfer that has stopped. */
+  void discardImport() {
+    if (mayHaveImport) {
+      mayHaveImport = false;
+      sources.reset();
+      files.discardImport();
     }
   }
 

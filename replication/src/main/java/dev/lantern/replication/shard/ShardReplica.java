@@ -64,7 +64,7 @@ final class ShardReplica {
   }
 
   void handleMessage(ShardMessage message) {
-    if (ClusterRecords.isForeign(log.getClusterId(), message.getClusterId())) {
+    if (mayBeForeign(message)) {
       return;
     }
     promiseTerm(message.getTerm());
@@ -164,6 +164,18 @@ final class ShardReplica {
     }
   }
 
+  /**
+   * Without a cluster id, a replica first waits for a view in which its shard has started. That
+   * view halts a foreign journal, and gives a new cluster's id to an empty one before its first
+   * entry.
+   */
+  private boolean mayBeForeign(ShardMessage message) {
+    boolean hasShardStarted = configuration.hasLeader() || configuration.getInSyncCount() > 0;
+    return log.getClusterId() == 0
+        ? message.getClusterId() != 0 && !hasShardStarted
+        : ClusterRecords.isForeign(log.getClusterId(), message.getClusterId());
+  }
+
   private ReplicaRole getReportedRole() {
     return switch (role) {
       case Leader leader when leader.isServing() -> ReplicaRole.REPLICA_ROLE_LEADER;
@@ -260,6 +272,7 @@ final class ShardReplica {
             configuration,
             fetcher,
             base -> {
+              Objects.requireNonNull(snapshots).discardImport();
               Leader leader = new Leader(context, storeApplier, view, base);
               role = leader;
               leader.start();

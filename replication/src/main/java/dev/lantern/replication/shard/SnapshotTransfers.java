@@ -98,6 +98,11 @@ final class SnapshotTransfers {
     rebuilder.stopTransfer();
   }
 
+  /** A candidate that has adopted a log needs no received file. */
+  void discardImport() {
+    rebuilder.discardImport();
+  }
+
   void close() {
     stopReceiving();
     server.close();

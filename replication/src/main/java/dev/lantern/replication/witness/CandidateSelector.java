@@ -1,6 +1,5 @@
 package dev.lantern.replication.witness;
 
-import java.util.function.Predicate;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Predicts from the nodes' reports which stores could win a new term (R4 to R6). A wrong prediction
@@ -42,11 +42,13 @@ final class CandidateSelector {
 
   /** Returns the stores of {@code site} that could lead {@code shard}, best first. */
   List<String> findCandidates(ClusterView view, ShardConfiguration shard, Location site) {
-    return findCandidates(view, shard, site, store -> health.getCondition(store) != NodeCondition.FAILED);
+    return findCandidates(
+        view, shard, site, store -> health.getCondition(store) != NodeCondition.FAILED);
   }
 
   /** Returns the candidates among the stores that satisfy {@code canLead}, whatever their fault. */
-  List<String> findCandidates(ClusterView view, ShardConfiguration shard, Location site, Predicate<String> canLead) {
+  List<String> findCandidates(
+      ClusterView view, ShardConfiguration shard, Location site, Predicate<String> canLead) {
     List<String> hosts = findLiveHosts(shard);
     Map<Member, Long> lastTermsByProcess = new LinkedHashMap<>();
     for (String host : hosts) {

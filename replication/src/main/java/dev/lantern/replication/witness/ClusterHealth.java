@@ -83,7 +83,9 @@ final class ClusterHealth {
     return findFault(node).isPresent() ? NodeCondition.FAILED : getProcessCondition(node);
   }
 
-  /** Returns whether {@code store} is FAILED as a leader, but could lead at the pace of its disk. */
+  /**
+   * Returns whether {@code store} is FAILED as a leader, but could lead at the pace of its disk.
+   */
   boolean hasOnlySlowDisk(String store) {
     return getNode(store).hasOnlySlowDisk(nowMillis) && !unreachableStores.contains(store);
   }

@@ -50,7 +50,7 @@ record ClusterRecordPolicy(Topology topology, ClusterHealth health) {
     List<String> leaders = shards.stream().map(shard -> shard.getLeader().getNode()).toList();
     if (shards.stream().allMatch(shard -> shard.getInstalledTerm() == 0)) {
       if (shards.stream().anyMatch(ShardConfiguration::hasLeader)) {
-        next.setClusterId(wallClockMillis);
+        next.setClusterId(wallClockMillis).setRequiresClusterId(true);
       }
     } else if (shards.stream().allMatch(this::hasReportingLeader)) {
       next.setClusterId(

@@ -160,8 +160,14 @@ final class LeaderPolicy {
     Location site = getActiveSite(view);
     boolean isLeaderRunning =
         shard.hasLeader()
-            && health.getNode(leader).findJournalReport(health.getNowMillis()).filter(report -> report.getMember().equals(shard.getLeader())).isPresent();
-    if (isLeaderRunning || shard.getInstalledTerm() == 0 || !selector.findCandidates(view, shard, site).isEmpty()) {
+            && health
+                .getNode(leader)
+                .findJournalReport(health.getNowMillis())
+                .filter(report -> report.getMember().equals(shard.getLeader()))
+                .isPresent();
+    if (isLeaderRunning
+        || shard.getInstalledTerm() == 0
+        || !selector.findCandidates(view, shard, site).isEmpty()) {
       return Optional.empty();
     }
     return selector.findCandidates(view, shard, site, health::hasOnlySlowDisk).stream().findFirst();

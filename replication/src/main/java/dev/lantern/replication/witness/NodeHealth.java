@@ -39,8 +39,10 @@ final class NodeHealth {
 
   /** Returns whether the journal of {@code report} belongs to another cluster than {@code view}. */
   static boolean isForeign(NodeReport report, ClusterView view) {
-    return ClusterRecords.isForeign(
-        report.getStore().getCluster().getClusterId(), view.getClusterId());
+    StoreReport store = report.getStore();
+    boolean hasEntries =
+        store.getReplicasList().stream().anyMatch(replica -> replica.getLast().getIndex() > 0);
+    return ClusterRecords.isForeign(store.getCluster(), hasEntries, view);
   }
 
   /** Keeps {@code next} unless it is a duplicate or was overtaken by a later report. */

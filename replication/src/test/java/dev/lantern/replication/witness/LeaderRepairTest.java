@@ -1,13 +1,13 @@
 package dev.lantern.replication.witness;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults that are repaired within the active site. */
 class LeaderRepairTest {
@@ -142,7 +142,9 @@ class LeaderRepairTest {
   void replacesADeadLeaderWhileTheStandbyIsDownAndDisksAreSlow(String slowNodes) {
     cluster.killNodes("b-");
     cluster.runFor(3000);
-    cluster.findNodes(slowNodes).forEach(node -> cluster.getStore(node).persistentStallMillis = 1000);
+    cluster
+        .findNodes(slowNodes)
+        .forEach(node -> cluster.getStore(node).persistentStallMillis = 1000);
     cluster.runFor(3000);
 
     cluster.killNodes("a-store-1");
@@ -151,13 +153,6 @@ class LeaderRepairTest {
     long termSum = cluster.sumTerms();
     cluster.runFor(10_000);
     assertThat(cluster.sumTerms()).isEqualTo(termSum);
-  }
-
-  @Test
-  void takesOverFromASiteWhoseDisksAreSlow() {
-    cluster.findNodes("a-store").forEach(node -> cluster.getStore(node).persistentStallMillis = 1000);
-
-    cluster.waitUntilServing("b", 5000);
   }
 
   @Test

@@ -5,6 +5,7 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.cluster.StoreWitnessClient;
 import dev.lantern.replication.proto.AcquirerUsage;
+import dev.lantern.replication.proto.ClusterRecord;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.Member;
@@ -75,6 +76,7 @@ final class ModelStore {
   private void updateView(ClusterView next) {
     cluster.checker.recordView(next);
     view = next;
+    cluster.clusterId = Math.max(cluster.clusterId, next.getClusterId());
     stallMillisByShard.keySet().removeIf(shard -> !isAppointed(next.getShards(shard)));
   }
 
@@ -147,7 +149,11 @@ final class ModelStore {
 
   private StoreReport createReport() {
     StoreReport.Builder report =
-        StoreReport.newBuilder().setMember(member).setDiskStallMillis(Math.max(diskStallMillis, persistentStallMillis)).setPersistentStallMillis(persistentStallMillis);
+        StoreReport.newBuilder()
+            .setMember(member)
+            .setDiskStallMillis(Math.max(diskStallMillis, persistentStallMillis))
+            .setPersistentStallMillis(persistentStallMillis)
+            .setCluster(ClusterRecord.newBuilder().setClusterId(cluster.clusterId));
     for (ShardConfiguration shard : view.getShardsList()) {
       long lastTerm = disk.lastTermsByShard().getOrDefault(shard.getShard(), 0L);
       long index = lastTerm == 0 ? 0 : JOURNAL_START_INDEX;

@@ -15,6 +15,15 @@ class TakeoverTest {
   private final WitnessCluster cluster = WitnessCluster.startCluster(2);
 
   @Test
+  void takesOverFromASiteWhoseDisksAreSlow() {
+    cluster
+        .findNodes("a-store")
+        .forEach(node -> cluster.getStore(node).persistentStallMillis = 1000);
+
+    cluster.waitUntilServing("b", 5000);
+  }
+
+  @Test
   void takesOverFromAKilledSiteAndNeverFailsBack() {
     cluster.killNodes("a-");
     assertTakeover(2000, "no gateway");

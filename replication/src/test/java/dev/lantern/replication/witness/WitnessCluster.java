@@ -63,6 +63,9 @@ final class WitnessCluster {
   private final Map<String, Long> checkedRevisionsByWitness = new HashMap<>();
   private final Set<String> stoppedNodes = new HashSet<>();
 
+  /** What every store has recorded. */
+  long clusterId;
+
   /** Creates an initialized cluster in which no process runs. */
   WitnessCluster(long seed, int storesPerSite, int paymentShardCount) {
     this(seed, createTopology(storesPerSite, paymentShardCount));
