@@ -79,7 +79,8 @@ final class ClusterController {
 
   /** Applies the automatic decisions. {@link #observeCluster} must have seen the committed view. */
   void applyPolicies(WitnessState.Builder next, long wallClockMillis) {
-    long epoch = next.getView().getEpoch();
+    ClusterView previous = next.getView();
+    long epoch = previous.getEpoch();
     ClusterRecordPolicy records = new ClusterRecordPolicy(topology, health);
     records.restoreAdoptions(next.getViewBuilder());
     epochs.advancePhase(next, wallClockMillis);
@@ -98,7 +99,7 @@ final class ClusterController {
           .advancePlacement();
     }
     gateways.updateGateways(view);
-    records.assignClusterId(view, wallClockMillis);
+    records.assignClusterId(previous, view, wallClockMillis);
   }
 
   CommandResult applyCommand(

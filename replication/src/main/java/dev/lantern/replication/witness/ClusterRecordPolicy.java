@@ -40,7 +40,7 @@ record ClusterRecordPolicy(Topology topology, ClusterHealth health) {
    * report, and keeps an id that a node has recorded. After a restore there is none, so the nodes
    * refuse every earlier directory. A new id is {@code wallClockMillis}.
    */
-  void assignClusterId(ClusterView.Builder next, long wallClockMillis) {
+  void assignClusterId(ClusterView previous, ClusterView.Builder next, long wallClockMillis) {
     if (next.getClusterId() != 0
         || !ClusterFormat.hasFormat3(next)
         || next.getShardsList().stream().anyMatch(ShardConfiguration::getAdoptSurvivors)) {
@@ -48,7 +48,7 @@ record ClusterRecordPolicy(Topology topology, ClusterHealth health) {
     }
     List<ShardConfiguration> shards = next.getShardsList();
     List<String> leaders = shards.stream().map(shard -> shard.getLeader().getNode()).toList();
-    if (shards.stream().allMatch(shard -> shard.getInstalledTerm() == 0)) {
+    if (previous.getShardsList().stream().allMatch(shard -> shard.getTerm() == 0)) {
       if (shards.stream().anyMatch(ShardConfiguration::hasLeader)) {
         next.setClusterId(wallClockMillis).setRequiresClusterId(true);
       }
