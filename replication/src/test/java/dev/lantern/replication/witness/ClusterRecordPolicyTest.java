@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 
 final class ClusterRecordPolicyTest {
   private final Topology topology = WitnessCluster.createTopology(2, 1);
-  private final ClusterRecordPolicy policy = new ClusterRecordPolicy(topology, new ClusterHealth(topology));
+  private final ClusterRecordPolicy policy =
+      new ClusterRecordPolicy(topology, new ClusterHealth(topology));
   private final ClusterView initial = InitialState.createState(topology, 2).getView();
 
   @Test
