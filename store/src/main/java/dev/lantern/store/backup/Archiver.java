@@ -232,7 +232,7 @@ public final class Archiver implements AutoCloseable {
   private boolean copyEntries(ShardArchiveWriter writer) throws IOException {
     Progress progress = Progress.MORE_ENTRIES;
     while (progress == Progress.MORE_ENTRIES) {
-      String path = BackupRoutes.getEntriesPath(writer.getShard(), writer.getLastIndex());
+      String path = BackupRoutes.getEntriesPath(writer.getShard(), writer.startRead());
       boolean isServing = status.shards().get(writer.getShard()).state().equals("serving");
       try (InputStream source = openStream(listStores(writer.getShard(), true), path)) {
         progress = writer.appendEntries(source, isServing);

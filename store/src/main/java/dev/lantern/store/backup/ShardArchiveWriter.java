@@ -2,6 +2,7 @@ package dev.lantern.store.backup;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import dev.lantern.common.DurableFiles;
 import dev.lantern.common.OperationException;
 import dev.lantern.replication.proto.EntryRange;
@@ -39,6 +40,8 @@ final class ShardArchiveWriter implements AutoCloseable {
   private final ShardArchive archive;
   private volatile long chain;
   private LogPosition last = LogPosition.getDefaultInstance();
+  private LastCommands lastCommands = LastCommands.NONE;
+  private boolean hasLastReadSucceeded;
   private List<ShardArchive.File> knownJournals;
   private RecordFile.@Nullable Writer journal;
 
@@ -57,6 +60,11 @@ final class ShardArchiveWriter implements AutoCloseable {
           file.path(), Path.of(file.path() + ".damaged"), StandardCopyOption.REPLACE_EXISTING);
     }
     knownJournals = archive.listFiles(false);
+    for (ShardArchive.File file : knownJournals.reversed()) {
+      if (lastCommands.index() == 0) {
+        ShardArchive.visitRanges(file, range -> lastCommands = lastCommands.advanceThrough(range));
+      }
+    }
     skipDamagedJournals();
   }
 
@@ -69,6 +77,16 @@ final class ShardArchiveWriter implements AutoCloseable {
   }
 
   /**
+   * Returns the index after which to read for {@link #appendEntries}. At first and after a failed
+   * read, the store may belong to another cluster, so the read repeats an entry for a comparison.
+   */
+  long startRead() {
+    boolean needsComparison = !hasLastReadSucceeded && lastCommands.index() > 0;
+    hasLastReadSucceeded = false;
+    return needsComparison ? lastCommands.index() - 1 : last.getIndex();
+  }
+
+  /**
    * Appends the ranges in {@code source} durably.
    *
    * @param isShardServing what the witnesses say, for a store that does not state whether it leads
@@ -76,7 +94,7 @@ final class ShardArchiveWriter implements AutoCloseable {
   Progress appendEntries(InputStream source, boolean isShardServing) throws IOException {
     Progress progress = Progress.MORE_ENTRIES;
     for (BackupRecord record; (record = BackupRecord.parseDelimitedFrom(source)) != null; ) {
-      appendRange(record);
+      appendRange(removeArchivedEntries(record));
       boolean isFromLeader = record.hasIsFromLeader() ? record.getIsFromLeader() : isShardServing;
       if (last.getIndex() < record.getEntries().getCommitIndex()) {
         progress = Progress.MORE_ENTRIES;
@@ -87,6 +105,7 @@ final class ShardArchiveWriter implements AutoCloseable {
     if (journal != null) {
       journal.syncRecords();
     }
+    hasLastReadSucceeded = true;
     return progress;
   }
 
@@ -200,6 +219,32 @@ final class ShardArchiveWriter implements AutoCloseable {
     knownJournals = journals;
   }
 
+  private BackupRecord removeArchivedEntries(BackupRecord record) {
+    EntryRange range = record.getEntries();
+    if (lastCommands.differsFrom(range)) {
+      throw new OperationException(
+          ("Index %d has other commands in %s than in the cluster. The archive is another"
+                  + " cluster's, or holds entries that this one has lost: keep it, and back up to a"
+                  + " new directory")
+              .formatted(lastCommands.index(), archive.getDirectory()));
+    }
+    int count =
+        Math.clamp(last.getIndex() - range.getPrevious().getIndex(), 0, range.getEntriesCount());
+    if (count == 0) {
+      return record;
+    }
+    List<ByteString> entries = range.getEntriesList();
+    EntryRange.Builder archived = range.toBuilder().clearEntries();
+    archived.addAllEntries(entries.subList(0, count));
+    return record.toBuilder()
+        .setEntries(
+            range.toBuilder()
+                .setPrevious(ShardArchive.getLastPosition(archived.build()))
+                .clearEntries()
+                .addAllEntries(entries.subList(count, entries.size())))
+        .build();
+  }
+
   private void appendRange(BackupRecord record) throws IOException {
     EntryRange range = record.getEntries();
     LogPosition previous = range.getPrevious();
@@ -213,6 +258,9 @@ final class ShardArchiveWriter implements AutoCloseable {
                   archive.getDirectory(),
                   last.getTerm(),
                   last.getIndex()));
+    }
+    if (previous.getIndex() < last.getIndex() && range.getCommitIndex() >= last.getIndex()) {
+      return;
     }
     if (previous.getIndex() < last.getIndex()) {
       throw new IOException(
@@ -243,6 +291,7 @@ final class ShardArchiveWriter implements AutoCloseable {
       throw e;
     }
     chain = rangeChain;
+    lastCommands = lastCommands.advanceThrough(range);
     last = ShardArchive.getLastPosition(range);
   }
 
