@@ -27,8 +27,10 @@ import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** One TLS connection to an acquirer, and the calls that await a response on it. */
@@ -61,6 +63,9 @@ final class AcquirerConnection implements AcquirerLink.Listener {
 
   /** By call id: the refusals of open captures, which are delivered at the call's timeout. */
   private final Map<Long, AcquirerResult> heldRefusals = new HashMap<>();
+
+  /** The calls that have timed out, and whose responses are still accepted as late results. */
+  private final Set<Long> expiredCallIds = new HashSet<>();
 
   private boolean isSignedOn;
   private int silentTickCount;
@@ -209,6 +214,15 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     channel.flush();
   }
 
+  /** Gives up the late responses, if their streams keep further calls from being written. */
+  void releaseExpiredCalls() {
+    if (isReady() && !link.hasCapacity() && !link.isExpiring()) {
+      expiredCallIds.forEach(link::abandonCall);
+      expiredCallIds.clear();
+      channel.flush();
+    }
+  }
+
   /** Closes the socket at once; an orderly TLS or HTTP/2 shutdown would wait for a silent peer. */
   void close() {
     ChannelHandlerContext firstContext = channel.pipeline().firstContext();
@@ -313,7 +327,13 @@ final class AcquirerConnection implements AcquirerLink.Listener {
         continue;
       }
       stallDetector.recordTimeout(call.sentAtNanos(), nowNanos);
-      scheduler.schedule(LATE_RESPONSE_WINDOW_NANOS, () -> link.abandonCall(callId));
+      expiredCallIds.add(callId);
+      scheduler.schedule(
+          LATE_RESPONSE_WINDOW_NANOS,
+          () -> {
+            expiredCallIds.remove(callId);
+            link.abandonCall(callId);
+          });
       failCall(call);
     }
   }

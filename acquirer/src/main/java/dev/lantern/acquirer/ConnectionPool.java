@@ -166,6 +166,9 @@ final class ConnectionPool {
     connections.forEach(AcquirerConnection::handleTick);
     ticksUntilReconnect = Math.max(0, ticksUntilReconnect - 1);
     updateConnections();
+    if (!hasCapacity()) {
+      activeConnections.forEach(AcquirerConnection::releaseExpiredCalls);
+    }
     updateReachability();
   }
 

@@ -13,6 +13,7 @@ import dev.lantern.payments.acquirer.proto.DeclineReason;
 import java.util.function.Function;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 
 /** Translates calls to JSON request bodies, and response bodies to results. */
 public final class JsonCodec {
@@ -39,13 +40,16 @@ public final class JsonCodec {
     });
   }
 
-  /** Parses a response body. Unknown properties are ignored. */
+  /** Parses a response body. Unknown and null properties are ignored. */
   public static Response decodeResponse(byte[] body) {
     AcquirerResult.Builder result = AcquirerResult.newBuilder();
     long[] reference = {AcquirerLink.NO_REFERENCE};
     JsonText.readDocument(
         body,
         (name, json) -> {
+          if (json.currentToken() == JsonToken.VALUE_NULL) {
+            return;
+          }
           if (name.equals("reference")) {
             reference[0] = AcquirerReferences.parseReference(json.getString());
           } else {

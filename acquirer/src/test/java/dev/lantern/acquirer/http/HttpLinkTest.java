@@ -72,6 +72,8 @@ final class HttpLinkTest {
           408 | {}                    | UNKNOWN
           409 | {}                    | UNKNOWN
           200 | {"status":"declined","decline_reason":"new_reason"} | DECLINED
+          200 | {"status":"declined","transaction_id":null,"approval_code":null} | DECLINED
+          200 | {"status":"approved","transaction_id":null} | UNKNOWN
           429 | {}                    | RATE_LIMITED
           """)
   void reportsResponseWithoutResending(String status, String body, String expected) {

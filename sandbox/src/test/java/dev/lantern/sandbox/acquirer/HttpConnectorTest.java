@@ -53,6 +53,7 @@ final class HttpConnectorTest {
   private volatile boolean sendsGoAway;
   private volatile int crossedRequestCount;
   private volatile boolean isDraining;
+  private volatile boolean refusesConnections;
   private volatile boolean ignoresFirstConnection;
   private @Nullable Channel firstConnection;
   private volatile String responseBody = "{\"status\":\"declined\"}";
@@ -141,6 +142,18 @@ final class HttpConnectorTest {
   }
 
   @Test
+  void freesTheStreamsOfTimedOutCallsAtAConnectionLimit() {
+    refusesConnections = true;
+    ignoresFirstConnection = true;
+    var results = Stream.generate(this::startSale).limit(MAX_STREAM_COUNT).toList();
+    assertThat(results).extracting(CompletableFuture::join).containsOnly(Status.UNKNOWN);
+
+    ignoresFirstConnection = false;
+
+    waitUntil("a call is answered", () -> startSale().join() == Status.DECLINED);
+  }
+
+  @Test
   void replacesAConnectionThatAnswersOnlyPings() {
     ignoresFirstConnection = true;
 
@@ -175,6 +188,13 @@ final class HttpConnectorTest {
   }
 
   private final class RequestHandler extends SimpleChannelInboundHandler<Http2DataFrame> {
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      if (refusesConnections) {
+        context.pipeline().firstContext().close();
+      }
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object frame) throws Exception {
       if (isDraining && frame instanceof Http2SettingsFrame) {
