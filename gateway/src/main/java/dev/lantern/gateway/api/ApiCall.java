@@ -14,6 +14,7 @@ import dev.lantern.payments.proto.Operation;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,12 +31,12 @@ public final class ApiCall {
 
   private final Merchant merchant;
   private final String pathId;
-  private final int callTag;
   private final long earliestArrivalNanos;
   private final Permit permit;
   private final Consumer<MerchantResponse> responder;
   private MerchantRequest.@Nullable Head head;
   private @Nullable ParameterTree parameterTree;
+  private int callTag;
   private boolean isAnswered;
 
   ApiCall(
@@ -125,6 +126,13 @@ public final class ApiCall {
 
   int getCallTag() {
     return callTag;
+  }
+
+  /** Gives a call that came through no edge a tag of its own. */
+  void ensureCallTag(RandomGenerator random) {
+    if (callTag == 0) {
+      callTag = random.nextInt() | 1;
+    }
   }
 
   /** Returns whether an earlier attempt of the same merchant call created {@code operation}. */

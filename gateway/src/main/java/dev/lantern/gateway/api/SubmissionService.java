@@ -53,6 +53,10 @@ final class SubmissionService {
   void submitOperation(
       OperationRequest submission, Operation.Builder operation, AuthorizeCall card) {
     ApiCall call = submission.call();
+    // It is final when it commits, so only the tag tells a retransmission that it is the creator.
+    if (!Operations.isExternal(operation.getKind())) {
+      call.ensureCallTag(scheduler.getRandom());
+    }
     operation
         .setMerchant(call.getMerchant().number())
         .setCallTag(call.getCallTag())

@@ -371,6 +371,18 @@ final class RequestDispatcherTest {
   }
 
   @Test
+  void tagsEachDirectCancellationSoThatItsRetransmissionIsNoReplay() {
+    active.sendPost("/v1/payment_intents/" + PAYMENT_ID + "/cancel", "");
+    active.sendPost("/v1/payment_intents/" + PAYMENT_ID + "/cancel", "");
+
+    assertThat(active.submissions)
+        .map(operation -> operation.getCallTag())
+        .hasSize(2)
+        .doesNotContain(0)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void countsALargeStoredPaymentMethodAgainstTheMemoryLimit() {
     ObjectDetails.Builder details = ObjectDetails.newBuilder();
     details.getPaymentMethodBuilder().addMetadataBuilder().setValue("x".repeat(100_000));
