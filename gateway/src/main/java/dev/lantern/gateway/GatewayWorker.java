@@ -21,8 +21,10 @@ import dev.lantern.gateway.http.ConnectionGroup;
 import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.webhook.HttpWebhookSender;
 import dev.lantern.gateway.webhook.WebhookSigner;
+import dev.lantern.payments.client.OperationSubmitter;
 import dev.lantern.payments.client.PaymentClient;
 import dev.lantern.payments.client.PaymentQueries;
+import dev.lantern.payments.client.StoppableSubmitter;
 import dev.lantern.payments.closing.GatewaySettlement;
 import dev.lantern.payments.resolution.GatewayPorts;
 import dev.lantern.payments.webhook.WebhookService;
@@ -93,7 +95,9 @@ public final class GatewayWorker {
     admission = new AdmissionController(loop, topology.getPaymentShardCount(), maxRequestCount);
     paymentClient =
         new PaymentClient(loop, shardClient, topology, lease, acquirers, acquirers.getRouter());
-    ports = new GatewayPorts(loop, topology, shardClient, lease, acquirers, paymentClient);
+    OperationSubmitter dutySubmitter =
+        new StoppableSubmitter(loop, paymentClient, process.getPort()::isExiting);
+    ports = new GatewayPorts(loop, topology, shardClient, lease, acquirers, dutySubmitter);
     settlement = new GatewaySettlement(address, ports, runtime.getConfiguration().acquirers());
     PaymentQueries queries = new PaymentQueries(shardClient, topology);
     api = new MerchantApi(loop, process.getApiSettings(), paymentClient, queries, admission);

@@ -47,6 +47,7 @@ public final class MerchantPort {
   private final Map<NodeLoop, ConnectionGroup> groupsByLoop = new ConcurrentHashMap<>();
   private final HttpLimits limits;
   private volatile boolean isStopping;
+  private volatile boolean isExiting;
 
   MerchantPort(NodeRuntime runtime) {
     this.runtime = runtime;
@@ -93,6 +94,11 @@ public final class MerchantPort {
     runtime.addShutdownHook(() -> drainRequests(listener, isReady.getAsBoolean(), isIdle));
   }
 
+  /** Returns whether a shutdown has reached its last wait, for the requests in flight. */
+  boolean isExiting() {
+    return isExiting;
+  }
+
   int getConnectionCount() {
     return groupsByLoop.values().stream().mapToInt(ConnectionGroup::getConnectionCount).sum();
   }
@@ -116,6 +122,7 @@ public final class MerchantPort {
     if (hasAlternativeNode()) {
       retireConnections();
     }
+    isExiting = true;
     // Repeated, for connections whose handshake was not complete.
     groupsByLoop.forEach((loop, group) ->
         loop.schedulePeriodically(DRAIN_POLL_PERIOD.toNanos(), group::closeRetiredConnections));
