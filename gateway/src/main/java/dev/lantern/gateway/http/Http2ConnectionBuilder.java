@@ -59,8 +59,7 @@ final class Http2ConnectionBuilder
     encoderIgnoreMaxHeaderListSize(true);
     validateRequiredPseudoHeaders(true);
     decoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_PERIOD, FLOOD_PERIOD_SECONDS);
-    // Http2MerchantConnection.onStreamError replaces this limit.
-    encoderEnforceMaxRstFramesPerWindow(0, 0);
+    encoderEnforceMaxRstFramesPerWindow(MAX_RESETS_PER_PERIOD, FLOOD_PERIOD_SECONDS);
     gracefulShutdownTimeoutMillis(-1);
     return build();
   }

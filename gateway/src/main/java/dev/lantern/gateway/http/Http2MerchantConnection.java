@@ -62,7 +62,6 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
   private boolean isFlushScheduled;
   private int maxStreamCount;
   private int settingsCount;
-  private int streamErrorCount;
   private boolean hasReadRequestFrame;
 
   /** Read since the last HEADERS or DATA. Netty buffers a header block until it is complete. */
@@ -140,36 +139,12 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
     headerBlockBytes = Math.min(byteCount, Http2ConnectionBuilder.MAX_DECODED_HEADER_BYTES);
   }
 
-  /**
-   * Limits the resets that the client provokes (CVE-2025-55163). Netty's limit would also count the
-   * streams that this server refuses for lack of buffers, which a correct client retries.
-   */
-  @Override
-  protected void onStreamError(
-      ChannelHandlerContext current,
-      boolean isOutbound,
-      Throwable cause,
-      Http2Exception.StreamException error) {
-    super.onStreamError(current, isOutbound, cause, error);
-    if (!isOutbound && ++streamErrorCount > Http2ConnectionBuilder.MAX_RESETS_PER_PERIOD) {
-      onError(
-          current,
-          false,
-          Http2Exception.connectionError(
-              Http2Error.ENHANCE_YOUR_CALM,
-              "More than %d stream errors",
-              Http2ConnectionBuilder.MAX_RESETS_PER_PERIOD));
-      current.close();
-    }
-  }
-
   @Override
   public void enforceTimeouts(long nowNanos, long idleTimeoutNanos) {
     if (nowNanos - floodPeriodStartNanos
         > TimeUnit.SECONDS.toNanos(Http2ConnectionBuilder.FLOOD_PERIOD_SECONDS)) {
       floodPeriodStartNanos = nowNanos;
       settingsCount = 0;
-      streamErrorCount = 0;
     }
     boolean isOverdue =
         connection().numActiveStreams() == 0
