@@ -140,7 +140,8 @@ final class ClusterHealth {
         failedProbeCount++;
       }
     }
-    return failedProbeCount < 2 || (receivesRequests(site) && !isTrafficDiverted(site));
+    return failedProbeCount < 2
+        || ((receivesRequests(site) || isOverloaded(site)) && !isTrafficDiverted(site));
   }
 
   /**
@@ -158,15 +159,17 @@ final class ClusterHealth {
         reports.stream()
             .filter(report -> Collections.disjoint(report.getReachableGatewaysList(), gateways))
             .count();
-    return 2 * cutOffCount > reports.size() && gateways.stream().noneMatch(this::isOverloaded);
+    return 2 * cutOffCount > reports.size() && !isOverloaded(site);
   }
 
   /** A gateway whose loops hang, or that is cut off as well, stops receiving requests. */
-  private boolean isOverloaded(String gateway) {
-    NodeHealth node = getNode(gateway);
-    return node.getReport().getGateway().getIsSaturated()
-        && getCondition(gateway) == NodeCondition.HEALTHY
-        && nowMillis - node.getMerchantRequestMillis() < OVERLOAD_SILENCE_MILLIS;
+  private boolean isOverloaded(Location site) {
+    return getLiveGateways(site).stream()
+        .map(this::getNode)
+        .anyMatch(gateway ->
+            gateway.getReport().getGateway().getIsSaturated()
+                && gateway.getProcessCondition(nowMillis) == NodeCondition.HEALTHY
+                && nowMillis - gateway.getMerchantRequestMillis() < OVERLOAD_SILENCE_MILLIS);
   }
 
   private List<EdgeReport> listEdgeReports() {

@@ -94,6 +94,27 @@ class TakeoverTest {
   }
 
   @Test
+  void announcesNoTakeoverWhileASaturatedGatewayMissesTheProbesAndReadsRequestsInBursts() {
+    ModelGateway gateway = cluster.getGateway("a-gateway-1");
+    gateway.isSaturated = true;
+    gateway.modes.clear();
+    gateway.receivesRequests = true;
+    cluster.runFor(200);
+    cluster
+        .findNodes("witness")
+        .forEach(w -> cluster.getWitness(w).setIngressReachable(Location.A, false));
+
+    for (int step = 0; step < 50; step++) {
+      gateway.receivesRequests = step % 8 == 0;
+      cluster.runFor(200);
+    }
+    assertThat(gateway.modes).isEmpty();
+
+    gateway.receivesRequests = false;
+    assertTakeover(4_000, "merchants cannot reach site a");
+  }
+
+  @Test
   void takesOverWhenTheEdgesMissAGatewayThatGetsRequestsAndIsNotSaturated() {
     WitnessCluster withEdges = WitnessCluster.startCluster(4, 2);
     withEdges.getGateway("a-gateway-1").receivesRequests = true;
