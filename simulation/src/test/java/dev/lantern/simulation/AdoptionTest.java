@@ -126,7 +126,10 @@ class AdoptionTest {
     Runnable acceptInquiries = rejectCalls(fixture, KindCase.INQUIRE);
     fixture.acquirer.setMode(ModelAcquirer.Mode.DROP_RESPONSES);
     fixture.submitOperation(createRefundRequest(sale, 30));
-    fixture.runFor(Duration.ofSeconds(1));
+    fixture.waitUntil(
+        "the refund is in doubt",
+        () -> !fixture.getSentCalls(KindCase.INQUIRE).isEmpty(),
+        Duration.ofMinutes(1));
     fixture.acquirer.setMode(ModelAcquirer.Mode.NORMAL);
     searchGap(fixture);
     LostHistoryTest.resumeSuspendedRefunds(fixture);
