@@ -48,9 +48,7 @@ the fault. In the second it was 266 ms against 184 ms, on a gateway with one loo
 
 ## Known weaknesses
 
-- A merchant's retry reserves an acquirer before the shard recognises its key, and can use up that
-  second's probe. A retry storm therefore closes a breaker more slowly.
-- An acquirer that declines everything, or that is slow but within its timeout, keeps its full weight.
+- An acquirer that is slow but within its timeout keeps its full weight.
 - The gateway's warm-up does not run the links. Their cold start cost 188 ms in the first second at
   12,000/s (acquirer-simulators.md).
 

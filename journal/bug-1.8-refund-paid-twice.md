@@ -38,3 +38,8 @@ A host that accepts older requests than its profile states still pays both, and 
 request arrives, it answers every call as an honest host does. The only defence is to repeat no refund at any host,
 which would leave every lost refund to an operator. `paysARefundOnceAtAHostThatIgnoresItsAgeLimit` shows it, and is
 expected to fail.
+
+No better fix exists. Take one history in which the network loses the first request, and one in which it holds that request and a host
+ignores its limit. Every inquiry, list, void and close has the same answer in both until the request arrives, which can be
+just before a cutoff. Lantern therefore repeats the refund in both, and pays twice in the second, or in neither, and leaves the first
+unpaid. `max_request_age_ms` is that choice, and only the operator can know which is true of the host.

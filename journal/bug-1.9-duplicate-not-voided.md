@@ -31,13 +31,17 @@ are again not voided.
 
 ## Still open
 
-Nothing reveals the copy of a request that was approved or declined, if the copy's response does not arrive. Finding
-it takes one inquiry for every payment, or one reversal for every decline. By the profiles, `c` gets 20% of the
-traffic and allows 100 inquiries a second, or 8.6 million a day. At the peak of 12,000 payments a second it gets
-2,400, and an hour of that uses a whole day's inquiries. At 10 million payments a day the 2 million inquiries would
-fit, with 23% of the limit and a durable sweep of every payment. So the limit rules out a fix at the peak, but not at
-the average rate. That sweep was not built.
+A history with an unanswered copy and one without differ only at the acquirer, so finding the copy takes a call about each payment.
+By the profiles, `c` gets 20% of the traffic, and allows 100 inquiries and 150 reversals a second.
 
-A request that was answered with 429 or 401 is not voided either, because an overloaded acquirer would then get a
-watched void for each. `voidsTheCopyOfAnApprovedRequestAtAnAcquirerWithoutAList` shows the open case, and is expected
-to fail.
+| Case | What the limits leave |
+| --- | --- |
+| The copy's response arrives, or the payment was in doubt or rejected | Voided today |
+| The original was approved | One inquiry each, since a reversal by reference would also hit the original. That covers 500 payments a second in all, and 4% of the peak of 12,000. An hour at the peak needs a day's inquiries |
+| The original was declined | One reversal each. 5% of the peak is 120 a second, 80% of the limit, before any watch |
+| It was answered with 429 or 401 | The same, at an acquirer that is refusing calls |
+| The copy arrives after that call | Nothing: no number of calls covers an unbounded delay at an acquirer without an age limit |
+
+No fix therefore exists at the peak, or for a late copy. At 10 million payments a day, a durable sweep of every payment would find the
+punctual copies with 23% of the inquiry limit. That is a new mechanism, and it was neither built nor tried.
+`voidsTheCopyOfAnApprovedRequestAtAnAcquirerWithoutAList` is expected to fail.

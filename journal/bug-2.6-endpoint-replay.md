@@ -10,6 +10,6 @@ call id.
 
 **Test.** `WebhookEditTest.anEdgesReplayIsInvisibleAndRevivesNoDeletedEndpoint`, which failed without the record.
 
-**Rerun.** The bug has no script.
+**Rerun.** A gateway was paused during 20 deletions and 20 creations. The edge replayed 13 requests; all 40 got 200, none with `Idempotent-Replayed`.
 
 **Cost.** As F15.

@@ -1,16 +1,39 @@
-# 2.7: pending or failed payments under overload (open)
+# 2.7: pending or failed payments under overload
 
 **Found.** In earlier benchmarks with a slow disk or a starved store; see [admission control](admission-control.md).
 
-**Cause.** F36 does not explain those runs, whose messages were small. One cause now reproduces in a test: a store that
-is over 4 s behind commits an intent after the gateway's send deadline. The payment fails as not sent, and a retry in
-between sees it pending. That this was the cause in the benchmarks is not established; they were not repeated.
+**Cause.** The send deadline and the wait for a grant both ended 4 s after the gateway's request. An intent that committed
+later failed as not sent, and a retry in between saw it pending. The window admits 4,096 requests before it has measured
+anything, so a drop of the capacity makes such a backlog.
 
-**Fix.** None. Refusing intents while commits lag was considered: it misses the requests that wait in a starved store's
-socket, and the intents already proposed, and it would add errors to failures that now cause only a wait. Granting a
-never-sent intent again would fix it, but changes P1 and the deadline on which the resolver relies.
+**Fix.** The resolver and the close rely only on a send within 4 s of the intent's application. A grant now carries the
+leader's monotonic time and the intent's age, `LeaderClock` translates them with a bound that is never late, and a payment
+waits 20 s for its grant. A full window no longer returns to its largest size during that wait.
 
-**Test.** `AuthorizationTest.retryAfterAStoreBacklogLongerThanTheSendDeadlineIsApproved`, which is marked as expected to
-fail.
+| Rejected | Why |
+| --- | --- |
+| Refusing intents while commits lag | It misses the requests in a starved store's socket, and those already proposed |
+| Answering 503 at 4 s, and sending later | It charges after a refusal, and frees the window's slot while the work is still queued |
+| Giving an unsent intent to a retry | A retry would start an attempt, and the payment would stay pending until one came |
 
-**Limits.** The card is not charged, and the merchant is told so.
+**Test.** `AuthorizationTest.intentThatCommitsLateIsSent` and `retryAfterAStoreBacklogLongerThanTheSendDeadlineIsApproved`
+fail without the longer wait. `LeaderClockTest` covers the bound. The change of the window has no test of its own.
+
+**On real processes.** A preloaded library delayed the journals' `fdatasync` at both sites, behind one edge. The old benchmarks
+were not repeated at their size, and the 27 retries that met "pending" during rebalancing remain unexplained.
+
+| Disk | Payments | 402 or 202 | 429 or 503 | Longest wait |
+| --- | --- | --- | --- | --- |
+| Normal | 3,000 | 0 | 0 | 2.4 s |
+| 60 KB/s for 20 s, at 900 payments/s | 18,000 | 0 | 7,094 | 23.9 s |
+| 2.5 s for each sync, for 15 s | 750 | 0 | 97 | 15.1 s |
+| One sync of 6 s | 600 | 0 | 0 | 7.8 s |
+
+A first run had the hosts' age limit scaled to 6 s, and 274 payments were declined with `processing_error`, the code for a
+stale request. A request carries its intent's time, so a limit below 24 s can do that. The table is at the real limit of 60 s.
+
+**Cost.** A payment at a stalled shard can wait 20 s for its 503, where it waited 4 s. A gateway that the witnesses list as
+isolated, or that loses its lease, still gives up at 4 s. A grant is about 20 bytes longer. Old nodes ignore the new field.
+
+**Left.** The payment still fails, without a charge, after a stall of over 20 s, or of over 4 s if its shard changes leader or its
+acquirer begins to drain. `retryAfterAStallLongerThanTheGrantTimeoutIsApproved` is expected to fail.

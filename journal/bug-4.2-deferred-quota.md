@@ -10,7 +10,8 @@ that acquirer then got 503.
 **Test.** `DeferredQuotaTest.severalMerchantsThatFillTheQuotaLeaveRoomForOrdinaryRefunds`, which failed without the
 reserve.
 
-**Rerun.** The bug has no script.
+**Rerun.** Ten merchants sent 1,500 large refunds to an acquirer that was down: 348 were deferred, and the rest got 503. All 10
+ordinary refunds of another merchant were then deferred.
 
 **Cost.** Up to 4 MiB more for each shard and acquirer.
 

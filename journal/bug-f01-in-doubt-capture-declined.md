@@ -25,7 +25,8 @@ is in the leader.
 capture that it has executed, which had hidden the bug from the schedules. The guards for an earlier term and for an
 uncommitted report have no test of their own.
 
-The script now shows 0 of 11 wrong answers at `e`, and 0 of 16 at `d`. H1 was shown only in the test.
+The script now shows 0 of 11 wrong answers at `e`, and 0 of 16 at `d`. For H1, a proxy held the first send of 12 captures, and declined it when the
+resubmission arrived. All 12 were approved.
 
 ## Cost
 

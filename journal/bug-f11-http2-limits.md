@@ -8,7 +8,7 @@
 
 **Fix.** `ConnectionPool` opens up to 16 connections, at once and from half of their streams. A call waits unsent for up to 2 s, and its send guard is evaluated at the write. Paced calls do not wait, since they would leave in a burst. Routing reserves no more payments than the connections have streams.
 
-A request that crosses a GOAWAY is still in doubt, and then fails. RFC 9113 permits repeating it, but P1 does not, and that rule was kept. `RequestLimit` avoids the recurring case: it learns the count at which a server ends its connections.
+A request above the last stream of a GOAWAY was not processed (RFC 9113, section 8.7), so it returns to the queue, under its send guard and the same 2 s. That holds only for `NO_ERROR` and a stream without response headers. `RequestLimit` avoids the recurring case: it learns the count at which a server ends its connections.
 
 The model-run tester of the fix found two faults in it, both fixed:
 
@@ -19,4 +19,26 @@ The model-run tester of the fix found two faults in it, both fixed:
 
 **On real processes.** The script passes: 1,200 of 1,200 approved under each limit. The tester's two scripts pass after the corrections.
 
-**Cost.** More connections to an acquirer with a stream limit. A burst above the open streams goes to other acquirers, or gets 503. **Left:** a request that crosses an unannounced GOAWAY, as at a reload, fails without a charge.
+**Cost.** More connections to an acquirer with a stream limit. A burst above the open streams goes to other acquirers, or gets 503. A call, with its card, stays in memory until its response.
+
+## Requests that cross a GOAWAY
+
+`HttpConnectorTest.writesACallThatCrossedGoAwayOnTheNextConnection` fails without the change.
+`HttpLinkTest.reportsOnlyTheCallsAboveTheLastStreamOfGoAway` expected "unknown", and now expects "unprocessed".
+A proxy 60 ms away sent 28 GOAWAYs during 700 payments: all were approved, and it processed no reference twice.
+
+A stream that the server resets is still in doubt, `REFUSED_STREAM` included. The manual promises not to repeat such a call,
+and that promise was kept.
+
+## A draining server
+
+A model-run tester's proxy answered each new connection with GOAWAY. 12 of 400 payments failed, and two loops opened
+about 4,180 connections in 20 s, because a finished handshake counted as success. Two connections in a row that end before any call now count
+as a failed attempt, and the next must last 0.3 s. `routesNoPaymentToAServerWhileItEndsEachNewConnection` fails without
+that. The tester's script then had 400 approvals and 109 connections.
+
+## Streams of calls that timed out
+
+The same tester saw, by reading, that they stay open for 60 s, and block every call where connections are limited too. They
+are now reset when the pool has no other room, which gives up their late responses.
+`freesTheStreamsOfTimedOutCallsAtAConnectionLimit` fails without that. It was not run on a cluster.

@@ -17,7 +17,8 @@ recent keys inside the merchant's record was rejected: it would expire, and ever
 nothing is now written. The fix starts when the upgrade to format 3 has finished.
 
 A repeated creation through an edge is written too, so that its own delayed attempt revives nothing. A tester measured
-3.7 s for 20 simultaneous repeats.
+3.7 s for 20 simultaneous repeats, because each took a version. An edit that changes nothing now checks the version without
+raising it. `simultaneousRepeatsOfACreationAllSucceed` failed before, and on a cluster the slowest of 20 took 0.5 s.
 
 **Limits.** A direct request without a key has no identity, and neither has a direct deletion. Its client got no answer,
 so it may take effect late.

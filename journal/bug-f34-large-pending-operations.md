@@ -17,8 +17,9 @@ rejected: it changes what replicas store, and leaves the gateways unbounded.
 turned off.
 
 **Rerun.** With 384 MiB heaps, 6,000 payments got 252 times 202 and otherwise 503. No store stopped, and 20 of 20
-payments of another merchant succeeded afterwards. A run at ten times the rate with 4 GiB heaps was invalid, because the
-script's own process died; every node was still running afterwards.
+payments of another merchant succeeded afterwards. With 4 GiB heaps and a client that bounds its own memory, 60,029 payments in 75 s
+got 252 times 202 and otherwise 503, with the same result. For H9, 4,200 large refunds under 5xx got 506 times 202 and
+otherwise 503; no store stopped, at 384 MiB.
 
 **Cost.** One merchant can have about 48 MiB of large metadata open and 24 MiB deferred, and gets 503 beyond it. One new
 response status, which a gateway of 0.2.0 answers with 503. No stored format changes.

@@ -19,3 +19,7 @@ lists the epoch stayed, and 239 of 239 payments got 200, the slowest after 4.0 s
 
 **Cost.** A store loop serves about six such lists a second, and by arithmetic at most about 16,000 small lookups. A
 merchant that floods it gets few answers: 8 of 10,004 in the second run. `ReadOperations` has a new optional field.
+
+**Regression.** A retrieval read its record before and after the replication round, so 400 retrievals a second of a 75 KB payment
+mostly got 503. A query for an object's current state now reads it only afterwards.
+`MerchantBudgetTest.retrievalsOfUnderHalfOfTheReadBudgetAreServed` failed before. On a cluster, 3,200 of 3,200 at that rate got 200.

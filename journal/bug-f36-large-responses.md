@@ -17,7 +17,8 @@ page keep its parts while one shard was slow, 120 MB in a test; `PageQueue` now 
 
 **Rerun.** The stores dropped no message, and 487 of 487 other payments got 200. With 10,000 open lists they dropped
 none, and 401 of 401 got 200. The slowest took 5.1 s and 3.4 s, on a machine with a load average of 40 to 100. With
-`PageQueue`, 458 of 458 got 200, and 2,663 lists were served in place of 737.
+`PageQueue`, 458 of 458 got 200, and 2,663 lists were served in place of 737. For H8, one merchant read 16 large
+endpoints 200 times a second: 6 of 1,600 reads were served, 240 of 240 other payments got 200, and the epoch stayed.
 
 **Cost.** A response above 4 KiB takes a second request, and a second replication round if it is a confirmed read. Two
 new optional fields in the RPC envelope; a store of 0.2.0 ignores the limit.

@@ -11,6 +11,7 @@ and a 202 that does not fit is passed on at once.
 **Test.** `EdgeDispatcherTest.passesOnTheLargePendingResponsesThatExceedAConnectionsShare`, which failed without the
 check.
 
-**Rerun.** With a 384 MiB heap all 4,620 requests got 202, and the edge kept running.
+**Rerun.** With a 384 MiB heap all 4,620 requests got 202, and the edge kept running. With 2 GiB, 46,108 requests at 2,000
+a second got 8,479 times 202 and otherwise 503. No node stopped, and 20 of 20 payments of another merchant then succeeded.
 
 **Cost.** Beyond its share, a connection gets a large 202 before the wait that it asked for.

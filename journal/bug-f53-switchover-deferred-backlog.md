@@ -25,5 +25,4 @@ The backlog pauses for the switchover.
 
 ## Not examined
 
-A review suspects that a gateway which stops on SIGTERM also keeps starting attempts, and leaves some in doubt. That
-was neither reproduced nor changed.
+A gateway that stops on SIGTERM had [the same fault](bug-sigterm-deferred-attempts.md).

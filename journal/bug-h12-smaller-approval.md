@@ -2,8 +2,7 @@
 
 ## Symptom
 
-A model-run review found it by reading. It was reproduced only in tests, since the sandbox approves a part only under
-ISO code 10.
+A model-run review found it by reading. It was reproduced in tests.
 
 ## Cause
 
@@ -19,6 +18,10 @@ voids it, as for code 10. A capture cannot be voided; the final report compares 
 
 `FinalRefusalTest.declinesAndVoidsApprovalOfLessThanAmount` and `IsoCodecTest.listsTheAmountOfAnApproval` fail without
 the fix.
+
+## On real processes
+
+Proxies lowered the amount in 24 ISO and 16 JSON approvals. All 40 payments got 402 `insufficient_funds`, and each approval was reversed.
 
 ## Cost
 

@@ -1,0 +1,13 @@
+# SIGTERM left deferred attempts in doubt
+
+**Found.** A review suspected it, and a model-run tester showed it on real processes: 128 attempts in doubt with 6,000 deferred refunds.
+
+**Cause.** The gateway kept its duties and started attempts until the shutdown's 15 s had passed.
+
+**Fix.** In that last wait `StoppableSubmitter` refuses them, so they stay deferred.
+
+**Test.** `StoppableSubmitterTest`. The wiring in `GatewayWorker` has none.
+
+**On real processes.** Not rerun.
+
+**Cost.** That gateway's backlog pauses until its duties move.
