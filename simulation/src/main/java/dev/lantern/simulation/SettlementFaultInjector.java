@@ -119,7 +119,10 @@ final class SettlementFaultInjector {
     long durationMs = random.nextLong(MAX_OUTAGE_MS);
     cluster.addTrace(acquirer.getProfile().name() + " is " + mode + " for " + durationMs + " ms");
     acquirer.setMode(mode);
-    history.addDisruption(world.getWallClockMillis(), world.getWallClockMillis() + durationMs);
+    if (mode != Mode.DUPLICATE_REQUESTS) {
+      long nowMs = world.getWallClockMillis();
+      history.addOutage(acquirer, nowMs, nowMs + durationMs);
+    }
     scheduleRepair(durationMs, () -> acquirer.setMode(Mode.NORMAL));
   }
 

@@ -48,10 +48,7 @@ public final class SettlementSchedule {
   private static final long MAX_COMMIT_MS = 1_000;
   private static final long MAX_REVIEW_MS = 10_000;
   private static final long MAX_UPGRADE_NANOS = TimeUnit.SECONDS.toNanos(30);
-  private static final long MAX_PENDING_NANOS = TimeUnit.MINUTES.toNanos(15);
-
-  /** The fifth void of a refund raises an exception, and each can follow 8 minutes of inquiries. */
-  private static final long MAX_UNANSWERED_REFUND_NANOS = TimeUnit.MINUTES.toNanos(41);
+  private static final long MAX_PENDING_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final SimulatedWorld world;
   private final RandomGenerator random;
@@ -129,24 +126,10 @@ public final class SettlementSchedule {
   /** A void, capture or refund that keeps failing needs more attempts than fit into short days. */
   private void finishPendingOperations() {
     world.runFor(MAX_PENDING_NANOS);
-    checkRecordsAfterNextCutoff();
-    List<SettlementChecker> checkers = createCheckers(merchants.getLastAnswers());
-    if (checkers.stream()
-        .anyMatch(checker -> checker.hasUnansweredRefund(operator::readOperation))) {
-      checkers.forEach(
-          checker -> checker.checkOperationsExceptUnansweredRefunds(operator::readOperation));
-      world.runFor(MAX_UNANSWERED_REFUND_NANOS - MAX_PENDING_NANOS);
-      createCheckers(merchants.getLastAnswers()).forEach(SettlementChecker::checkOperations);
-      checkRecordsAfterNextCutoff();
-    } else {
-      checkers.forEach(SettlementChecker::checkOperations);
-    }
-  }
-
-  private void checkRecordsAfterNextCutoff() {
     long startMs = getNowMs();
     runCalmDay(/* hasTraffic= */ false);
     createCheckers(merchants.getAnswersAt(startMs)).forEach(SettlementChecker::checkRecords);
+    createCheckers(merchants.getLastAnswers()).forEach(SettlementChecker::checkOperations);
   }
 
   private boolean isSettled() {
@@ -220,18 +203,15 @@ public final class SettlementSchedule {
     runUntilMs(getNowMs() + CALM_TRAFFIC_BEFORE_DRAIN_MS);
     merchants.stop();
     BatchCloser closer = new BatchCloser(cluster);
-    closer.forceOverdueCloses();
+    if (faults.contains(SettlementFault.PERMANENT_REJECTIONS)) {
+      closer.forceOverdueCloses();
+    }
     closer.startClose();
     if (faults.contains(SettlementFault.REFUSED_BATCH)) {
       closer.requestNextCloses();
     }
-    // An operation whose inquiries are refused is voided only after eight minutes.
     waiter.requireWithin(
-        "a close on command ends",
-        closer::isFinished,
-        faults.contains(SettlementFault.PERMANENT_REJECTIONS)
-            ? MAX_PENDING_NANOS
-            : ClusterWaiter.RESOLUTION_TIMEOUT_NANOS);
+        "a close on command ends", closer::isFinished, ClusterWaiter.RESOLUTION_TIMEOUT_NANOS);
   }
 
   private void injectClusterFaults() {

@@ -68,6 +68,22 @@ class StuckOperationTest {
   }
 
   @Test
+  void reportsARefundWithinTenMinutesIfItsInquiriesFail() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    createSales(fixture);
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    submitRefund(fixture);
+    fixture.acquirer.addCallFault(
+        new CallFault(CallFault.Effect.REJECTION, Set.of(INQUIRE), 1, false));
+    fixture.setCallListener(
+        call -> fixture.acquirer.setMode(call.hasRefund() ? Mode.DROP_RESPONSES : Mode.NORMAL));
+
+    fixture.runFor(Duration.ofMinutes(10));
+
+    requireUnclosable(fixture, ExceptionKind.REFUND_UNRESOLVED);
+  }
+
+  @Test
   void keepsTheRefusedVoidOfAPendingRefundOpen() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
     createSales(fixture);

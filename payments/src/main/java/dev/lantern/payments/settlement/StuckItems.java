@@ -1,5 +1,6 @@
 package dev.lantern.payments.settlement;
 
+import java.util.concurrent.TimeUnit;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.Attempts;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) {
   private static final int VOIDED_REFUND_COUNT_TO_REPORT = 5;
 
+  /** Five attempts that each stay in doubt this long would delay the exception too much. */
+  private static final long VOIDED_ATTEMPT_AGE_TO_REPORT_MS = TimeUnit.MINUTES.toMillis(4);
+
   /** Observes {@code result} after the void queue has applied it. */
   void recordVoidResult(VoidResult result) {
     VoidEntry entry = result.getEntry();
@@ -40,6 +44,9 @@ record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) 
                 .setRefundReference(operation == null ? 0 : operation.getParentReference()));
       }
       return;
+    }
+    if (operation != null && exceptions.findException(createKey(entry)) == null) {
+      reportSlowRefund(operation, entry.getBatchId());
     }
     boolean isTooLate = result.getStatus() == VoidResult.Status.ALREADY_SETTLED;
     exceptions.closeException(createKey(entry), isTooLate ? Remedy.VOID_TOO_LATE : Remedy.VOIDED);
@@ -73,7 +80,7 @@ record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) 
     Operation refund = shard.getDeferredOperations().findOperation(attempt.getParentReference());
     if (shard.hasFormat3()
         && refund != null
-        && refund.getDeferral().getVoidedCount() >= VOIDED_REFUND_COUNT_TO_REPORT) {
+        && exceptions.findException(createRefundKey(refund)) != null) {
       raiseException(
           createRefundKey(refund), attempt.getBatchId(), Transactions.toTransaction(refund));
     }
@@ -138,6 +145,21 @@ record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) 
     } else if (attempt.getOutcome() == Outcome.VOIDED
         && refund.getDeferral().getVoidedCount() + 1 >= VOIDED_REFUND_COUNT_TO_REPORT) {
       raiseException(key, attempt.getBatchId(), Transactions.toTransaction(refund));
+    }
+  }
+
+  /** Reports the pending refund of an {@code attempt} whose void has been confirmed very late. */
+  private void reportSlowRefund(Operation attempt, long batchId) {
+    if (!shard.hasFormat3()
+        || attempt.getKind() != OperationKind.REFUND
+        || shard.getJournalTimeMs() - attempt.getCreatedAtMs() < VOIDED_ATTEMPT_AGE_TO_REPORT_MS) {
+      return;
+    }
+    long reference =
+        Attempts.hasParent(attempt) ? attempt.getParentReference() : attempt.getReference();
+    Operation refund = shard.getDeferredOperations().findOperation(reference);
+    if (refund != null && refund.getDeferral().getVoidedCount() > 0) {
+      raiseException(createRefundKey(refund), batchId, Transactions.toTransaction(refund));
     }
   }
 

@@ -76,7 +76,7 @@ final class AcquirerSimulator implements AutoCloseable {
   void handleRequest(Request request, Session session, Responder responder) {
     if (request.call().hasAuthorize()) {
       int latencyMs = processOperation(request, session, responder);
-      if (faults.contains(SimulatorMode.DUPLICATE_REQUESTS)) {
+      if (faults.contains(SimulatorMode.DUPLICATE_REQUESTS) || faults.contains(SimulatorMode.DUPLICATE_REQUESTS_AT_ONCE)) {
         deliverDuplicate(request, latencyMs, session, responder);
       }
       return;
@@ -110,7 +110,7 @@ final class AcquirerSimulator implements AutoCloseable {
         callFaults.addRule(mode, request);
         faults.remove(SimulatorMode.DOWN);
       }
-      case DROP_RESPONSES, DROP_ALL_RESPONSES, DUPLICATE_REQUESTS -> {
+      case DROP_RESPONSES, DROP_ALL_RESPONSES, DUPLICATE_REQUESTS, DUPLICATE_REQUESTS_AT_ONCE -> {
         faults.add(mode);
         faults.remove(SimulatorMode.DOWN);
       }
@@ -190,8 +190,8 @@ final class AcquirerSimulator implements AutoCloseable {
 
   /**
    * An ISO 8583 connection carries the responses to both copies, an HTTP stream only the first. The
-   * acquirer that deduplicates only completed approvals gets its copy after the original completes:
-   * it has no report, so a processor could never find a copy that was approved as well.
+   * acquirer that deduplicates only completed approvals gets its copy after the original completes,
+   * except under {@link SimulatorMode#DUPLICATE_REQUESTS_AT_ONCE}, where it approves both.
    */
   private void deliverDuplicate(
       Request request, int latencyMs, Session session, Responder responder) {
@@ -200,7 +200,7 @@ final class AcquirerSimulator implements AutoCloseable {
           case ISO_8583 -> responder;
           case HTTP_JSON -> null;
         };
-    if (model.deduplication == Deduplication.REPLAY_COMPLETED_APPROVAL) {
+    if (model.deduplication == Deduplication.REPLAY_COMPLETED_APPROVAL && !faults.contains(SimulatorMode.DUPLICATE_REQUESTS_AT_ONCE)) {
       session.scheduleTask(latencyMs + 1, () -> processOperation(request, session, copyResponder));
     } else {
       processOperation(request, session, copyResponder);

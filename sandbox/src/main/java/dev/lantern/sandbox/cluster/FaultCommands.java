@@ -240,8 +240,8 @@ public final class FaultCommands {
   @Command(
       name = "acquirer",
       description =
-          "MODE: slow, drop-responses, duplicate-requests, reject, reject-recovery, server-error,"
-              + " partial-approval, down, normal.")
+          "MODE: slow, drop-responses, duplicate-requests, duplicate-requests-at-once, reject,"
+              + " reject-recovery, server-error, partial-approval, down, normal.")
   void setAcquirerMode(
       @Parameters(paramLabel = "NAME") String name,
       @Parameters(paramLabel = "MODE") String mode,

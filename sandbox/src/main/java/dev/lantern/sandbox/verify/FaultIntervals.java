@@ -47,7 +47,7 @@ final class FaultIntervals {
     }
     acquirerFaults =
         getIntervals("acquirer", "cut-acquirers").stream()
-            .filter(interval -> !getArgument(interval.fault(), 1).equals("duplicate-requests"))
+            .filter(interval -> !getArgument(interval.fault(), 1).startsWith("duplicate-requests"))
             .toList();
   }
 
@@ -76,7 +76,7 @@ final class FaultIntervals {
     return getIntervals("acquirer").stream()
         .anyMatch(interval ->
             List.of(acquirer, "all").contains(interval.getTarget())
-                && getArgument(interval.fault(), 1).equals("duplicate-requests")
+                && getArgument(interval.fault(), 1).startsWith("duplicate-requests")
                 && interval.overlaps(timeMs, timeMs));
   }
 

@@ -80,6 +80,18 @@ final class SimulatorOperationTest extends SharedFixtureTest {
         .hasSize(expectedApprovalCount);
   }
 
+  @Test
+  void approvesACopyThatArrivesBeforeItsOriginalCompletes() {
+    fixture.setMode("c", "duplicate-requests-at-once");
+    fixture.setLatency("c", 2_000);
+    AcquirerOperation sale = createOperation();
+
+    fixture.sendCall("c", createSale(sale));
+
+    waitUntil("both copies arrive", () -> fixture.findEvents(Type.AUTHORIZATION, sale).size() == 2);
+    assertThat(fixture.findEvents(Type.AUTHORIZATION, sale)).allMatch(AcquirerEvent::approved);
+  }
+
   @ParameterizedTest
   @CsvSource({"a,UNKNOWN", "b,APPROVED", "c,APPROVED", "d,UNKNOWN"})
   void neverReportsDeduplicatedRequestAsDeclined(String acquirer, Status expected) {

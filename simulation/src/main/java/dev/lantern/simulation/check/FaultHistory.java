@@ -1,5 +1,10 @@
 package dev.lantern.simulation.check;
 
+import dev.lantern.simulation.acquirer.ModelAcquirer;
+import java.util.Comparator;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import java.util.ArrayList;
@@ -15,6 +20,7 @@ public final class FaultHistory {
   private record Interval(long startMs, long endMs) {}
 
   private final List<Interval> disruptions = new ArrayList<>();
+  private final Map<ModelAcquirer, List<Interval>> outagesByAcquirer = new HashMap<>();
   private final Set<String> abandonedKeys = new HashSet<>();
   private final Set<Long> abandonedPayments = new HashSet<>();
   private final Set<ModelTransaction> voidsByOperator = new HashSet<>();
@@ -29,6 +35,13 @@ public final class FaultHistory {
   /** Records a period in which no node may have been able to work with an acquirer. */
   public void addDisruption(long startMs, long endMs) {
     disruptions.add(new Interval(startMs, endMs));
+  }
+
+  /** Records a period in which {@code acquirer} did not answer some of its calls. */
+  public void addOutage(ModelAcquirer acquirer, long startMs, long endMs) {
+    outagesByAcquirer
+        .computeIfAbsent(acquirer, _ -> new ArrayList<>())
+        .add(new Interval(startMs, endMs));
   }
 
   /** Records that a restore lost some or all of what happened in this period. */
@@ -140,10 +153,25 @@ public final class FaultHistory {
     return abandonedKeys.contains(key) || abandonedPayments.contains(paymentReference);
   }
 
-  boolean isDisrupted(long startMs, long endMs) {
-    return startMs <= upgradedAtMs
-        || disruptions.stream()
-            .anyMatch(other -> other.startMs() <= endMs && startMs <= other.endMs());
+  /**
+   * Returns the length of the longest part of a period that has no disruption, no outage of {@code
+   * acquirer}, none of {@code failureTimesMs} and no unfinished upgrade.
+   */
+  long findLongestFaultFreeMs(
+      ModelAcquirer acquirer, Collection<Long> failureTimesMs, long startMs, long endMs) {
+    List<Interval> faults = new ArrayList<>(disruptions);
+    faults.addAll(outagesByAcquirer.getOrDefault(acquirer, List.of()));
+    faults.add(new Interval(0, upgradedAtMs));
+    failureTimesMs.forEach(timeMs -> faults.add(new Interval(timeMs, timeMs)));
+    faults.add(new Interval(endMs, endMs));
+    faults.sort(Comparator.comparingLong(Interval::startMs));
+    long longestMs = 0;
+    long freeFromMs = startMs;
+    for (Interval fault : faults) {
+      longestMs = Math.max(longestMs, Math.min(fault.startMs(), endMs) - freeFromMs);
+      freeFromMs = Math.max(freeFromMs, fault.endMs());
+    }
+    return longestMs;
   }
 
   boolean isBeforeUpgrade(long timeMs) {

@@ -24,8 +24,8 @@ import java.util.stream.Stream;
  * operator sees, after the last close. Only an exception that names a transaction excuses it.
  */
 public final class SettlementChecker {
-  /** A stray is voided in time if nothing was disrupted for this long before its deadline. */
-  private static final long RECOVERY_TIME_MS = 35_000;
+  /** A stray is voided if its drain margin has a period of this length without a fault. */
+  private static final long RECOVERY_TIME_MS = 20_000;
 
   private final ModelAcquirer acquirer;
   private final List<Operation> operations;
@@ -151,33 +151,6 @@ public final class SettlementChecker {
     operations.forEach(this::checkOperation);
   }
 
-  /** Returns whether a refund has no outcome and no exception, and calls about it always fail. */
-  public boolean hasUnansweredRefund(LongFunction<Operation> operationReader) {
-    return operations.stream()
-        .anyMatch(operation -> isUnansweredRefund(operation, operationReader));
-  }
-
-  public void checkOperationsExceptUnansweredRefunds(LongFunction<Operation> operationReader) {
-    operations.stream()
-        .filter(operation -> !isUnansweredRefund(operation, operationReader))
-        .forEach(this::checkOperation);
-  }
-
-  private boolean isUnansweredRefund(Operation operation, LongFunction<Operation> operationReader) {
-    return operation.getKind() == OperationKind.REFUND
-        && operation.getOutcome() == Outcome.PENDING
-        && !hasOpenExceptionAboutPayment(operation)
-        && (acquirer.hasPermanentFailureAbout(operation.getReference())
-            || hasFailedCallAboutAttempt(operation, operationReader));
-  }
-
-  private boolean hasFailedCallAboutAttempt(
-      Operation refund, LongFunction<Operation> operationReader) {
-    return acquirer.findRefundsWithPermanentFailures(refund.getOriginalTransactionId()).stream()
-        .map(operationReader::apply)
-        .anyMatch(attempt -> attempt.getParentReference() == refund.getReference());
-  }
-
   private void checkApproval(
       ModelTransaction transaction, long expectedAmount, boolean hasSearchEnded) {
     requireInvariant(transaction.isLive(), "no approval is voided", transaction);
@@ -222,23 +195,16 @@ public final class SettlementChecker {
             || isInGap(stray)
             || isWithheld(stray.getReference())
             || history.isBeforeUpgrade(stray.getSettledAtMs())
-            || isClosedOnCommand(stray.getBatchId()),
+            || (isClosedOnCommand(stray.getBatchId())
+                && acquirer.hasPermanentFailureAbout(stray.getReference())),
         "a close settles no stray that can be voided",
         stray);
-    // A close before the cutoff could have waited, so it gains no excuse by being early.
-    long startMs =
-        Math.min(
-            stray.getSettledAtMs(),
-            history.getDeadlineMs(stray.getSettledAtMs()) - RECOVERY_TIME_MS);
     // A wrong wall clock defeats a host's age limit, which leaves the refund as the defence (S4).
     requireInvariant(
         stray.isPostdated()
             || isInGap(stray)
             || isWithheld(stray.getReference())
-            || acquirer.hasFailedCallAbout(stray)
-            || acquirer.hasFailedBatchCall(
-                KindCase.LIST_TRANSACTIONS, startMs, stray.getSettledAtMs())
-            || history.isDisrupted(startMs, stray.getSettledAtMs()),
+            || !hadTimeToVoid(stray),
         "a stray is voided before the cutoff",
         stray);
     requireInvariant(
@@ -247,6 +213,15 @@ public final class SettlementChecker {
             || findExceptions(stray).noneMatch(e -> e.getRemedy() == Remedy.REFUND_FAILED),
         "a stray's refund fails only if it is refused",
         stray);
+  }
+
+  /** A close before the cutoff could have waited, so it gains no excuse by being early. */
+  private boolean hadTimeToVoid(ModelTransaction stray) {
+    long deadlineMs = history.getDeadlineMs(stray.getSettledAtMs());
+    long marginStartMs = deadlineMs - acquirer.getProfile().settlement().drainMarginMs();
+    return history.findLongestFaultFreeMs(
+            acquirer, acquirer.findFailureTimesMs(stray), marginStartMs, deadlineMs)
+        >= RECOVERY_TIME_MS;
   }
 
   /** Returns whether an operator has ordered the close of {@code batchId} despite its strays. */
@@ -264,7 +239,7 @@ public final class SettlementChecker {
     if (operation.getOutcome() == Outcome.PENDING
         && !(originalId == 0
             ? isWithheld(operation.getReference())
-            : hasOpenExceptionAboutPayment(operation))) {
+            : hasOpenExceptionAbout(operation))) {
       throw createViolation("every key gets an outcome", operation);
     }
     if (operation.getKind() == OperationKind.REFUND
@@ -412,6 +387,18 @@ public final class SettlementChecker {
             !exception.getIsClosed()
                 && exception.getKey().getKind() == ExceptionKind.VOID_WITHHELD
                 && exception.getKey().getSubject() == reference);
+  }
+
+  /** Only after a gap does a follow-up wait for an exception about another part of its payment. */
+  private boolean hasOpenExceptionAbout(Operation followUp) {
+    long reference = followUp.getReference();
+    return exceptions.stream()
+            .filter(exception -> !exception.getIsClosed())
+            .anyMatch(exception ->
+                exception.getKey().getSubject() == reference
+                    || exception.getRefundReference() == reference
+                    || exception.getTransaction().getReference() == reference)
+        || (history.getRestoreTimeMs() != 0 && hasOpenExceptionAboutPayment(followUp));
   }
 
   private boolean hasOpenExceptionAboutPayment(Operation operation) {
