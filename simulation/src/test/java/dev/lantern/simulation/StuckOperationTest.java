@@ -1,5 +1,6 @@
 package dev.lantern.simulation;
 
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.AUTHORIZE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CAPTURE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REFUND;
@@ -182,6 +183,43 @@ class StuckOperationTest {
     fixture.acquirer.runCutoff();
 
     assertThat(findRefundedIds(fixture)).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail("1.1: a host without an age limit settles a request that follows the last check")
+  void settlesNoFailedSaleAtAHostWithoutAnAgeLimit() {
+    SettlementFixture fixture =
+        new SettlementFixture(
+            cutoffTime -> createProfileWithoutAgeLimit(AcquirerContract.E, cutoffTime),
+            1,
+            Duration.ofHours(12));
+    Runnable endCut = fixture.cluster.getAcquirerLinks().addCut(_ -> true, false);
+    fixture.startPayments(5);
+    fixture.runFor(Duration.ofSeconds(1));
+    endCut.run();
+    fixture.closeBatch();
+
+    for (var sent : fixture.getSentCalls(AUTHORIZE)) {
+      SettlementScenarios.sendUnrecordedCall(fixture, sent.call().toBuilder());
+    }
+    fixture.acquirer.runCutoff();
+
+    assertThat(RecoveryScenarios.countSettledStrays(fixture)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("3.5: only its acquirer can tell whether a refund in doubt is paid")
+  void decidesARefundInDoubtWithinTenMinutesWhileItsHostIsDown() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1);
+    createSales(fixture);
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    submitRefund(fixture);
+    fixture.runFor(Duration.ofSeconds(3));
+    fixture.acquirer.setMode(Mode.DOWN);
+
+    fixture.runFor(Duration.ofMinutes(10));
+
+    assertThat(fixture.readOutcomes()).hasSize(4);
   }
 
   private static AcquirerProfile createProfileWithoutAgeLimit(

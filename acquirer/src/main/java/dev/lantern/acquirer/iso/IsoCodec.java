@@ -98,19 +98,21 @@ public final class IsoCodec {
     if (transactionId == 0) {
       return result.setStatus(Status.UNKNOWN);
     }
+    var line = AcquirerTransaction.newBuilder().setTransactionId(transactionId);
+    boolean hasAmount = response.findField(IsoField.AMOUNT) != null;
+    if (hasAmount) {
+      line.setAmount(response.getNumber(IsoField.AMOUNT));
+    }
     if (isPartial) {
       // The merchant asked for the whole amount, so the shard voids the listed transaction.
       return result
           .setStatus(Status.DECLINED)
           .setDeclineReason(DeclineReason.DECLINE_REASON_INSUFFICIENT_FUNDS)
-          .addTransactions(AcquirerTransaction.newBuilder().setTransactionId(transactionId));
+          .addTransactions(line);
     }
     // The shard compares it with the request, since a host can approve less under any code.
-    if (response.findField(IsoField.AMOUNT) != null) {
-      result
-          .addTransactionsBuilder()
-          .setTransactionId(transactionId)
-          .setAmount(response.getNumber(IsoField.AMOUNT));
+    if (hasAmount) {
+      result.addTransactions(line);
     }
     String approvalCode =
         Objects.requireNonNullElse(response.findField(IsoField.APPROVAL_CODE), "");

@@ -15,7 +15,8 @@ public final class SettlementAdminApi {
   /**
    * The recovery backlog and the oldest unsettled batch of one acquirer.
    *
-   * @param resolutionEstimateMs the time for one inquiry about each operation in doubt
+   * @param resolutionEstimateMs the time for one inquiry about each operation in doubt, or null if
+   *     the inquiries cannot be sent
    * @param voidCount the voids that the acquirer has not acknowledged
    * @param watchedVoidCount the voids that matched nothing and are being repeated
    * @param deferredCount the captures and refunds that wait for the acquirer
@@ -25,7 +26,7 @@ public final class SettlementAdminApi {
   public record AcquirerStatus(
       String acquirer,
       long inDoubtCount,
-      long resolutionEstimateMs,
+      @Nullable Long resolutionEstimateMs,
       long voidCount,
       long watchedVoidCount,
       long oldestVoidAgeMs,

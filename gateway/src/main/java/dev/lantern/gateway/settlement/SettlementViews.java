@@ -47,7 +47,9 @@ final class SettlementViews {
     return new AcquirerStatus(
         profile.name(),
         inDoubtCount,
-        inDoubtCount * 1_000 / profile.recovery().inquiriesPerSecond(),
+        progress.statuses().stream().anyMatch(BatchStatus::getIsUnreachable)
+            ? null
+            : inDoubtCount * 1_000 / profile.recovery().inquiriesPerSecond(),
         progress.getSum(BatchStatus::getVoidCount),
         progress.getSum(BatchStatus::getWatchedVoidCount),
         progress.getOldestVoidAgeMs(),

@@ -31,6 +31,7 @@ final class BatchCoordinator {
   private final StrayRefunds refunds;
   private final GapSearch gapSearch;
   private final StraySweep sweep;
+  private final HostClockRelay clockRelay;
   private final UnconfirmedCloses unconfirmedCloses;
 
   BatchCoordinator(AcquirerSession session) {
@@ -40,7 +41,8 @@ final class BatchCoordinator {
     this.schedule = new CutoffSchedule(session.getProfile());
     this.refunds = new StrayRefunds(session);
     this.gapSearch = new GapSearch(session);
-    this.sweep = new StraySweep(session, clock);
+    this.clockRelay = new HostClockRelay(session, clock);
+    this.sweep = new StraySweep(session, clock, clockRelay::relayTimeIfAhead);
     this.unconfirmedCloses = new UnconfirmedCloses(session);
   }
 
@@ -177,6 +179,7 @@ final class BatchCoordinator {
     shards.readStatus(
         Transactions.HOME_SHARD,
         status -> {
+          clockRelay.observeStatus(status);
           BatchState state = status.getState();
           long nowMs = clock.getNowMs();
           if (state.getStage() != BatchStage.OPEN

@@ -170,7 +170,8 @@ public final class Operations {
   public static AcquirerOperation toAcquirerOperation(OperationOrBuilder operation) {
     return AcquirerOperation.newBuilder()
         .setReference(Attempts.getAcquirerReference(operation))
-        .setCreatedAtMs(operation.getCreatedAtMs())
+        .setCreatedAtMs(
+            operation.getHostTimeMs() == 0 ? operation.getCreatedAtMs() : operation.getHostTimeMs())
         .setAmount(operation.getAmount())
         .setCurrency(operation.getCurrency())
         .build();

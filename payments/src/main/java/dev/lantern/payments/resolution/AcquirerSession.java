@@ -101,7 +101,7 @@ public final class AcquirerSession {
         .submitOperation(request, AuthorizeCall.getDefaultInstance(), guardCallback(onResult));
   }
 
-  <R extends Message> void callShardOnce(
+  public <R extends Message> void callShardOnce(
       int shard,
       Message request,
       R responsePrototype,

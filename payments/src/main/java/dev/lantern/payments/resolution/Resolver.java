@@ -1,5 +1,7 @@
 package dev.lantern.payments.resolution;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -65,6 +67,7 @@ public final class Resolver {
   private final LeaderContext context;
   private final long termStartNanos;
   private final Map<Long, Resolution> resolutions = new LinkedHashMap<>();
+  private final Set<String> unreachableAcquirers = new HashSet<>();
   private final Cancellable sweepTimer;
 
   public Resolver(LeaderContext context) {
@@ -87,6 +90,11 @@ public final class Resolver {
     Resolution resolution = new Resolution(operation);
     resolutions.put(intent.getReference(), resolution);
     resolution.submitFirstCall();
+  }
+
+  /** Returns whether operations are in doubt, and the latest call about one was not sent. */
+  public boolean isUnreachable(String acquirer) {
+    return unreachableAcquirers.contains(acquirer) && countInDoubt(acquirer) > 0;
   }
 
   public long countInDoubt(String acquirer) {
@@ -178,6 +186,11 @@ public final class Resolver {
               : selectApproval(response);
       isResubmitting = false;
       Status status = result.getStatus();
+      if (status == Status.NOT_SENT) {
+        unreachableAcquirers.add(intent.getAcquirer());
+      } else {
+        unreachableAcquirers.remove(intent.getAcquirer());
+      }
       if (!CallResults.isPostponed(status)) {
         // A repeated call follows the first calls of all operations that exist by now.
         rankTimeMs = Math.max(rankTimeMs, context.scheduler().getWallClockMillis());

@@ -77,6 +77,7 @@ final class SettlementService implements SettlementLeader {
   private final DeferredOperationSender deferredSender;
   private final DecisionService decisions;
 
+  private final HostClocks hostClocks;
   private final Map<String, DrainMargin> drainMargins = new HashMap<>();
 
   /** The acquirer of each drain that is proposed and not yet applied. */
@@ -94,6 +95,7 @@ final class SettlementService implements SettlementLeader {
     this.resolver = new Resolver(context);
     this.voidSender = new VoidSender(context, state.getShardState(), state.getVoids());
     this.scheduler = scheduler;
+    this.hostClocks = new HostClocks(scheduler);
     this.decisions = new DecisionService(scheduler, state, leader);
     this.deferredSender =
         new DeferredOperationSender(
@@ -145,6 +147,11 @@ final class SettlementService implements SettlementLeader {
   public boolean mayRepeatLostOperation(Operation request) {
     return decisions.isKeyProposed(request.getIdempotencyKey())
         || state.mayRepeatLostOperation(request);
+  }
+
+  @Override
+  public long findHostTimeMs(String acquirer) {
+    return hostClocks.findTimeMs(acquirer);
   }
 
   @Override
@@ -387,6 +394,10 @@ final class SettlementService implements SettlementLeader {
   private BatchStatus readStatus(GetBatchStatus request) {
     String acquirer = request.getAcquirer();
     ShardBatches batches = state.getBatches(acquirer);
+    if (request.getHostTimeMs() != 0
+        && ClusterFormat.hasFormat3(leader.getLeadership().getClusterView())) {
+      hostClocks.recordTime(acquirer, request.getHostTimeMs());
+    }
     long batchId = batches.getOldestBatchId();
     List<VoidEntry> entries =
         state.getVoids().getEntries().stream()
@@ -406,6 +417,8 @@ final class SettlementService implements SettlementLeader {
         .setOldestDeferredAgeMs(
             Math.max(0, scheduler.getWallClockMillis() - deferredTimesMs.getMin()))
         .setState(batchState)
+        .setJournalTimeMs(state.getShardState().getJournalTimeMs())
+        .setIsUnreachable(resolver.isUnreachable(acquirer))
         .setIsFormatCurrent(hasFormat2())
         .setHasFormat3(ClusterFormat.hasFormat3(leader.getLeadership().getClusterView()))
         .setFirstOperationAtMs(

@@ -177,13 +177,13 @@ public final class ShardSettlement implements SettlementState {
   }
 
   @Override
-  public void recordStrayApproval(Operation operation, long transactionId) {
+  public void recordStrayApproval(Operation operation, long transactionId, long amount) {
     // A capture's transaction is its authorization, which the ledger holds.
     if (operation.getKind() != OperationKind.CAPTURE
         && transactionId != 0
         && !withheldVoids.isWithheld(operation)) {
       AcquirerTransaction stray =
-          Transactions.toTransaction(operation).toBuilder().setTransactionId(transactionId).build();
+          Transactions.toTransaction(operation).toBuilder().setTransactionId(transactionId).setAmount(amount).build();
       voidStray(createVoidEntry(operation.getAcquirer(), operation.getReference()), stray);
     }
   }

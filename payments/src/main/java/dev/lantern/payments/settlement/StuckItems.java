@@ -80,7 +80,7 @@ record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable exceptions) 
     Operation refund = shard.getDeferredOperations().findOperation(attempt.getParentReference());
     if (shard.hasFormat3()
         && refund != null
-        && exceptions.findException(createRefundKey(refund)) != null) {
+        && refund.getDeferral().getVoidedCount() >= VOIDED_REFUND_COUNT_TO_REPORT) {
       raiseException(
           createRefundKey(refund), attempt.getBatchId(), Transactions.toTransaction(refund));
     }

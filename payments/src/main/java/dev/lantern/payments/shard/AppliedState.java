@@ -433,10 +433,13 @@ final class AppliedState implements ShardState {
               operation, command.getOutcome(), command.getDecision(), command.getIsRejected());
     }
     if (command.getOutcome() == Outcome.APPROVED) {
-      recordIfStray(operation, command.getDecision().getTransactionId());
+      recordIfStray(operation, command.getDecision().getTransactionId(), operation.getAmount());
     }
     for (int index = 0; index < command.getOtherTransactionIdsCount(); index++) {
-      recordIfStray(operation, command.getOtherTransactionIds(index));
+      long amount =
+          hasFormat3() && index < command.getOtherAmountsCount() ? command.getOtherAmounts(index) : 0;
+      recordIfStray(
+          operation, command.getOtherTransactionIds(index), amount > 0 ? amount : operation.getAmount());
     }
     return operation;
   }
@@ -494,9 +497,9 @@ final class AppliedState implements ShardState {
         .setPaymentState(Event.computeStateAfter(intent, outcome, lifecycle.getState(payment)));
   }
 
-  private void recordIfStray(Operation operation, long transactionId) {
+  private void recordIfStray(Operation operation, long transactionId, long amount) {
     if (isStrayApproval(operation, transactionId)) {
-      settlement.recordStrayApproval(operation, transactionId);
+      settlement.recordStrayApproval(operation, transactionId, amount);
     }
   }
 

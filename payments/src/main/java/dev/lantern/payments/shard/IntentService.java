@@ -337,7 +337,7 @@ final class IntentService {
         ShardCommand.newBuilder()
             .setIntent(
                 IntentCommand.newBuilder()
-                    .setRequest(begin.getOperation())
+                    .setRequest(addHostTime(begin.getOperation(), admitted.getAcquirer()))
                     .setKeySlot(slot)
                     .setIsDeferred(isDeferred)),
         operation -> {
@@ -355,6 +355,11 @@ final class IntentService {
           }
           waiters.forEach(Runnable::run);
         });
+  }
+
+  private Operation addHostTime(Operation request, String acquirer) {
+    long hostTimeMs = settlement.findHostTimeMs(acquirer);
+    return hostTimeMs == 0 ? request : request.toBuilder().setHostTimeMs(hostTimeMs).build();
   }
 
   private BeginIntentResponse createGrant(Operation intent) {
@@ -384,6 +389,7 @@ final class IntentService {
             Operation.newBuilder()
                 .setReference(intent.getReference())
                 .setCreatedAtMs(intent.getCreatedAtMs())
+                .setHostTimeMs(intent.getHostTimeMs())
                 .setIntentEpoch(intent.getIntentEpoch())
                 .setBatchId(intent.getBatchId()))
         .build();

@@ -27,6 +27,11 @@ public interface SettlementLeader {
     return false;
   }
 
+  /** Returns the time of the host {@code acquirer} if the cluster's is ahead of it, or else 0. */
+  default long findHostTimeMs(String acquirer) {
+    return 0;
+  }
+
   boolean isConfigured(String acquirer);
 
   /** Returns how many operations of all shards the configured {@code acquirer} can resolve (P7). */

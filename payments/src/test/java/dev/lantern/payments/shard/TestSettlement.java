@@ -100,7 +100,7 @@ final class TestSettlement implements SettlementState, SettlementLeader {
   }
 
   @Override
-  public void recordStrayApproval(Operation operation, long transactionId) {
+  public void recordStrayApproval(Operation operation, long transactionId, long amount) {
     strayTransactionIds.add(transactionId);
   }
 

@@ -13,7 +13,7 @@ import {
  *     refund_amount: number}} Total
  */
 /**
- * @typedef {{acquirer: string, in_doubt_count: number, resolution_estimate_ms: number,
+ * @typedef {{acquirer: string, in_doubt_count: number, resolution_estimate_ms?: number | null,
  *     deferred_count: number, void_count: number, watched_void_count: number, oldest_void_age_ms: number,
  *     open_exception_count: number, next_cutoff: string, cutoff_at_risk: boolean,
  *     batch: {id: number, stage: string, totals: Total[]}}} AcquirerStatus
@@ -52,7 +52,8 @@ function describeInquiryTime({ acquirer, in_doubt_count, resolution_estimate_ms 
     return createText("bad", "unreachable");
   }
   const activeSite = cluster?.sites.find(({ name }) => name === cluster.active_site);
-  return in_doubt_count > 0 && activeSite?.reachable_acquirers?.includes(acquirer)
+  return in_doubt_count > 0 && typeof resolution_estimate_ms === "number"
+    && activeSite?.reachable_acquirers?.includes(acquirer)
     ? `at least ${formatDuration(Math.max(1, resolution_estimate_ms))}` : "–";
 }
 
