@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.settlement.BatchProgress;
 import dev.lantern.payments.settlement.RefusedBatches;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
@@ -244,6 +245,23 @@ class RefusedBatchTest {
     assertThat(findUnsettled(fixture)).isEmpty();
     fixture.checkSettlement();
     assertBalanceIsSettled(fixture);
+  }
+
+  @Test
+  void resubmitsNoCaptureThatSettledWithALowerAmount() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    RecoveryScenarios.submitFollowUps(
+        fixture, OperationKind.CAPTURE, fixture.createAuthorizations(5));
+    fixture.runFor(Duration.ofSeconds(3));
+    findUnsettled(fixture).getFirst().setAmount(800);
+
+    fixture.closeBatch();
+    fixture.closeBatch();
+
+    assertThat(fixture.readExceptions())
+        .extracting(exception -> exception.getKey().getKind())
+        .contains(ExceptionKind.AMOUNT_MISMATCH)
+        .doesNotContain(ExceptionKind.MISSING_FROM_REPORT);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.Verdict;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,9 @@ final class DifferenceSearch {
 
   /** The transaction ids that are in both the ledger and the report, with different amounts. */
   private final Set<Long> mismatchedIds = new HashSet<>();
+
+  /** The report's other lines that match no line of the batch, by transaction id. */
+  private final Map<Long, AcquirerTransaction> unexpectedLinesById = new HashMap<>();
 
   private long differenceCount;
 
@@ -105,11 +109,23 @@ final class DifferenceSearch {
                     raiseExceptions(
                         page.getItemsList().stream()
                             .filter(isMissing)
-                            .map(line -> createException(ExceptionKind.MISSING_FROM_REPORT, line))
+                            .map(this::describeUnmatchedLine)
                             .toList(),
                         onHandled),
                 onShardEnd),
         onEnd);
+  }
+
+  /**
+   * A shard's verdict does not compare the amount of a capture or of an adopted refund. A line that
+   * has settled with another amount must not count as missing, since it could then be resubmitted.
+   */
+  private SettlementException describeUnmatchedLine(AcquirerTransaction line) {
+    AcquirerTransaction reported = unexpectedLinesById.get(line.getTransactionId());
+    return reported == null
+            || (Transactions.isRefund(line) && reported.getAmount() == line.getAmount())
+        ? createException(ExceptionKind.MISSING_FROM_REPORT, line)
+        : createException(ExceptionKind.AMOUNT_MISMATCH, reported);
   }
 
   private void scanReport(Predicate<AcquirerTransaction> isUnexpected, Runnable onEnd) {
@@ -137,6 +153,9 @@ final class DifferenceSearch {
           }
           if (verdict == Verdict.WRONG_AMOUNT) {
             mismatchedIds.add(line.getTransactionId());
+          } else if (!VerdictRules.isUnrecorded(verdict)) {
+            unexpectedLinesById.put(
+                line.getTransactionId(), line.toBuilder().setIsSettled(true).build());
           }
         },
         () -> raiseExceptions(exceptions, undecidedLines.isEmpty() ? onHandled : retryUndecided));

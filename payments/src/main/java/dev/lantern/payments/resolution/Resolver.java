@@ -1,7 +1,5 @@
 package dev.lantern.payments.resolution;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -28,10 +26,12 @@ import dev.lantern.payments.resolution.proto.RecoveryCall;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.shard.OpenOperation;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

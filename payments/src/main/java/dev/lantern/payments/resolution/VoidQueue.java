@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * One shard's replicated store-and-forward queue of voids (P6). An entry leaves it on the
@@ -39,6 +40,15 @@ public final class VoidQueue {
 
   public Collection<VoidEntry> getEntries() {
     return Collections.unmodifiableCollection(entries.values());
+  }
+
+  /** Returns the references that have an unconfirmed void of all their transactions. */
+  public Set<Long> findQueuedReferences(String acquirer) {
+    return getEntries().stream()
+        .filter(entry -> entry.getAcquirer().equals(acquirer))
+        .filter(entry -> entry.getTransactionId() == 0 && !entry.getIsWatched())
+        .map(VoidEntry::getReference)
+        .collect(Collectors.toSet());
   }
 
   /** Adds {@code entry}, unless the queue already has that void. */

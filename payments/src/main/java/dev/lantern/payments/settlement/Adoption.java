@@ -109,7 +109,8 @@ final class Adoption {
   private String adoptCapturedDuplicate(Operation authorization) {
     String refusal = adoptCapture();
     if (refusal.isEmpty()) {
-      settlement.recordStrayApproval(authorization, authorization.getDecision().getTransactionId(), authorization.getAmount());
+      settlement.recordStrayApproval(
+          authorization, authorization.getDecision().getTransactionId(), authorization.getAmount());
     }
     return refusal;
   }

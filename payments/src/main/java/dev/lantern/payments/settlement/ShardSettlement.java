@@ -39,7 +39,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One payment shard's replicated voids, batches and exceptions. */
@@ -183,7 +182,10 @@ public final class ShardSettlement implements SettlementState {
         && transactionId != 0
         && !withheldVoids.isWithheld(operation)) {
       AcquirerTransaction stray =
-          Transactions.toTransaction(operation).toBuilder().setTransactionId(transactionId).setAmount(amount).build();
+          Transactions.toTransaction(operation).toBuilder()
+              .setTransactionId(transactionId)
+              .setAmount(amount)
+              .build();
       voidStray(createVoidEntry(operation.getAcquirer(), operation.getReference()), stray);
     }
   }
@@ -534,7 +536,7 @@ public final class ShardSettlement implements SettlementState {
   private void voidStrays(CheckTransactions command) {
     String acquirer = command.getAcquirer();
     Set<Long> skippedReferences =
-        command.getSkipsQueuedReferences() ? findQueuedReferences(acquirer) : Set.of();
+        command.getSkipsQueuedReferences() ? voids.findQueuedReferences(acquirer) : Set.of();
     for (AcquirerTransaction transaction : command.getTransactionsList()) {
       long reference = transaction.getReference();
       Verdict verdict = checkTransaction(acquirer, transaction, shard.hasFormat2());
@@ -554,15 +556,6 @@ public final class ShardSettlement implements SettlementState {
         voidStray(entry, transaction);
       }
     }
-  }
-
-  /** Returns the references that have an unconfirmed void of all their transactions. */
-  private Set<Long> findQueuedReferences(String acquirer) {
-    return voids.getEntries().stream()
-        .filter(entry -> entry.getAcquirer().equals(acquirer))
-        .filter(entry -> entry.getTransactionId() == 0 && !entry.getIsWatched())
-        .map(VoidEntry::getReference)
-        .collect(Collectors.toSet());
   }
 
   private VoidEntry queueVoid(VoidEntry.Builder builder, AcquirerTransaction transaction) {

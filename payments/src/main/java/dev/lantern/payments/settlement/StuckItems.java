@@ -1,6 +1,5 @@
 package dev.lantern.payments.settlement;
 
-import java.util.concurrent.TimeUnit;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.Attempts;
@@ -18,6 +17,7 @@ import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.shard.ShardState;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**

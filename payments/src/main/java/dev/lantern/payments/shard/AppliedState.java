@@ -437,9 +437,13 @@ final class AppliedState implements ShardState {
     }
     for (int index = 0; index < command.getOtherTransactionIdsCount(); index++) {
       long amount =
-          hasFormat3() && index < command.getOtherAmountsCount() ? command.getOtherAmounts(index) : 0;
+          hasFormat3() && index < command.getOtherAmountsCount()
+              ? command.getOtherAmounts(index)
+              : 0;
       recordIfStray(
-          operation, command.getOtherTransactionIds(index), amount > 0 ? amount : operation.getAmount());
+          operation,
+          command.getOtherTransactionIds(index),
+          amount > 0 ? amount : operation.getAmount());
     }
     return operation;
   }

@@ -128,7 +128,9 @@ final class OutcomeService {
     }
     for (AcquirerTransaction transaction : result.getTransactionsList()) {
       if (transaction.getTransactionId() != result.getTransactionId()) {
-        command.addOtherTransactionIds(transaction.getTransactionId()).addOtherAmounts(transaction.getAmount());
+        command
+            .addOtherTransactionIds(transaction.getTransactionId())
+            .addOtherAmounts(transaction.getAmount());
       }
     }
     proposer.proposeCommand(ShardCommand.newBuilder().setResult(command), callback);

@@ -76,7 +76,8 @@ final class AcquirerSimulator implements AutoCloseable {
   void handleRequest(Request request, Session session, Responder responder) {
     if (request.call().hasAuthorize()) {
       int latencyMs = processOperation(request, session, responder);
-      if (faults.contains(SimulatorMode.DUPLICATE_REQUESTS) || faults.contains(SimulatorMode.DUPLICATE_REQUESTS_AT_ONCE)) {
+      if (faults.contains(SimulatorMode.DUPLICATE_REQUESTS)
+          || faults.contains(SimulatorMode.DUPLICATE_REQUESTS_AT_ONCE)) {
         deliverDuplicate(request, latencyMs, session, responder);
       }
       return;
@@ -200,7 +201,8 @@ final class AcquirerSimulator implements AutoCloseable {
           case ISO_8583 -> responder;
           case HTTP_JSON -> null;
         };
-    if (model.deduplication == Deduplication.REPLAY_COMPLETED_APPROVAL && !faults.contains(SimulatorMode.DUPLICATE_REQUESTS_AT_ONCE)) {
+    if (model.deduplication == Deduplication.REPLAY_COMPLETED_APPROVAL
+        && !faults.contains(SimulatorMode.DUPLICATE_REQUESTS_AT_ONCE)) {
       session.scheduleTask(latencyMs + 1, () -> processOperation(request, session, copyResponder));
     } else {
       processOperation(request, session, copyResponder);

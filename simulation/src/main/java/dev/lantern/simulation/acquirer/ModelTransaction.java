@@ -52,6 +52,11 @@ public final class ModelTransaction {
     return amount;
   }
 
+  /** Makes the acquirer count and settle {@code amount} in place of the requested one. */
+  public void setAmount(long amount) {
+    this.amount = amount;
+  }
+
   /** Returns the id of the charge that a refund applies to. */
   public long getOriginalId() {
     return originalId;

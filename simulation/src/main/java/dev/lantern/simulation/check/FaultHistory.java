@@ -1,15 +1,15 @@
 package dev.lantern.simulation.check;
 
-import dev.lantern.simulation.acquirer.ModelAcquirer;
-import java.util.Comparator;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.simulation.acquirer.ModelAcquirer;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
