@@ -8,7 +8,6 @@ import dev.lantern.replication.consensus.RecordFormat;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.replication.proto.WitnessRecord;
 import java.util.List;
-import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,20 +69,20 @@ final class FormatUpgradeTest {
     cluster.startNodes("b-");
     cluster.runFor(10_000);
     List<ModelStore> stores = cluster.findNodes("b-store").stream().map(cluster::getStore).toList();
-    stores.forEach(store -> store.copiedShard = OptionalInt.of(0));
+    stores.forEach(store -> store.isReplaying = true);
     cluster.executeCommand(OperatorAction.OPERATOR_ACTION_ADOPT_SURVIVORS, "");
+    cluster.runFor(3_000);
     cluster.executeCommand(OperatorAction.OPERATOR_ACTION_RELEASE_HOLD, "");
 
     cluster.oldReleaseNodes.clear();
     cluster.startNodes("a-");
-    cluster.findNodes("a-store").forEach(node -> cluster.getStore(node).failsElections = true);
     cluster.runFor(5_000);
 
+    assertThat(cluster.getView().getRecoveryHold()).isFalse();
     assertThat(cluster.getStatus().serving()).isFalse();
     assertThat(cluster.getView().getRecoveryId()).isPositive();
-    stores.forEach(store -> store.copiedShard = OptionalInt.empty());
-    cluster.findNodes("a-store").forEach(node -> cluster.getStore(node).failsElections = false);
-    cluster.waitUntil(this::hasCurrentFormat, 15_000);
+    stores.forEach(store -> store.isReplaying = false);
+    cluster.waitUntil(this::hasCurrentFormat, 5_000);
   }
 
   @Test

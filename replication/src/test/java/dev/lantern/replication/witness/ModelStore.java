@@ -44,6 +44,9 @@ final class ModelStore {
 
   boolean failsElections;
 
+  /** While set, a leader installs its term, but does not serve. */
+  boolean isReplaying;
+
   /** While set, no election ends, and only this shard's candidate receives entries. */
   OptionalInt copiedShard = OptionalInt.empty();
 
@@ -181,7 +184,7 @@ final class ModelStore {
     if (failsElections) {
       return ReplicaRole.REPLICA_ROLE_FAILED_CANDIDATE;
     }
-    return shard.getInstalledTerm() == shard.getTerm()
+    return shard.getInstalledTerm() == shard.getTerm() && !isReplaying
         ? ReplicaRole.REPLICA_ROLE_LEADER
         : ReplicaRole.REPLICA_ROLE_CANDIDATE;
   }
