@@ -11,6 +11,7 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Rejection;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,26 @@ class FollowUpAfterGapTest {
     assertThat(resolveException(fixture, lostCapture, Action.ADOPT)).isEmpty();
     assertThat(submitFollowUp(OperationKind.REFUND, payment.getReference()))
         .isInstanceOf(SubmissionResult.Completed.class);
+  }
+
+  @Test
+  void reportsTheSuccessOfARecoveredCancellationToItsRetry() {
+    SettlementFixture restored = new SettlementFixture(AcquirerContract.B, 1);
+    Operation payment = restored.createAuthorizations(3).getFirst();
+    new LostHistory(restored).sendCancellation(payment);
+    LostHistoryTest.searchGap(restored);
+    LostHistoryTest.releaseHold(restored);
+    restored.cluster.submitCommand(OperatorAction.OPERATOR_ACTION_SWITCHOVER, "b", () -> {});
+    restored.runFor(Duration.ofSeconds(30));
+
+    restored.submitOperation(
+        Operation.newBuilder()
+            .setKind(OperationKind.CANCEL)
+            .setPaymentReference(payment.getReference()));
+    restored.runFor(Duration.ofSeconds(6));
+
+    assertThat(restored.results.getLast())
+        .isEqualTo(new SubmissionResult.Rejected(Rejection.KEY_ADOPTED));
   }
 
   private SubmissionResult submitFollowUp(OperationKind kind, long paymentReference) {

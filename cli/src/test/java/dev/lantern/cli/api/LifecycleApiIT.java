@@ -249,7 +249,7 @@ final class LifecycleApiIT {
           "/v1/events", "limit=2&starting_after=" + ids.get(index), older, index + 3 < ids.size());
       assertPage("/v1/events", "limit=2&ending_before=" + ids.get(index), newer, index > 2);
     }
-    assertThat(merchant.get("/v1/events/" + ids.getLast() + "1").getStatus()).isEqualTo(404);
+    assertThat(merchant.get("/v1/events/" + ids.getLast() + "2").getStatus()).isEqualTo(404);
   }
 
   @Test

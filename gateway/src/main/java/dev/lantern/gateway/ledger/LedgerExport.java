@@ -108,7 +108,7 @@ public final class LedgerExport {
     PaymentState state =
         followUps.hasState() ? followUps.getState() : Operations.createView(payment).getState();
     json.writeStartObject();
-    writeOperation(json, "pi_", payment);
+    writeOperation(json, "pi_", applyCapturedTransactionId(payment, followUps));
     json.writeStringProperty("merchant_id", MerchantIds.formatId(payment.getMerchant()))
         .writeStringProperty("currency", payment.getCurrency())
         .writeStringProperty("acquirer", payment.getAcquirer())
@@ -125,6 +125,20 @@ public final class LedgerExport {
       }
     }
     json.writeEndArray().writeEndObject().writeRaw('\n');
+  }
+
+  /** An adopted capture can be of a duplicate, which then settles in place of the approval. */
+  static Operation applyCapturedTransactionId(Operation payment, FollowUps followUps) {
+    for (Operation followUp : followUps.getOperationsList()) {
+      long transactionId = followUp.getOriginalTransactionId();
+      if (followUp.getKind() == OperationKind.CAPTURE
+          && transactionId != payment.getDecision().getTransactionId()) {
+        return payment.toBuilder()
+            .setDecision(payment.getDecision().toBuilder().setTransactionId(transactionId))
+            .build();
+      }
+    }
+    return payment;
   }
 
   /** Omits an empty list, so that a refund with one attempt has the line of earlier releases. */

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Cancels authorizations that were not captured in time. It runs on the leader. */
 final class AuthorizationExpirer {
-  private static final long LIFETIME_MS = TimeUnit.DAYS.toMillis(7);
+  static final long LIFETIME_MS = TimeUnit.DAYS.toMillis(7);
   private static final long PASS_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int BATCH_SIZE = 100;
 

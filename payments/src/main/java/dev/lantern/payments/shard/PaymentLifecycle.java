@@ -74,15 +74,16 @@ final class PaymentLifecycle {
       return new Admission.Busy();
     }
     PaymentState state = getState(payment);
+    if (repeatsRecoveredCancellation(request, payment, state)
+        || repeatsAdoptedCapture(request, payment, state)) {
+      return new Admission.Rejected(Rejection.KEY_ADOPTED);
+    }
     if (payment.getOutcome() != Outcome.APPROVED || state.getCancelReference() != 0) {
       return new Admission.Rejected(Rejection.UNEXPECTED_STATE);
     }
     boolean isCaptured = state.getCapturedAmount() > 0;
     if (!isCaptured && state.getCaptureReference() != 0) {
       return new Admission.Busy();
-    }
-    if (repeatsAdoptedCapture(request, payment, state)) {
-      return new Admission.Rejected(Rejection.KEY_ADOPTED);
     }
     boolean isRefund = request.getKind() == OperationKind.REFUND;
     if (isRefund != isCaptured) {
@@ -101,6 +102,15 @@ final class PaymentLifecycle {
           : new Admission.Busy();
     }
     return checkAmount(request, payment, state, formatVersion);
+  }
+
+  /** It has no key, like an expiry, but only an adopted authorization can expire early. */
+  private static boolean repeatsRecoveredCancellation(
+      Operation request, Operation payment, PaymentState state) {
+    return request.getKind() == OperationKind.CANCEL
+        && state.getIsExpired()
+        && !payment.getFingerprint().isEmpty()
+        && state.getCanceledAtMs() - payment.getCreatedAtMs() < AuthorizationExpirer.LIFETIME_MS;
   }
 
   /** An adopted capture has no key, but a payment has one capture, so its amount identifies it. */
