@@ -13,8 +13,10 @@ import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ReusedKeyTest {
   private static final String PAYMENT_ID =
@@ -50,6 +52,12 @@ final class ReusedKeyTest {
             .build());
 
     assertThat(sendPost(path, form)).contains("idempotency_error");
+  }
+
+  @Test
+  @ExpectedToFail("A39: a request whose body does not parse does not look its key up")
+  void unparsableRequestGetsAnIdempotencyErrorIfItsKeyIsUsed() {
+    invalidRequestGetsAnIdempotencyErrorOnlyIfItsKeyIsUsed("/v1/refunds", "amount=%zz");
   }
 
   private String sendPost(String path, String form) {
