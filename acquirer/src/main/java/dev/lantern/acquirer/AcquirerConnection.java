@@ -248,18 +248,11 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     stallDetector.recordResponse();
     OpenCall call = openCalls.get(callId);
     if (call != null && !isAboutAnotherOperation(call, reference)) {
-      long durationNanos = scheduler.getMonotonicNanos() - call.sentAtNanos();
-      AcquirerResult response =
-          result.setDurationMicros((int) NANOSECONDS.toMicros(durationNanos)).build();
-      if (mayRefuseCopy(call, response.getStatus())) {
-        heldRefusals.put(callId, response);
-      } else {
-        openCalls.remove(callId);
-        if (!heldRefusals.isEmpty()) {
-          heldRefusals.remove(callId);
-        }
-        deliverResponse(call, response);
+      openCalls.remove(callId);
+      if (!heldRefusals.isEmpty()) {
+        heldRefusals.remove(callId);
       }
+      deliverResponse(call, addDuration(call, result));
     } else if (reference != AcquirerLink.NO_REFERENCE
         && (result.getStatus() == Status.APPROVED || result.getStatus() == Status.DECLINED)) {
       scheduler.execute(
@@ -281,14 +274,18 @@ final class AcquirerConnection implements AcquirerLink.Listener {
         && call.queued().sendGuard().getAsBoolean();
   }
 
-  /**
-   * An ISO 8583 host answers each copy of a capture that the network duplicated, and can refuse the
-   * second before it approves the first. Unlike other stray approvals, a capture cannot be voided.
-   */
-  private boolean mayRefuseCopy(OpenCall call, Status status) {
-    return call.queued().call().hasCapture()
-        && (status == Status.DECLINED || status == Status.REJECTED)
-        && profile.connection().protocol() == AcquirerProfile.Protocol.ISO_8583;
+  @Override
+  public void handleCopyRefusal(long callId, long reference, AcquirerResult.Builder result) {
+    stallDetector.recordResponse();
+    if (openCalls.get(callId) instanceof OpenCall call
+        && !isAboutAnotherOperation(call, reference)) {
+      heldRefusals.put(callId, addDuration(call, result));
+    }
+  }
+
+  private AcquirerResult addDuration(OpenCall call, AcquirerResult.Builder result) {
+    long durationNanos = scheduler.getMonotonicNanos() - call.sentAtNanos();
+    return result.setDurationMicros((int) NANOSECONDS.toMicros(durationNanos)).build();
   }
 
   private static boolean isAboutAnotherOperation(OpenCall call, long reference) {

@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.link.AcquirerLink;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -135,8 +137,15 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
         IsoCodec.isOperationResponse(response)
             ? AcquirerReferences.parseReference(response.getField(IsoField.RETRIEVAL_REFERENCE))
             : NO_REFERENCE;
-    listener.handleResponse(
-        response.getNumber(IsoField.ECHO_DATA), reference, IsoCodec.decodeResult(response));
+    long callId = response.getNumber(IsoField.ECHO_DATA);
+    AcquirerResult.Builder result = IsoCodec.decodeResult(response);
+    // Unlike other stray approvals, that of a capture cannot be voided.
+    if (response.getType() == IsoCodes.getResponseType(IsoCodes.CAPTURE)
+        && (result.getStatus() == Status.DECLINED || result.getStatus() == Status.REJECTED)) {
+      listener.handleCopyRefusal(callId, reference, result);
+    } else {
+      listener.handleResponse(callId, reference, result);
+    }
   }
 
   private void handleNetworkResponse(IsoMessage response) {

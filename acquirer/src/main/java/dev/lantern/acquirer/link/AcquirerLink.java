@@ -32,6 +32,12 @@ public interface AcquirerLink {
      */
     void handleUnprocessedCall(long callId);
 
+    /**
+     * Reports the decline or rejection of a capture, of which the acquirer may yet approve a copy
+     * that the network made. It counts only as the call's last response, and never as a late one.
+     */
+    void handleCopyRefusal(long callId, long reference, AcquirerResult.Builder result);
+
     /** Returns whether the rest of a call that the link had to hold back may still be written. */
     boolean mayCompleteCall(long callId);
   }

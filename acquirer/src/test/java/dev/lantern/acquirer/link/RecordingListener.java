@@ -31,6 +31,11 @@ public final class RecordingListener implements AcquirerLink.Listener {
   }
 
   @Override
+  public void handleCopyRefusal(long callId, long reference, AcquirerResult.Builder result) {
+    events.add(callId + ":copy " + result.getStatus());
+  }
+
+  @Override
   public void handleUnprocessedCall(long callId) {
     events.add(callId + ":unprocessed");
   }

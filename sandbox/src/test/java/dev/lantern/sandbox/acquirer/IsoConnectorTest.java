@@ -1,5 +1,6 @@
 package dev.lantern.sandbox.acquirer;
 
+import static dev.lantern.sandbox.acquirer.AcquirerFixture.waitUntil;
 import static dev.lantern.sandbox.acquirer.Calls.createCapture;
 import static dev.lantern.sandbox.acquirer.Calls.createOperation;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,7 +16,9 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -45,6 +48,22 @@ final class IsoConnectorTest {
 
     assertThat(server.startCall(createCapture(createOperation(), 7)).join())
         .isEqualTo(expectedStatus);
+  }
+
+  @Test
+  void reportsNoRefusalOfACaptureAsALateResult() {
+    List<Status> lateStatuses = new CopyOnWriteArrayList<>();
+    server.loop.execute(() ->
+        server.acquirers.setLateResultHandler(
+            (_, _, result) -> lateStatuses.add(result.getStatus())));
+    // The first response ends the call, so the others find none, as on another connection.
+    responseCodes = List.of("96", "12", "00");
+
+    assertThat(server.startCall(createCapture(createOperation(), 7)).join())
+        .isEqualTo(Status.UNKNOWN);
+
+    waitUntil("the approval arrives", () -> lateStatuses.contains(Status.APPROVED));
+    assertThat(lateStatuses).containsExactly(Status.APPROVED);
   }
 
   private final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
