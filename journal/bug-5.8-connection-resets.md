@@ -11,4 +11,6 @@
 
 The first two tests fail without their fixes. The 813 resets at peak were still not reproduced.
 
+**On real processes.** An edge sent the reset after a response that flow control had delayed, and kept a connection through 35,679 refused streams. The stalled loop was shown only by its test.
+
 **Cost.** One more read of the socket before an HTTP/2 timeout or close.
