@@ -159,11 +159,6 @@ final class SimulatedOperator {
       if (resolution.getRefusal().isEmpty() && request.getAction() == Action.VOID) {
         history.addVoidByOperator(acquirer.getTransaction(id));
       }
-      if (resolution.getRefusal().isEmpty()
-          && request.getAction() == Action.ADOPT
-          && request.getIdempotencyKey().isEmpty()) {
-        history.addAdoptionWithoutKey(acquirer.getTransaction(id));
-      }
     });
   }
 

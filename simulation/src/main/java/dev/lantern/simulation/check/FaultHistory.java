@@ -24,7 +24,6 @@ public final class FaultHistory {
   private final Set<String> abandonedKeys = new HashSet<>();
   private final Set<Long> abandonedPayments = new HashSet<>();
   private final Set<ModelTransaction> voidsByOperator = new HashSet<>();
-  private final Set<ModelTransaction> adoptionsWithoutKey = new HashSet<>();
   private final Set<Long> readmittedReferences = new HashSet<>();
   private final List<Operation> refundRequests = new ArrayList<>();
   private final List<Long> cutoffTimesMs = new ArrayList<>();
@@ -110,14 +109,6 @@ public final class FaultHistory {
   private Stream<Operation> findRefundRequests(Operation refund) {
     return refundRequests.stream()
         .filter(request -> request.getPaymentReference() == refund.getPaymentReference());
-  }
-
-  public void addAdoptionWithoutKey(ModelTransaction transaction) {
-    adoptionsWithoutKey.add(transaction);
-  }
-
-  boolean isAdoptedWithoutKey(ModelTransaction transaction) {
-    return adoptionsWithoutKey.contains(transaction);
   }
 
   public void addVoidByOperator(ModelTransaction transaction) {

@@ -48,7 +48,6 @@ record RetryChecker(
             .filter(refund -> isOfSamePayment(refund, retry))
             .filter(refund -> history.mayHaveRefunded(retry, refund.getAmount()))
             .filter(this::isDetectableAtRestore)
-            .filter(refund -> !history.isAdoptedWithoutKey(refund))
             .toList();
     if (lostRefunds.size() > history.countOtherRefundKeys(retry)) {
       throw createViolation("the retry of a lost refund is not paid", retry, lostRefunds.getLast());

@@ -254,13 +254,22 @@ public final class SettlementChecker {
 
   /** A refund from before a gap waits while an open exception names a refund that may be it. */
   private boolean isPaidOrHeld(Operation refund) {
+    long authorizedAmount =
+        operations.stream()
+            .filter(payment -> payment.getReference() == refund.getPaymentReference())
+            .mapToLong(Operation::getAmount)
+            .max()
+            .orElse(0);
     return findRefunds(acquirer.getTransaction(refund.getOriginalTransactionId()))
             .anyMatch(paid -> paid.isSettled() && paid.getAmount() == refund.getAmount())
         || isHiddenFromSearch(acquirer.getTransaction(refund.getDecision().getTransactionId()))
         || hasOpenExceptionAboutPayment(refund)
         || acquirer.getTransactions().stream()
-            .anyMatch(
-                other -> other.getOriginalId() != 0 && isInGap(other) && hasOpenException(other));
+            .anyMatch(other ->
+                other.getOriginalId() != 0
+                    && other.getAmount() <= authorizedAmount
+                    && isInGap(other)
+                    && hasOpenException(other));
   }
 
   private InvariantViolation createViolation(String invariant, Operation operation) {
@@ -332,7 +341,17 @@ public final class SettlementChecker {
    * A restored ledger cannot know that a merchant was told of a failure, until an operator says so.
    */
   private boolean isUnknowable(ModelTransaction stray) {
-    return isInGap(stray) && !history.isVoidedByOperator(stray);
+    return isInGap(stray)
+        && !history.isVoidedByOperator(stray)
+        && (isHiddenFromSearch(stray) || hasFailedInGap(stray));
+  }
+
+  private boolean hasFailedInGap(ModelTransaction stray) {
+    return operations.stream()
+        .anyMatch(answer ->
+            answer.getReference() == stray.getReference()
+                && answer.getOutcome() != Outcome.APPROVED
+                && overlapsGap(answer));
   }
 
   private boolean isHiddenFromSearch(ModelTransaction transaction) {
