@@ -158,10 +158,13 @@ final class OpenSubmission
 
   /** A capture or refund need not wait, because it is deferred if its grant is late (P8). */
   @Override
-  public boolean shouldExtendTimeout() {
-    return state == State.AWAITING_INTENT
-        && reservedAcquirer != null
-        && client.lease.isValid(attemptEpoch)
+  public boolean tryExtendTimeout() {
+    if (state != State.AWAITING_INTENT || !isRoutedPayment()) {
+      return false;
+    }
+    // The payments of a stalled shard would otherwise take the slots that the other shards need.
+    releaseAcquirer();
+    return client.lease.isValid(attemptEpoch)
         && client.scheduler.getMonotonicNanos() - submittedNanos < GRANT_TIMEOUT_NANOS;
   }
 
@@ -375,11 +378,11 @@ final class OpenSubmission
   }
 
   private void reroutePayment() {
-    if (reservedAcquirer == null) {
+    if (!isRoutedPayment()) {
       refuseSubmission(Reason.NO_ACQUIRER);
       return;
     }
-    client.recordDraining(reservedAcquirer);
+    client.recordDraining(operation.getAcquirer());
     endAttempt();
     beginAttempt();
   }
@@ -431,6 +434,10 @@ final class OpenSubmission
       client.cancelReservation(reservedAcquirer);
     }
     reservedAcquirer = null;
+  }
+
+  private boolean isRoutedPayment() {
+    return Operations.isPayment(operation.getKind()) && !operation.getAcquirer().isEmpty();
   }
 
   private long getAttemptNanos() {

@@ -207,6 +207,19 @@ final class AuthorizationTest {
   }
 
   @Test
+  void paymentThatWaitsPastTheSendDeadlineHoldsNoAcquirerSlot() {
+    shard.stallJournal();
+    var answer = cluster.startOperation(SALE);
+    cluster.runForSeconds(4.1);
+    assertThat(cluster.acquirers.reservationCount).isZero();
+
+    shard.resumeJournal();
+
+    assertApprovedWithOneSend(cluster.awaitResult(answer));
+    assertThat(cluster.acquirers.reservationCount).isZero();
+  }
+
+  @Test
   void lateIntentIsNotSentToADrainingAcquirer() {
     shard.stallJournal();
     var unused = cluster.startOperation(SALE);

@@ -67,7 +67,7 @@ public final class ShardClient {
      * Returns whether a transmitted request stays open past its timeout. Called every 50 ms from
      * then on, unless the witnesses list this gateway as cut off from its stores.
      */
-    default boolean shouldExtendTimeout() {
+    default boolean tryExtendTimeout() {
       return false;
     }
   }
@@ -293,7 +293,7 @@ public final class ShardClient {
       if (isWaiting) {
         return nowNanos - waitDeadlineNanos >= 0;
       }
-      return nowNanos - deadlineNanos >= 0 && (isIsolated || !caller.shouldExtendTimeout());
+      return nowNanos - deadlineNanos >= 0 && (isIsolated || !caller.tryExtendTimeout());
     }
 
     /** An earlier transmission, with a lower limit, can report a size that now fits. */
