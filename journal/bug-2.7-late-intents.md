@@ -32,7 +32,12 @@ were not repeated at their size, and the 27 retries that met "pending" during re
 A first run had the hosts' age limit scaled to 6 s, and 274 payments were declined with `processing_error`, the code for a
 stale request. A request carries its intent's time, so a limit below 24 s can do that. The table is at the real limit of 60 s.
 
-**Cost.** A payment at a stalled shard can wait 20 s for its 503, where it waited 4 s. A gateway that the witnesses list as
+**Regression.** A model-run tester of the fix left two of four shards without a leader. Their waiting payments held every stream of
+acquirers with 100 each, and 244 payments for the healthy shards got 503. A payment now frees its acquirer's slot after 4 s, as it did before, and a late
+grant is sent without one. `paymentThatWaitsPastTheSendDeadlineHoldsNoAcquirerSlot` tests that; it was not run without the change, and the tester's script was not rerun.
+
+**Cost.** A payment at a stalled shard can wait 20 s for its 503, where it waited 4 s. Through an edge, which repeats it, the tester measured 47 s against 17 s.
+Late sends are outside the gateway's cap on payments in flight, and bounded only by the shards' windows. A gateway that the witnesses list as
 isolated, or that loses its lease, still gives up at 4 s. A grant is about 20 bytes longer. Old nodes ignore the new field.
 
 **Left.** The payment still fails, without a charge, after a stall of over 20 s, or of over 4 s if its shard changes leader or its

@@ -2,7 +2,7 @@
 
 **Found.** By an earlier model-run review. Every open call on the connection went in doubt.
 
-**Cause.** `IsoField` had 48 fields, each was validated whether or not anything read it, and any parse error was fatal for the connection.
+**Cause.** `IsoField` lacked most fields, each was validated whether or not anything read it, and any parse error was fatal for the connection.
 
 **Fix.** The table has every field of ISO 8583:1987 but the third bitmap. A value is checked only when it is read, so a masked card
 number, an empty field and binary data pass. A frame that still does not parse is ignored, since its length locates the next.

@@ -1,6 +1,6 @@
 # A connection that answered only echoes was kept for ever
 
-**Found.** By a model-run tester, by reading. The loop kept its duty, so no inquiry, void or close got an answer.
+**Found.** It was an open lead of the model-run testing. The loop kept its duty, so no inquiry, void or close got an answer.
 
 **Cause.** Any inbound byte counted as health.
 

@@ -9,9 +9,10 @@ Confirming every decline by an inquiry was rejected: at an acquirer whose inquir
 
 **Test.** `IsoConnectorTest.approvesACaptureIfTheHostApprovesAnyCopy` fails without the fix.
 
-**On real processes.** Not rerun.
+**On real processes.** A second model-run tester got 200 for 30 of 30 duplicated captures. With the refusal on another connection, 12 still got 402, because
+it counted as a late result. Such a refusal is now ignored, and `reportsNoRefusalOfACaptureAsALateResult` fails without that. That script then had 30 of 30 approvals.
 
-**Cost.** A declined ISO capture is answered after the call timeout, 3 s with the simulators' profiles.
+**Cost.** A declined ISO capture is answered after the call timeout, 3 s with the simulators' profiles. A true decline on another connection leaves it in doubt.
 
-**Left.** The decline still decides if the other copy's approval is lost or later than that, or if a proxy duplicates an HTTP capture and returns only the decline.
+**Left.** The decline still decides if the other copy's approval is lost or later than that, if that approval of a deferred attempt arrives on another connection, or if a proxy duplicates an HTTP capture and returns only the decline.
 `FinalRefusalTest.approvesACaptureWhoseCopyWasDeclinedLongBeforeItsApprovalArrives` is expected to fail.

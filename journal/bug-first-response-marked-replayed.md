@@ -8,6 +8,6 @@
 
 **Test.** `RequestDispatcherTest.tagsEachDirectCancellationSoThatItsRetransmissionIsNoReplay` fails without the fix.
 
-**On real processes.** Not rerun.
+**On real processes.** In the tester's script, 0 of 200 had the header.
 
 **Cost.** Six bytes in each such record.

@@ -1,6 +1,6 @@
 # An invalid request under a used key got no idempotency error
 
-**Found.** By a model-run tester. The manual promises `idempotency_error` for any change, and that another 400 has not used its key.
+**Found.** It was an open lead of the model-run testing. The manual promises `idempotency_error` for any change, and that another 400 has not used its key.
 
 **Cause.** A payment's failed validation looked the key up only to replay it. Captures, cancellations and refunds did not look it up.
 
@@ -12,3 +12,6 @@
 **On real processes.** Two payments, a refund and a capture, all invalid, got `idempotency_error`.
 
 **Cost.** An invalid capture, cancellation or refund with a key takes a confirmed read, and gets 503 while that shard is down or held.
+
+**Left.** A model-run tester of the fix found that the other error still comes first for a body that does not parse, for `/confirm`, and when the payment's shard rejects
+a request whose key is in another shard. No money moves. It was found too late to change every rejection safely. `unparsableRequestGetsAnIdempotencyErrorIfItsKeyIsUsed` is expected to fail.
