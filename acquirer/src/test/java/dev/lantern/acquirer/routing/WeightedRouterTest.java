@@ -29,8 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class WeightedRouterTest {
-  /** Each of 2 loops resolves 0.94 * 20 / 2 = 9.4 a second, for 420 s - 40 s of lag. */
-  private static final int CAP = 3_571;
+  /** Each of 2 loops resolves 1 / (1/20 + 1/20) / 2 = 5 a second, for 540 s - 40 s of lag. */
+  private static final int CAP = 2_500;
 
   /** 12,000 payments a second that each take 2 s. */
   private static final int PEAK_IN_FLIGHT_COUNT = 24_000;
@@ -145,23 +145,12 @@ final class WeightedRouterTest {
 
     world.runFor(SECONDS.toNanos(10));
 
-    assertThat(reserveAcquirers(CAP)).hasSizeBetween(93, 94);
+    assertThat(reserveAcquirers(CAP)).hasSizeBetween(49, 50);
   }
 
   @Test
-  void countsAHostsInquiriesAndReversalsInSequence() {
-    Recovery limits = new Recovery(20, 20, 38_000, ReversalKey.REFERENCE, 0, false);
-    AcquirerProfile host = createProfile("host", 1, limits, CaptureKind.HOST);
-    WeightedRouter site =
-        new WeightedRouter(world.startProcess("site"), List.of(host), 2, _ -> true);
-
-    // 1 / (1/20 + 1/20) / 2 = 5 a second, for 540 s - 40 s of lag.
-    assertThat(reserveAcquirers(site, CAP)).hasSize(2_500);
-  }
-
-  @Test
-  void hasRoomForThePeak30SecondsAfterNineTakeovers() {
-    assertThat(countFreeSlotsAfterTakeovers(9)).isEqualTo(PEAK_IN_FLIGHT_COUNT);
+  void hasRoomForThePeak30SecondsAfterFiveTakeovers() {
+    assertThat(countFreeSlotsAfterTakeovers(5)).isEqualTo(PEAK_IN_FLIGHT_COUNT);
   }
 
   @Test
@@ -209,10 +198,7 @@ final class WeightedRouterTest {
     Recovery limits = new Recovery(500, 850, 8_000, ReversalKey.REFERENCE, 0, false);
     WeightedRouter site =
         new WeightedRouter(
-            world.startProcess("site"),
-            List.of(createProfile("x", 1, limits, CaptureKind.TERMINAL)),
-            1,
-            _ -> true);
+            world.startProcess("site"), List.of(createProfile("x", 1, limits)), 1, _ -> true);
     for (int index = 0; index < takeoverCount; index++) {
       for (String acquirer : reserveAcquirers(site, PEAK_IN_FLIGHT_COUNT)) {
         site.recordResult(acquirer, Status.UNKNOWN);
@@ -258,14 +244,10 @@ final class WeightedRouterTest {
 
   private static AcquirerProfile createProfile(String name, int weight) {
     return createProfile(
-        name,
-        weight,
-        new Recovery(20, 20, 38_000, ReversalKey.REFERENCE, 0, false),
-        CaptureKind.TERMINAL);
+        name, weight, new Recovery(20, 20, 38_000, ReversalKey.REFERENCE, 0, false));
   }
 
-  private static AcquirerProfile createProfile(
-      String name, int weight, Recovery limits, CaptureKind captureKind) {
+  private static AcquirerProfile createProfile(String name, int weight, Recovery limits) {
     Endpoint endpoint = new Endpoint("127.0.0.1", 1);
     return new AcquirerProfile(
         name,
@@ -278,7 +260,6 @@ final class WeightedRouterTest {
             "acquirer.test",
             Path.of("ca.crt")),
         limits,
-        new Settlement(
-            captureKind, ReportKind.TRANSACTION_LIST, LocalTime.NOON, ZoneOffset.UTC, 0));
+        new Settlement(CaptureKind.TERMINAL, ReportKind.NONE, LocalTime.NOON, ZoneOffset.UTC, 0));
   }
 }

@@ -13,19 +13,10 @@ public final class RecoveryCapacity {
 
   private RecoveryCapacity() {}
 
-  /**
-   * Returns the rate of operations that each need one inquiry and one reversal. The two limits are
-   * independent, so one operation's reversal overlaps the inquiries about later ones. A host's
-   * calls count in sequence, because a larger backlog would outlast its drain margin and settle
-   * (S3).
-   */
+  /** Returns the rate of operations that each need one inquiry and one reversal. */
   public static double computeResolutionsPerSecond(AcquirerProfile profile) {
     AcquirerProfile.Recovery limits = profile.recovery();
-    if (profile.settlement().captureKind() == AcquirerProfile.CaptureKind.HOST) {
-      return 1 / (1.0 / limits.inquiriesPerSecond() + 1.0 / limits.reversalsPerSecond());
-    }
-    return RateLimitedSender.UTILIZATION
-        * Math.min(limits.inquiriesPerSecond(), limits.reversalsPerSecond());
+    return 1 / (1.0 / limits.inquiriesPerSecond() + 1.0 / limits.reversalsPerSecond());
   }
 
   /**
