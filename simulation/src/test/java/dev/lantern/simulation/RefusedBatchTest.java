@@ -19,6 +19,7 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.settlement.BatchProgress;
 import dev.lantern.payments.settlement.RefusedBatches;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.ModelRefusals;
@@ -262,6 +263,27 @@ class RefusedBatchTest {
         .extracting(exception -> exception.getKey().getKind())
         .contains(ExceptionKind.AMOUNT_MISMATCH)
         .doesNotContain(ExceptionKind.MISSING_FROM_REPORT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void resubmitsNoLineThatOnlyALaterReadOfTheReportLacks(int emptyPageCount) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    sendPayments(fixture);
+    ModelRefusals refusals = fixture.acquirer.getRefusals();
+    refusals.rejectLine(findUnsettled(fixture).getFirst().getId());
+    fixture.setCallListener(call -> {
+      if (call.hasListSettled()
+          && fixture.getSentCalls(AcquirerCall.KindCase.LIST_SETTLED).size() == 2) {
+        refusals.emptyReportPages(emptyPageCount);
+      }
+    });
+
+    fixture.closeBatch();
+
+    assertThat(fixture.readExceptions())
+        .filteredOn(exception -> exception.getRemedy() == Remedy.RESUBMITTED)
+        .hasSize(emptyPageCount == 1 ? 1 : 0);
   }
 
   @Test

@@ -1,7 +1,9 @@
 package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.RunningTotals;
 import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.VerdictRules;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
@@ -31,6 +33,8 @@ final class DifferenceSearch {
   private static final long MAX_LINES_PER_PASS = 1_000_000;
   private static final long UNDECIDED_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final int MAX_READ_COUNT = 3;
+
   /** A recovered batch can have millions of differences. */
   private static final int MAX_LOGGED_COUNT = 100;
 
@@ -38,7 +42,11 @@ final class DifferenceSearch {
   private final ShardRequests shards;
   private final long batchId;
   private final ReportReader report;
-  private final boolean resubmitsMissingLines;
+
+  /** From the first read of the report. */
+  private final List<BatchTotal> reportedTotals;
+
+  private boolean resubmitsMissingLines;
 
   /** The transaction ids that are in both the ledger and the report, with different amounts. */
   private final Set<Long> mismatchedIds = new HashSet<>();
@@ -49,7 +57,12 @@ final class DifferenceSearch {
   private long differenceCount;
 
   DifferenceSearch(
-      AcquirerSession session, long batchId, ReportReader report, boolean resubmitsMissingLines) {
+      AcquirerSession session,
+      long batchId,
+      ReportReader report,
+      List<BatchTotal> reportedTotals,
+      boolean resubmitsMissingLines) {
+    this.reportedTotals = reportedTotals;
     this.resubmitsMissingLines = resubmitsMissingLines;
     this.report = report;
     this.session = session;
@@ -71,10 +84,10 @@ final class DifferenceSearch {
       passShards.add(entry.getKey());
       lineCount += entry.getValue();
     }
-    runPass(passShards, lineCount, () -> handleDifferences(remainingShards, onEnd));
+    runPass(passShards, lineCount, 1, () -> handleDifferences(remainingShards, onEnd));
   }
 
-  private void runPass(Set<Integer> passShards, long lineCount, Runnable onEnd) {
+  private void runPass(Set<Integer> passShards, long lineCount, int readNumber, Runnable onEnd) {
     // Sized in advance, since rehashing a million entries would stall the loop.
     LongHashSet unmatchedHashes = new LongHashSet(Math.toIntExact(2 * lineCount));
     scanLedger(
@@ -88,6 +101,8 @@ final class DifferenceSearch {
                 line ->
                     passShards.contains(shards.getShard(line))
                         && !unmatchedHashes.remove(Transactions.computeHash(line)),
+                () -> runPass(passShards, lineCount, readNumber + 1, onEnd),
+                readNumber,
                 () ->
                     scanLedger(
                         unmatchedHashes.isEmpty() ? Set.of() : passShards,
@@ -128,10 +143,27 @@ final class DifferenceSearch {
         : createException(ExceptionKind.AMOUNT_MISMATCH, reported);
   }
 
-  private void scanReport(Predicate<AcquirerTransaction> isUnexpected, Runnable onEnd) {
+  /** A read whose totals differ from the first may lack lines that have settled. */
+  private void scanReport(
+      Predicate<AcquirerTransaction> isUnexpected,
+      Runnable repeatPass,
+      int readNumber,
+      Runnable onEnd) {
+    RunningTotals totals = new RunningTotals();
     report.readPages(
-        (page, onHandled) -> classifyLines(page.stream().filter(isUnexpected).toList(), onHandled),
-        onEnd);
+        (page, onHandled) -> {
+          page.forEach(totals::addTransaction);
+          classifyLines(page.stream().filter(isUnexpected).toList(), onHandled);
+        },
+        () -> {
+          boolean isSameReport = totals.toList().equals(reportedTotals);
+          if (isSameReport || readNumber == MAX_READ_COUNT) {
+            resubmitsMissingLines &= isSameReport;
+            onEnd.run();
+          } else {
+            repeatPass.run();
+          }
+        });
   }
 
   /** Only the shard can tell a stray from an approval that the ledger holds in another batch. */

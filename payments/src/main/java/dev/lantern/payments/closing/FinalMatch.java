@@ -141,7 +141,8 @@ final class FinalMatch {
       differingShardSizes.put(shard, progress.getStatus(shard).getState().getDigest().getCount());
     }
     differingShardCount = differingShards.size();
-    new DifferenceSearch(session, batchId, report, areOmissionsConfirmed(progress))
+    new DifferenceSearch(
+            session, batchId, report, reportedTotals.toList(), areOmissionsConfirmed(progress))
         .handleDifferences(
             differingShardSizes,
             differenceCount -> refunds.runRound(() -> finishAfterRemedies(differenceCount)));

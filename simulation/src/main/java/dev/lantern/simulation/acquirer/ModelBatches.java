@@ -69,8 +69,9 @@ final class ModelBatches {
       case INQUIRE_BATCH -> describeBatch(call.getInquireBatch().getBatchId(), Status.OK);
       case LIST_SETTLED -> {
         long batchId = call.getListSettled().getBatchId();
+        boolean isEmpty = refusals.takeEmptyPage();
         yield totalsByClosedBatch.containsKey(batchId)
-            ? listPage(call.getListSettled().getCursor(), t -> t.batchId == batchId)
+            ? listPage(call.getListSettled().getCursor(), t -> !isEmpty && t.batchId == batchId)
             : createResult(Status.NOT_FOUND);
       }
       default -> throw new IllegalArgumentException("kind=" + call.getKindCase());

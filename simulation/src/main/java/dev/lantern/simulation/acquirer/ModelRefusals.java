@@ -18,6 +18,7 @@ public final class ModelRefusals {
   private final Set<Long> rejectedIds = new HashSet<>();
   private final Set<Long> ignoredIds = new HashSet<>();
   private final Map<KindCase, Status> forcedStatuses = new EnumMap<>(KindCase.class);
+  private int emptyPageCount;
 
   /** Answers every close of {@code batchId} with a mismatch, even one with equal totals. */
   public void refuseBatch(long batchId) {
@@ -45,6 +46,17 @@ public final class ModelRefusals {
   public Runnable forceStatus(KindCase kind, Status status) {
     forcedStatuses.put(kind, status);
     return () -> forcedStatuses.remove(kind);
+  }
+
+  /** Makes the next {@code count} pages of final reports empty. */
+  public void emptyReportPages(int count) {
+    emptyPageCount = count;
+  }
+
+  boolean takeEmptyPage() {
+    boolean isEmpty = emptyPageCount > 0;
+    emptyPageCount = Math.max(0, emptyPageCount - 1);
+    return isEmpty;
   }
 
   @Nullable Status findForcedStatus(KindCase kind) {
