@@ -5,8 +5,8 @@ import dev.lantern.replication.proto.WitnessRecord;
 import java.util.Comparator;
 
 /**
- * One witness's promised term and accepted proposal. Both only increase. They change in memory at
- * once and reach the disk in the background, several changes to a write.
+ * One witness's promised term and accepted proposal. After recovery, both only increase. They
+ * change in memory at once and reach the disk in the background, several changes to a write.
  */
 final class Acceptor {
   private static final Comparator<Proposal> PROPOSAL_ORDER =
@@ -72,6 +72,11 @@ final class Acceptor {
       record = record.toBuilder().setAccepted(proposal).build();
       writeRecord();
     }
+  }
+
+  /** Equals the loss of the disk, and so is safe only before a recovery merges both peers. */
+  void discardRecord() {
+    record = WitnessRecord.getDefaultInstance();
   }
 
   private long getRevisionInTerm(Proposal proposal) {

@@ -2,8 +2,10 @@ package dev.lantern.replication.consensus;
 
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Network;
+import dev.lantern.replication.cluster.ClusterRecords;
 import dev.lantern.replication.proto.GroupRecoveryRequest;
 import dev.lantern.replication.proto.GroupRecoveryResponse;
+import dev.lantern.replication.proto.WitnessRecord;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -74,11 +76,23 @@ final class GroupRecovery {
         GroupRecoveryResponse.newBuilder()
             .setNonce(request.getNonce())
             .setRecord(acceptor.getRecord())
+            .setIsRecovered(isComplete)
             .build());
+  }
+
+  private static long getClusterId(WitnessRecord record) {
+    return record.getAccepted().getState().getView().getClusterId();
   }
 
   private void handleResponse(Address source, GroupRecoveryResponse response) {
     if (!isComplete && response.getNonce() == nonce) {
+      if (response.getIsRecovered()
+          && ClusterRecords.isForeign(
+              getClusterId(acceptor.getRecord()), getClusterId(response.getRecord()))) {
+        // Another cluster's terms can be higher, and its state would replace the running group's.
+        acceptor.discardRecord();
+        mergedPeers.clear();
+      }
       mergedPeers.add(source);
       acceptor.promiseTerm(response.getRecord().getPromisedTerm());
       acceptor.mergeProposal(response.getRecord().getAccepted());

@@ -14,11 +14,13 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.cluster.LocalSettings;
+import dev.lantern.replication.consensus.RecordFormat;
 import dev.lantern.replication.gateway.GatewayMode;
 import dev.lantern.replication.proto.AuditRecord;
 import dev.lantern.replication.proto.EpochPhase;
 import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.OperatorAction;
+import dev.lantern.replication.proto.WitnessRecord;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -227,6 +229,33 @@ class OperatorCommandsTest {
     group.runFor(3000);
 
     assertThat(group.getWitness("witness-3").getView().getEpoch()).isEqualTo(100);
+  }
+
+  @Test
+  void replacesAnotherClustersStateOnAWitnessThatJoinsTheRunningGroup() {
+    long clusterId = cluster.getView().getClusterId();
+    WitnessRecord.Builder foreign = WitnessRecord.newBuilder().setPromisedTerm(1_000_000);
+    foreign
+        .getAcceptedBuilder()
+        .setTerm(1_000_000)
+        .getStateBuilder()
+        .setView(cluster.getView().toBuilder().setClusterId(clusterId + 1));
+    cluster.killNodes("witness-3");
+    cluster.getWitnessDisk("witness-3").setContent(RecordFormat.encodeRecord(foreign.build()));
+
+    cluster.startNodes("witness-3");
+    cluster.runFor(3000);
+
+    WitnessRecord stored =
+        cluster
+            .getWitnessDisk("witness-3")
+            .openFor(cluster.world.findProcess("witness-3").orElseThrow())
+            .readContent()
+            .flatMap(RecordFormat::decodeRecord)
+            .orElseThrow();
+    assertThat(stored.getAccepted().getState().getView().getClusterId()).isEqualTo(clusterId);
+    assertThat(stored.getPromisedTerm()).isLessThan(1_000_000);
+    assertThat(cluster.findFault("witness-3")).isNullOrEmpty();
   }
 
   @Test
