@@ -13,6 +13,7 @@ because the format must never decrease. The first appointment waits for every st
 
 **Test:** `SurvivorAdoptionTest.waitsForTheNewestLogWhileItsStoreRunsAnOlderRelease`.
 
-**Rerun:** Not run on real processes of two releases.
+**Rerun:** A store of 0.2.0 had the only copy of 20 approvals when the witnesses were rebuilt. The shards waited, and the status named
+that store. After its upgrade, all 20 were in the ledger (one run).
 
 **Cost:** Up to 10 s after `rebuild-witnesses` if a node is down.

@@ -11,6 +11,6 @@ after three attempts.
 
 **Test:** `ArchiverTest`.
 
-**Rerun:** Not rerun: the script takes 5 minutes and 3 GB, and the machine had no room for it.
+**Rerun:** The script passes: `backup run --once` and `backup verify` both exit with 0 (one run).
 
 **Cost:** None measured.

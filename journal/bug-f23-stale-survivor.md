@@ -20,3 +20,19 @@ two seeds.
 
 **Cost:** An adoption waits up to 2 s for nodes that do not answer, and may move the epoch. New optional fields in the
 view, the report and the seal result. A witness of 0.2.0 that leads during an upgrade records no target.
+
+## A node that misses two adoptions
+
+**Cause:** The view held only the last adoption, and a rebuild of the witnesses lost that too.
+
+**Fix:** The view lists every adoption. Each store and log replica keeps the list in its journal, and rebuilt witnesses take
+back those that precede the log which they adopt. A restore keeps no journal, so it gives the cluster a new
+[id](bug-f10-foreign-directory.md), and a node from before it halts. Counting adoptions in the term number needed no storage,
+but was rejected: it would halt a store that is merely stale in one shard and has the only copy of another.
+
+**Test:** `SurvivorAdoptionTest.haltsANodeThatReturnsAfterTwoAdoptions`, which was expected to fail before.
+
+**Rerun:** On real processes, a log replica with the only copy of 20 approvals was down through `adopt-survivors`, a restart of
+every node and `rebuild-witnesses`. It halted and named the first adoption (one run).
+
+**Cost:** A journal record of format 3. Each append and report carries the list, which is empty until the first adoption.

@@ -16,3 +16,16 @@ clock that is past its peers' expiry but not past its own.
 **Rerun:** A payment was approved within the 75 s that the script allows.
 
 **Cost:** A certificate that is not yet valid is accepted. Each handshake builds its own validator; not measured.
+
+## Why the remaining case has no fix
+
+A node restarts at system time T. Its own certificate is valid at T, and its peers' have expired by T. There are two causes:
+
+1. Its clock is wrong, and the peers are genuine. It should connect.
+2. Its clock is right, and the expired keys are in other hands. It must refuse.
+
+The node's inputs are the same in both. Its disk gives only a lower bound on the time, because it cannot know how long it was
+down. Every other source of time is one of those peers, and in the second case that peer states a time at which its
+certificate was valid, so a provisional connection with a later check does not help. Any rule that connects in the first case
+accepts an expired certificate in the second. The node refuses, which loses no data, and correcting its clock ends the fault.
+`PeerTrustManagerTest` keeps the case as an expected failure.
