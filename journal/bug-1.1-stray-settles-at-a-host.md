@@ -5,29 +5,46 @@ Model-run reviews recorded five triggers as limits. In each, the sale settles an
 ## Cause
 
 A host settles everything that is open, at its cutoff and at Lantern's close. The close was sent when its timeouts ended, even a day before the cutoff.
+And a request carried the cluster's time, so clocks that were ahead kept it within the host's age limit.
 
 ## Fix
 
 A host's batch is closed only after a pass over a complete list has found no unsettled stray. After the timeout the close raises `voids_overdue`, keeps voiding, and reads the list every 10 s.
+That exception no longer shows the whole batch's charges as its amount (F65).
+
+While the cluster's clock or the journal's time is over 3 s ahead of a host's, the gateway with its duty reads the host's time every 2 s and passes it to the shard leaders.
+They store it in each intent, so that either site can still rebuild a reversal. A reading expires after 6 s, since a stale one would get requests declined.
 
 | Trigger | Result |
 | --- | --- |
-| The host refuses a void for one margin, in a close on command | Fixed. The close waits for the void, the cutoff or an operator. |
-| The host refuses its list | Fixed for Lantern's close, which waits for the list, the cutoff or an operator. If the list stays refused until the cutoff, no fix exists for a copy whose response was lost: no other call names it, short of an inquiry for every sale, which the inquiry limit forbids. |
-| The host refuses every void until its cutoff | No fix exists. A void is the only call that keeps a host from settling, and the cutoff needs no call from Lantern. Nor can the sale stay undecided until then, since an outcome is promised within 10 minutes. |
-| The host has no age limit, and a request arrives late | No fix exists. The network can deliver it after any last check, and neither a void that came earlier nor a close prevents it from settling. |
-| Clocks are ahead at two locations | Not fixed. The request's time defeats the age limit, which gives the previous case. Stamping requests with the host's own clock was not tried. |
+| (b) The host refuses a void for one margin, in a close on command | Fixed. The close waits for the void, the cutoff or an operator. |
+| (c) The host refuses its list, and Lantern closes | Fixed in the same way. |
+| (e) Clocks are ahead at two locations | Fixed, except for requests of the first seconds after the error starts or a shard's leader changes, and while the host answers no batch call. Those fall under (d). |
 
-The refund and the exception remain for the last four. `voids_overdue` no longer shows the whole batch's charges as its amount, which a model-run tester saw in the console.
+## Cases without a fix
+
+Three facts of a host's contract apply to each. It settles every live sale at its cutoff, without a call from Lantern. Only a void ends a live sale. And only a response, an inquiry or the list shows that one exists.
+
+- **(a) It refuses every void until its cutoff.** For a duplicate, both approvals are live, so both settle whatever Lantern does. For a failed sale, the only other course is to report
+  it as approved or to keep it pending. It fails only if no inquiry showed an approval, so "approved" would be false in the run in which the request never arrived, which looks the same.
+  "Pending" is limited to 10 minutes, and the cutoff can be a day away.
+- **(c) It refuses its list until its cutoff.** A copy whose response was lost looks the same as no copy. A void by reference would also end the approved original, and a void by id needs the id.
+  That leaves one inquiry for each sale. `e` gets 12% of the payments and allows 50 inquiries a second, so that is impossible above 417 payments a second in total. Below that rate it is possible, and was not built.
+  Since the list is now [read during the day](bug-5.9-close-misses-cutoff.md), only the copies of the time in which it is refused are affected.
+- **(d) It has no age limit.** The network can deliver a request after Lantern's last call before the cutoff, whenever that is. An earlier void matched nothing and blocks nothing, and no later call precedes the cutoff.
+
+The refund and the exception remain for these.
 
 ## Tests
 
-`settlesNoDuplicateByACloseOnCommandWhileACallIsRefused` and `endsACloseOnCommandAtTheCutoffIfAVoidStaysRefused` in `HostCloseTest` cover the fix. The second, and the first for the list, were seen to fail before it.
-`settlesNoDuplicateAtAHostThatRefusesEveryVoid` is expected to fail. `StuckCloseTest.refundsOnlyTheDuplicateWhoseVoidIsRefusedAfterACloseOnCommand` required the early close. It now requires that none is sent
-until the operator's command, and then the same refund. The simulator's operator gives that command in a close at midday.
+`HostCloseTest.settlesNoDuplicateByACloseOnCommandWhileACallIsRefused`, `endsACloseOnCommandAtTheCutoffIfAVoidStaysRefused` and `HostClockTest` cover the fixes. `HostClockTest` was not run without its fix.
+`HostCloseTest.settlesNoDuplicateAtAHostThatRefusesEveryVoid` and `StuckOperationTest.settlesNoFailedSaleAtAHostWithoutAnAgeLimit` are expected to fail.
+`StuckCloseTest.refundsOnlyTheDuplicateWhoseVoidIsRefusedAfterACloseOnCommand` required the early close. It now requires that none is sent until the operator's command, and then the same refund.
 
-This has no script, and was shown only in the simulator.
+On real processes, `e` held 7 copies while it refused voids, and then 6 while it refused its list. Each close on command raised `voids_overdue` without an amount, sent no close, and settled no duplicate once the calls were accepted.
+Case (e) has been shown only in the simulator.
 
 ## Cost
 
-A host that refuses a void or its list can drain for up to a day, unless an operator forces the close.
+A host that refuses a void or its list can drain for up to a day, unless an operator forces the close. While clocks differ, each host costs one call and one request to each shard every 2 s, and each intent 8 bytes (format 3).
+If the host's own clock is then corrected by more than its age limit, it declines payments until the next reading.

@@ -23,3 +23,17 @@ Each withdrawal sends part id 0. A model-run tester showed a regression of the f
 waited for `mark-approved`. A terminal-capture close is now announced in the journal first (format 3, one more commit), and for an id without that a refused fence is ignored, unless the ledger has ever had a gap. Such an id keeps any parts that it had, so a later close by hand could still settle them. The test is
 `needsNoFenceForABatchIdThatNeverHadACloseCall`. In the rerun of the tester's script, the next batch settled without a command. If a close was sent and the fence is refused, the next batch still waits for that command.
 A restore that loses the skip finds the id fenced, and skips it again at the next close.
+
+## What stays with the operator
+
+The trigger is a skipped id for which a close was sent, and under which the acquirer rejects every upload.
+
+**That id's lines have no automatic fix.** A terminal-capture acquirer has four calls about an id. An upload is rejected, and a status or report call only says that the id is not closed yet. A close, if accepted, would end the matter, but it is
+refused, which is why the id was skipped. So no call prevents a delayed close, and none tells a run with one in flight from a run without. A definite response does not either, since the network can copy a request.
+Uploading the lines under another id charges twice in the first run, and never uploading them fails to settle them in both. Only the acquirer's staff can tell, which is what `mark-approved` states.
+
+**The next batch's other lines could settle meanwhile.** That is not built. The held lines would have to move from batch to batch with a durable record of their id, and a part's content would depend on
+when the operator's command arrives. `RefusedBatchTest.settlesWithoutACommandAfterASkippedIdWhoseFenceIsRejected` is expected to fail.
+
+**`hasGap()` stays true after a recovery,** which a model-run review questioned. Each use errs to the safe side: more status calls, more empty parts after a mismatch, a fence for an id without a known close, and
+stray refunds that wait for an operator if a host's resumed close lacks lines. The search must also keep running, since a gap can grow later. It was left as it is.

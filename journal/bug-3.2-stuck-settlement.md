@@ -16,19 +16,36 @@ Now the skipped ids are closed, empty, right after the next batch, and only an o
 close still settles unreconciled sales; its report is matched with the next batch's, so strays in it are refunded. The second fault was that `close-exception` left a stuck
 batch without an exception. It is now refused.
 
-**Still open:** a fourth consecutive refused id is not skipped, because a restore searches only three ids ahead for a closed one. Its exception stays open until the acquirer accepts. No other search was tried.
-The delayed close that precedes the next batch is open too (`HostCloseTest.settlesNoDuplicateByADelayedCloseThatPrecedesTheNextBatch`): a host has no call that cancels an id,
-so the only alternative is to keep draining, and that choice is the operator's. The same holds after the next batch if the host refuses six closes of the skipped id.
-Only the first read of a final report has a deadline, as a model-run tester found by reading. If the call starts to fail during the second read of a batch with differences, or for a
-skipped id that closed late, the batch waits without an exception, and `mark-approved` on an earlier `report_missing` has no effect (`FinalReportTest.reportsAFinalReportThatFailsWhenItIsReadAgain`).
+The rest was fixed later:
+
+| Trigger | Fix |
+| --- | --- |
+| A fourth consecutive id is refused | The limit existed because a restore searched three ids ahead. Eight ids can now be skipped at once, and each further one after its batch's cutoff. A restore searches ten ids, and one more for each day since the restored state's last drain. |
+| A delayed close of a host's skipped id precedes the next batch | The shards record the id before the skip, and admit no sale for that host until it is closed or an operator ends `close_unconfirmed`. Captures and refunds are sent. |
+| A report fails in its second read, or is that of a skipped id which closed late | Every wait for a page raises `report_missing` after a minute. |
+| An upload differs from its digest | `digest_mismatch`. It is no `batch_refused`, because the automatic skip would then accept the damaged records unnoticed. |
+| The status call fails while a gap is unsearched | A readable final report proves a close. Otherwise `status_missing`. |
+
+If the restored state has neither a drain nor an operation for the acquirer, the search has no start time and covers ten ids.
 
 ## Tests
 
 `endsTheDrainOfAHostThatRefusesTheClose` and `settlesNoLaterSaleByADelayedCloseOfASkippedId` in `HostCloseTest`, and `FinalReportTest.endsTheWaitForAMissingReport`, fail without the fixes.
-`RefusedBatchTest.settlesAfterFourRefusedBatchIds` is expected to fail.
+`settlesAfterFourRefusedBatchIds`, `settlesNoDuplicateByADelayedCloseThatPrecedesTheNextBatch` and `reportsAFinalReportThatFailsWhenItIsReadAgain` were expected to fail, and pass.
+The second no longer requires that its sales are sent at once, but that they are approved in the end. `BlockedBatchTest` covers the last two rows.
+`skipsNoMoreBatchesThanARestoreSearches` required the limit of three, and now requires the wait for the cutoff after eight.
+
+On real processes:
+
+- `a` refused four ids, and the fifth settled 156 payments once.
+- A held close of `d`'s skipped id arrived after 80 further payments, and settled none of them. All 80 were approved at other acquirers, and `d` got sales again after the next close.
+- A failing second read and a failing status call each raised their exception, and `mark-approved` ended the wait.
+
+`digest_mismatch` has been shown only in the simulator.
 
 The original script passed with the first version: the refund was sent. With the second, the tester's script had 0 of 18 sales under the skipped id. The script for `close-exception` was not rerun.
 
 ## Cost
 
-A skipped batch's funds stay pending until the next close. `report_missing` and the refusal of `close-exception` need format 3.
+A skipped batch's funds stay pending until the next close. A host with an unconfirmed close gets no sales, for up to a day if no operator closes a batch. The new exceptions need format 3.
+A ledger that has had a gap makes ten or more status calls, not three, at each step of a batch.

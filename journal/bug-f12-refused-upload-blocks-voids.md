@@ -18,7 +18,7 @@ a skip would move the damaged lines and hide the difference.
 
 `CutoffDeadlineTest.voidsDuplicatesBeforeTheCutoffWhileUploadsFail` and `RefusedBatchTest.reportsAndSkipsABatchWhoseCallsArePostponed` failed before the fix.
 
-In the script's rerun, 17 of 17 duplicates were voided. The cases of 401 and 429 were shown only in the simulator.
+In the script's rerun, 17 of 17 duplicates were voided. With a proxy before the acquirer on real processes, uploads that got 401 or 429 raised `batch_refused`, and the batches settled once they were accepted.
 
 ## Cost
 

@@ -15,7 +15,7 @@ and the reports add them up. Deriving them at each read would scan millions of l
 
 The three `counts...` tests of `FinalReportTest` fail without the fix.
 
-In the script's rerun, `ledger_net_amount`, the merchants' sum and the balance were all 2,060.
+In the script's rerun, `ledger_net_amount`, the merchants' sum and the balance were all 2,060. In another run a refund moved to the next batch, and `ledger_totals` equalled `reported_totals` in both.
 
 ## Cost
 

@@ -5,7 +5,7 @@
 **Cause.** Each attempt of a deferred refund has its own reference, and only that reaches the acquirer.
 
 **H11 is fixed.** Where the ledger has the attempt, exceptions and `reconcile` now name the merchant's refund. Reads fill that in, so it also
-covers stored exceptions.
+covers stored exceptions. On real processes, the `missing_from_report` of a deferred refund had the id that its merchant held.
 
 **F26 is fixed in part.** Where the attempt is lost, the link exists nowhere: an acquirer's line has a reference, an id, an amount and a
 currency. The manual now says to match such a line by its amount, and `adopt --refund` restores the merchant's id, and with it the event ids.
