@@ -43,3 +43,5 @@ must be moved aside, as the manual already said.
 and such a cluster has legitimate journals without one: those of a retired site, of a node that stopped as the upgrade ended, and
 of a restore. Refusing them would halt nodes that may hold the only copy. The test that is expected to fail is
 `refusesAJournalWithoutAnIdOnceAnUpgradedClusterHasOne`.
+A tester also found by reading that the id is lost with a corrupt journal, so such a directory's intact shard files are accepted.
+That was not run, and has no test.

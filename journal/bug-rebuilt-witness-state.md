@@ -15,7 +15,8 @@ would now also replace the state of a working group, so the command is refused w
 **Rerun:** The tester's script passes: 4 of 4 returns kept the rebuilt state, and site b approved 2.6 s after the kill. The command
 was refused beside running witnesses.
 
-**Cost:** The command needs `ca.crt`, and waits 5 s for each witness whose machine does not answer.
+**Cost:** The command needs `ca.crt`, and waits 5 s for each witness whose machine does not answer. It cannot tell a frozen or
+unreachable witness from a stopped one.
 
 ## The fix let a trial restore's state replace the cluster's
 
