@@ -1,18 +1,43 @@
 # 1.11, 2.4 and 4.4: what a restore cannot recover
 
-**Found by** review and the audit. **Open.** After both sites are lost, three sources remain: the archive, the acquirers' lines (kind, reference,
-transaction id, amount, currency) and the merchants' records. A restore that sees the same three cannot tell two lost histories apart.
+**Found by** review and the audit.
 
-| Lost | Why no fix exists |
+## Fixed
+
+| Bug | Fix | Test that fails without it | On real processes |
+| --- | --- | --- | --- |
+| A lost cancellation read as open | After the hold the leader asks about each older open authorization, and cancels one that is reversed | `AdoptionTest.cancelsOnlyTheAuthorizationThatALostHistoryHasVoided` | The payment read `canceled` |
+| A captured duplicate could not be adopted | The capture stores the duplicate's id, refunds use that, and the other hold is voided. Until then a capture gets 503 | `AdoptionTest.adoptsTheCaptureOfADuplicateOfTheLedgersApproval` | In a model-run tester's restore, 150 captures and 150 refunds settled once |
+| An adopted refund counted in a later batch than paid it | The later batch's match moves its line and totals back | `LostDecisionTest.countsAnAdoptedRefundInTheBatchThatPaidIt` | Not run |
+| An adopted capture's event had a new id | The id follows from the payment | `CaptureEventTest` | The same id before and after |
+
+That tester found two faults of these fixes. The retry of a recovered cancellation got `payment_intent_unexpected_state`, where it had got 200. It now gets
+`request_already_succeeded`, also on real processes. `ledger export` named the voided duplicate, and now names the captured one, which only a unit test shows.
+`LostDecisionTest` expected the refusal of the duplicate, and now expects it to settle. `LifecycleApiIT` asked for an event index that is now the capture's, and asks for the next.
+
+**Cost.** Format 3: the event id of an approved capture has 13 characters after its prefix. One more read for the refund of a captured authorization. Each term after a gap repeats the
+inquiries, one at a time for each shard and at the lowest priority, until those authorizations have expired.
+
+## Open
+
+- That tester saw 2 and 4 of 30 lost cancellations still open 20 s after the hold, with duplicated requests. By reading, a live duplicate makes the inquiry answer "approved". Comparing ids is not enough:
+  the lost history may have held that duplicate and voided the ledger's approval as the stray, and the merchant's authorization would then be canceled.
+- A refund that a void by reference found settled has no transaction id, so no report line is matched with it, and it is not moved. That is by reading.
+- An adopted capture has a new balance transaction id.
+
+## No fix exists
+
+After both sites are lost, Lantern has the archive and the acquirers' lines: kind, reference, transaction id, amount and currency. Each row has two histories that agree in both.
+
+| Lost | The two histories |
 | --- | --- |
-| A revocation of an API key (4.4), a new merchant | They were only in the system shard's journal, and reach no acquirer. Revoking every key at a restore would stop all merchants. |
-| The first response to an adopted key (2.4), the card, metadata and time | No line has them, and without the fingerprint a retry cannot be told from another request. An invented 200 would be a wrong answer. |
-| The position of a list cursor (2.4) | It is the object's creation time. |
-| Declined payments, and authorizations that were canceled in the gap | A list has only what is live, and no line names a merchant. |
-| A cancellation whose void was not yet sent | The acquirer has seen nothing. |
-| The authorized amount of a partly captured payment, and a capture's event id | The line has the captured amount, under the authorization's reference. |
+| A revocation of an API key (4.4), a new merchant | With and without the command, which reaches no acquirer. Revoking every key would be wrong in the second. |
+| The first response (2.4), the card and the metadata | Two requests that differ only in metadata. Any 200 is the wrong body in one. |
+| The position of a list cursor (2.4) | The object is created at two times. |
+| A declined payment, or an authorization that was canceled in the gap | It is of two merchants. No line names one. |
+| A cancellation whose void was not yet sent | With and without it. |
+| The failure of a payment that was open in the archive, if its void was not yet sent | The merchant saw it fail, or succeed. The acquirer has a live approval in both, and an inquiry adopts it. |
+| The authorized amount of a partly captured payment | Two amounts, and the same capture. |
 
-Only a synchronous archive would keep these, and then the archiver's loss would stop payments.
-
-**Possible, and not tried for lack of time:** finding a cancellation whose void was sent, by an inquiry about every open authorization; adopting a captured duplicate in place
-of the approval that the ledger holds; and posting an adopted refund in the batch that settled it. No test shows these three, or 4.4. `AdoptionTest` has expected failures for the authorized amount and for 2.4.
+Only a synchronous archive would keep these, and then the archiver's loss would stop payments. `AdoptionTest` has expected failures for the authorized amount and the first response. The other rows have no test.
+The archive's identity is in [its own entry](bug-4.4-foreign-archive.md).

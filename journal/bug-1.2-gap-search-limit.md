@@ -8,10 +8,16 @@ After a lost skip the next reference is one of 2^31, which takes months to ask a
 **Fixed.** Any [far reference](bug-f27-lost-hold-hides-gap.md) is now searched around. `reconcile --search ID` starts a search at an id from a merchant's
 records, also one that was skipped, so that every approval that a merchant holds can be listed and adopted. Before, it could not be adopted at all.
 
-**Open.** Without that id nothing reports the approval, and the checker's `GapSearchLimits` stays.
+**No fix exists for the rest,** given the references that releases have issued. The checker's `GapSearchLimits` stays.
+
+- *A long run.* A search that ends has asked about finitely many references. Stored cards, key claims and unsent payments use references and leave
+  no trace at any acquirer, and the archive does not bound their number. So a history with enough of them, and then one sale, gives every answer that the history
+  without that sale gives. A higher limit only moves the boundary, and lengthens every hold.
+- *A lost skip.* The same argument holds, with a run of at least 2^31 references.
+- *A reference that the acquirer refuses.* The inquiry is the only source. Waiting for it would stop the search, and all that waits for the search, for good.
 
 **Tests.** `GapSearchTest.searchesFromAReferenceThatOnlyAMerchantHas`. `findsASaleThatFollowsALongRunOfUnreportedReferences` is expected to fail.
 
-**Rerun.** Not repeated on real processes: two runs of a new script were invalid before the restore, because it could not keep its refunds pending.
+**Rerun.** On real processes the search for a recorded id was refused. A search that finds an approval ran only in the simulator.
 
 **Cost.** Format 3: a command, a request and an option. 128 inquiries for each id.

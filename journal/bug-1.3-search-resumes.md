@@ -7,7 +7,9 @@
 **Fix.** At such an acquirer, captures, cancellations, refunds and expiries of older payments wait until every configured acquirer is searched.
 The leader decides that, because replicas can have different configurations.
 
-**Test.** `GapSearchTest.refusesACaptureWhileAnotherAcquirerCanStillExtendTheGap`. It was not repeated on real processes.
+**Test.** `GapSearchTest.refusesACaptureWhileAnotherAcquirerCanStillExtendTheGap`.
+
+**Rerun.** After a restore with acquirer `d` down and `c` searched, a capture at `c` got 503. It succeeded once `d` was searched.
 
 **Cost.** Availability: one acquirer that is down after a recovery also delays these requests at an acquirer without a list. By reading, so does an
 acquirer that is added after a gap, until its own search has ended.

@@ -1,17 +1,21 @@
 # 1.4: a retry repeats a lost payment unless its key is adopted
 
-**Found by** review. **Open in part.**
+**Found by** review.
 
-**Fixed.** A key can now be adopted [later](bug-f24-repeated-adopt.md), [during a close](bug-f25-closing-batch-blocks-keys.md) and after the hold. The
-restriction to the hold existed because a proposed intent could take the key's index slot. The leader now refuses that one key while its adoption is uncommitted.
-If a retry came first, the adoption is refused, and the lost item stays an open exception.
+**Cause.** The key was stored only in the lost journal, and no acquirer receives it.
 
-**Open.** If the hold is released before a key is adopted, the retry of that payment is a new payment. The key was stored only in the lost journal, and no acquirer
-receives it. The shard could only refuse every payment with the amount and currency of an open item, and every payment at all until the search has ended.
-With common prices that is the hold itself, which the operator has chosen to release, so it was not built.
+**Fix.** A key can be adopted [later](bug-f24-repeated-adopt.md), [during a close](bug-f25-closing-batch-blocks-keys.md) and after the hold. Until the operator decides a lost
+payment, its shard refuses every new payment of the same kind, amount and currency with 503. A retry has the same key, and so the same shard. The line of a captured
+payment has only the captured amount, so it stops every authorization of at least that amount.
 
-**Tests.** `AdoptionTest.storesTheKeyOfARepeatedAdoption` and `refusesAKeyThatARetryHasUsedAfterTheHold`. `chargesNoRetryOfALostPaymentWhoseKeyIsNotAdopted` is expected to fail.
+**No fix exists for two cases.**
 
-**Rerun.** Not repeated on real processes: two runs of a new script were invalid before the restore, because it could not keep its refunds pending.
+- *Adopted without its key.* The retry and a new order of the same price are the same request but for a key that the ledger has never seen. Keys never expire, so refusing both would be permanent.
+- *The hold is released before the search has found the payment.* Any request can then be the retry, and only refusing all of them is safe. That is the hold, which the operator has ended.
 
-**Cost.** None.
+**Tests.** `AdoptionTest.chargesNoRetryOfALostPaymentWhoseKeyIsNotAdopted` and `refusesOnlyAPaymentThatALostPartialCaptureCanBelongTo` fail without the fix.
+`chargesNoRetryOfAPaymentThatIsAdoptedWithoutItsKey` is expected to fail. The test of a key that was used after the hold now uses it for another amount.
+
+**Rerun.** After the release the retry got 503, and after the adoption `request_already_succeeded`.
+
+**Cost.** Availability: until the operator has decided the gap, other merchants' payments of those prices get 503 too.

@@ -12,6 +12,6 @@ from the merchants' answers.
 After the change, 280 settlement schedules with a restore passed. At first only those schedules had the operator's step, so replication schedules that
 adopt survivors failed with a pending refund. All kinds now share it, and 200 replication schedules passed.
 
-**Rerun.** Not repeated on real processes: two runs of a new script were invalid before the restore, because it could not keep its refunds pending.
+**Rerun.** A refund was pending in the archive and failed in the gap. After the restore and the release it stayed pending while its acquirer took refunds. `mark-failed` failed it, and nothing was paid.
 
 **Cost.** Format 3. Every recovery, `set-hold` included, needs one more operator step, and the refunds that were pending wait for it.

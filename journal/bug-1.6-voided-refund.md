@@ -11,6 +11,8 @@ merchant to refund again was raised at the first rejection, while the refund was
 The void itself stays: without it an attempt of unknown result could not be repeated safely (P8). An adoption still declines a queued refund
 whose amount it needs. The two together exceed the charge, so the lost history cannot have paid both, and a refund that had a voided attempt gets the exception.
 
-**Test.** `LostDecisionTest.reportsNoVoidedRefundAsUnresolvedWhileItIsStillRepeated`. It was not repeated on real processes.
+**Test.** `LostDecisionTest.reportsNoVoidedRefundAsUnresolvedWhileItIsStillRepeated`.
+
+**Rerun.** A refund that was in doubt in the archive was voided, resumed and rejected. `refund_unresolved` appeared only once it had failed.
 
 **Cost.** Format 3.

@@ -7,6 +7,8 @@
 **Fix.** A shard records [one gap for each recovery](bug-f22-early-release.md). During an upgrade from format 2 a hold still counts in each
 term, because an old witness sets it without an id.
 
-**Test.** `RecoveryIdTest.skipsSequencesOnceHoweverManyTermsTheHoldHas`. The bug had no script, and was not repeated on real processes.
+**Test.** `RecoveryIdTest.skipsSequencesOnceHoweverManyTermsTheHoldHas`.
+
+**Rerun.** A lost, settled sale was voided during the hold, and every shard then had a new term. Its refund was sent once after the release.
 
 **Cost.** None beyond that of F22.

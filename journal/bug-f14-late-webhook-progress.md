@@ -14,6 +14,6 @@ one gateway.
 **Test.** `WebhookDeliveryTest.retryThatAFormerGatewayStoresLateIsSent` and `positionFromALostHistorySkipsNoEvent`,
 which failed with the checks turned off.
 
-**Rerun.** All events of 2,161 payments were acknowledged. H3 has no script.
+**Rerun.** All events of 2,161 payments were acknowledged. For H3 see the rerun of [H4](bug-h4-missed-recovery-hold.md). It cannot show whether the paused gateway had a poll open.
 
 **Cost.** One new optional field in a poll. A late command can cause a repeated delivery, as before.

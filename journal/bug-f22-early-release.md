@@ -15,8 +15,12 @@ Refusing the release until every shard has reported its gap was not chosen: it n
 from their checkpoints, so a later takeover recorded a gap without a hold, and suspended all pending refunds. A tester found that
 on real processes. Such a hold now gets no id, and the tester's script passes (6 of 6 refunds sent). The tester then showed the same with
 `adopt-survivors`, which needs its id because entries may be lost. The end of the upgrade now clears that id, or replaces it if the hold is still set.
-That second change has a unit test, and was not rerun on real processes. A window remains: the hold is released, and the upgrade ends, while an adopting
-leader still replays its journal.
+That left a window: the hold is released, and the upgrade ends, while an adopting leader still replays its journal.
+The upgrade now ends only once every shard has served for 2.6 s, which is twice the time in which a leader that applies nothing is reported as stalled.
+The first test of this passed without the fix, because its release was refused before the terms were installed. It now fails without it.
+
+On a cluster of 0.2.0 the upgrade ended 2.3 s after its last node reported, and the shard had skipped 3.9 billion sequence numbers. That run shows the wait, but
+not the window: the replay had already ended. A witness of 0.2.0 that leads at the adoption still assigns no id.
 
 **Tests.** `RecoveryIdTest`, `SystemShardTest`, `OperatorCommandsTest`, and the witness's `FormatUpgradeTest`.
 

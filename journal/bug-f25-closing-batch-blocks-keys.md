@@ -11,6 +11,6 @@ the obstacle has gone (`DecisionService`). Adopting into the next batch at once 
 **Tests.** `AdoptionTest.reservesTheKeyWhileTheBatchClosesAndAdoptsAfterwards` and `reservesTheKeyOfARefundWhileItsPaymentHasAnOperationInDoubt`.
 `LostHistoryTest` expected the refusal "in doubt", and now expects the pending adoption, with the same checks of the money.
 
-**Rerun.** None of 100 keys was refused, and no retry charged again. H7 was shown only in the simulator.
+**Rerun.** None of 100 keys was refused, and no retry charged again. For H7, a lost refund whose payment had another in doubt got `adoption_pending`. Its retry was rejected, and it was paid once.
 
 **Cost.** Format 3: a remedy and two indexes. Each leader scans one key range a second. A pending adoption settles one batch later.

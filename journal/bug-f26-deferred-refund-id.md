@@ -11,9 +11,13 @@ covers stored exceptions. On real processes, the `missing_from_report` of a defe
 currency. The manual now says to match such a line by its amount, and `adopt --refund` restores the merchant's id, and with it the event ids.
 `object_id` is still the attempt's, so the original script, which matches by id alone, would still void the refunds.
 
-**Considered, and not built.** Sending every attempt under the parent's reference lets a repeated void reverse the next attempt. Doing so only
-for a refund that was never sent avoids that, but after a restore the ledger cannot know that it was never sent. A reference that encodes its
-parent lies outside the ranges that batches and the search use.
+**The rest is open, and no fix was built.** There are two cases.
+
+- *An earlier attempt was voided.* The next needs another reference, or a repeated void would reverse it (P8). A reference that encodes its parent does not fit: of the 49 bits
+  of a sequence number, skips can use 42.
+- *No earlier attempt reached the acquirer,* as in the original script. The attempt could use the parent's reference, so this is not impossible. By reading, about 15 places
+  find an operation, a batch or a void by a line's reference, and each would need the alias. A late response that missed it would void a refund that succeeded. After a restore
+  the ledger would also have to treat a pending refund's own reference as possibly lost. That was judged too likely to cause wrong money without a fault campaign.
 
 **Tests.** `AdoptionTest.adoptsAnAttemptOfALostRefundUnderTheMerchantsId`. `sendsADeferredRefundUnderTheReferenceThatItsMerchantHolds` is expected to fail.
 

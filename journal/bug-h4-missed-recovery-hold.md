@@ -11,6 +11,6 @@ change numbers again.
 **Test.** `WebhookDeliveryTest.gatewayThatMissedTheRecoveryHoldForgetsTheLostEndpoints`, which failed while the recovery
 id did not change.
 
-**Rerun.** The lead has no script.
+**Rerun.** A gateway was paused from before a restore until after its hold, and was then the site's only one. It sent all 20 new events to the new endpoint, and none to the lost one.
 
 **Cost.** None measured.
