@@ -16,3 +16,6 @@ A JSON response likewise ignores null properties, which had made a decline unkno
 
 **Cost.** An unreadable response's call waits for its timeout. The lengths were written without the standard's text at hand, and
 only 44, 55, 102 and 128 were tried against independently written bytes. A host with other lengths still needs its own link.
+
+**Lengths.** They were compared with the ASCII packager of jPOS for ISO 8583:1987. It differs in fields 93 (6 characters) and 96 (16 bytes), and writes binary fields in hexadecimal.
+A host that sends those fields in that dialect needs its own connector.
