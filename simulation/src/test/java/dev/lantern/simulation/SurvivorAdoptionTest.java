@@ -158,15 +158,7 @@ class SurvivorAdoptionTest {
     store.kill();
     // The journal checkers reject another cluster's checkpoint as soon as it is opened.
     store.wipeCheckpoints();
-    wipeNodes("a-", "b-store-2", "b-gateway", "third-");
-    runFor(4);
-    List.of(0, SHARD).forEach(shard -> cluster.getJournalChecker(shard).truncateHistory(0));
-    cluster
-        .getMachines(WitnessMachine.class)
-        .getFirst()
-        .setContent(InitialState.createContent(cluster.getTopology(), 2));
-    findNodes("a-", "b-store-2", "b-gateway", "third-").forEach(Machine::start);
-    waiter.requireCondition("site a serves", () -> isServedBy("a-"));
+    replaceClusterExceptOneStore();
 
     // The store meets the leaders first. The checkers throw if it applies one of its own entries.
     killNodes(WITNESSES);
@@ -179,6 +171,18 @@ class SurvivorAdoptionTest {
 
     assertThat(cluster.getView().getShards(SHARD).getInSyncList())
         .noneMatch(member -> member.getDiskId() == oldDiskId);
+  }
+
+  @Test
+  @ExpectedToFail("F10: the cluster id is lost with the journal, and the shard files have none")
+  void admitsNoCheckpointOfAnEarlierClusterWhoseJournalIsLost() {
+    stopPayments();
+    ReplicaMachine store = (ReplicaMachine) findNodes("b-store-1").getFirst();
+    store.kill();
+    store.wipeJournal();
+    replaceClusterExceptOneStore();
+
+    assertThatThrownBy(this::startAllNodes).hasMessageContaining("belongs to another cluster");
   }
 
   @Test
@@ -272,6 +276,19 @@ class SurvivorAdoptionTest {
           sent.toBuilder().setShard(99).build();
       default -> message;
     };
+  }
+
+  /** Starts a new cluster on every node but b-store-1, which is stopped. */
+  private void replaceClusterExceptOneStore() {
+    wipeNodes("a-", "b-store-2", "b-gateway", "third-");
+    runFor(4);
+    List.of(0, SHARD).forEach(shard -> cluster.getJournalChecker(shard).truncateHistory(0));
+    cluster
+        .getMachines(WitnessMachine.class)
+        .getFirst()
+        .setContent(InitialState.createContent(cluster.getTopology(), 2));
+    findNodes("a-", "b-store-2", "b-gateway", "third-").forEach(Machine::start);
+    waiter.requireCondition("site a serves", () -> isServedBy("a-"));
   }
 
   private void rebuildStoreWithoutClusterId() {

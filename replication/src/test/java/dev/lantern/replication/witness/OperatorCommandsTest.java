@@ -26,6 +26,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OperatorCommandsTest {
   private final WitnessCluster cluster = WitnessCluster.startCluster(4);
@@ -233,6 +234,16 @@ class OperatorCommandsTest {
 
   @Test
   void replacesAnotherClustersStateOnAWitnessThatJoinsTheRunningGroup() {
+    assertForeignStateIsReplacedAfterRestartOf("witness-3");
+  }
+
+  @Test
+  @ExpectedToFail("F10: witnesses that start together take the state with the highest term")
+  void replacesAnotherClustersStateWhenAllWitnessesStartTogether() {
+    assertForeignStateIsReplacedAfterRestartOf("witness-");
+  }
+
+  private void assertForeignStateIsReplacedAfterRestartOf(String witnessPrefix) {
     long clusterId = cluster.getView().getClusterId();
     WitnessRecord.Builder foreign = WitnessRecord.newBuilder().setPromisedTerm(1_000_000);
     foreign
@@ -240,10 +251,10 @@ class OperatorCommandsTest {
         .setTerm(1_000_000)
         .getStateBuilder()
         .setView(cluster.getView().toBuilder().setClusterId(clusterId + 1));
-    cluster.killNodes("witness-3");
+    cluster.killNodes(witnessPrefix);
     cluster.getWitnessDisk("witness-3").setContent(RecordFormat.encodeRecord(foreign.build()));
 
-    cluster.startNodes("witness-3");
+    cluster.startNodes(witnessPrefix);
     cluster.runFor(3000);
 
     WitnessRecord stored =
