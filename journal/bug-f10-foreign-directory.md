@@ -44,4 +44,4 @@ and such a cluster has legitimate journals without one: those of a retired site,
 of a restore. Refusing them would halt nodes that may hold the only copy. The test that is expected to fail is
 `refusesAJournalWithoutAnIdOnceAnUpgradedClusterHasOne`.
 A tester also found by reading that the id is lost with a corrupt journal, so such a directory's intact shard files are accepted.
-That was not run, and has no test.
+`admitsNoCheckpointOfAnEarlierClusterWhoseJournalIsLost` shows that in the simulator, and is expected to fail.

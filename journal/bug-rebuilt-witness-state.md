@@ -30,7 +30,8 @@ the loss of its disk. Peers that are still recovering do not count, because afte
 If two or three witnesses start together, the foreign state can therefore still win. The stores then halt, and name `rebuild-witnesses`.
 
 **Test:** `OperatorCommandsTest.replacesAnotherClustersStateOnAWitnessThatJoinsTheRunningGroup`. It was not run without the fix.
+`replacesAnotherClustersStateWhenAllWitnessesStartTogether` is expected to fail.
 
-**Rerun:** Not run on real processes.
+**Rerun:** The tester's script passes: after 4 of 4 starts the cluster kept its state, and no node halted.
 
 **Cost:** One optional field. The foreign state file is overwritten.
