@@ -27,6 +27,7 @@ import dev.lantern.simulation.acquirer.ModelTransaction;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -214,10 +215,12 @@ class RefusedBatchTest {
     fixture.closeBatch();
 
     assertThat(findUnsettled(fixture)).containsExactly(refused);
-    assertThat(readBalance(fixture).getPending()).isEqualTo(refused.getAmount());
-    // The line is resubmitted automatically only once.
-    fixture.closeBatch();
-    assertThat(findUnsettled(fixture)).containsExactly(refused);
+    if (isRejected) {
+      assertThat(readBalance(fixture).getPending()).isEqualTo(refused.getAmount());
+      // The line is resubmitted automatically only once.
+      fixture.closeBatch();
+      assertThat(findUnsettled(fixture)).containsExactly(refused);
+    }
     SettlementException missing =
         findException(fixture, ExceptionKind.MISSING_FROM_REPORT).orElseThrow();
     fixture.acquirer.getRefusals().clear();
@@ -227,17 +230,22 @@ class RefusedBatchTest {
     assertBalanceIsSettled(fixture);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void settlesARejectedLineOnceTheAcquirerAcceptsIt(boolean isRejected) {
+  @Test
+  void settlesARejectedLineOnceTheAcquirerAcceptsIt() {
+    assertThatARefusedLineSettlesInTheNextBatch(ModelRefusals::rejectLine);
+  }
+
+  @ExpectedToFail("1.10: only an operator resubmits a line that was uploaded and did not settle")
+  @Test
+  void settlesAnUncountedLineOnceTheAcquirerCountsIt() {
+    assertThatARefusedLineSettlesInTheNextBatch(ModelRefusals::ignoreLine);
+  }
+
+  private static void assertThatARefusedLineSettlesInTheNextBatch(
+      BiConsumer<ModelRefusals, Long> refuseLine) {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
     sendPayments(fixture);
-    long refusedId = findUnsettled(fixture).getFirst().getId();
-    if (isRejected) {
-      fixture.acquirer.getRefusals().rejectLine(refusedId);
-    } else {
-      fixture.acquirer.getRefusals().ignoreLine(refusedId);
-    }
+    refuseLine.accept(fixture.acquirer.getRefusals(), findUnsettled(fixture).getFirst().getId());
     fixture.closeBatch();
     fixture.acquirer.getRefusals().clear();
 
@@ -283,7 +291,8 @@ class RefusedBatchTest {
 
     assertThat(fixture.readExceptions())
         .filteredOn(exception -> exception.getRemedy() == Remedy.RESUBMITTED)
-        .hasSize(emptyPageCount == 1 ? 1 : 0);
+        .extracting(exception -> exception.getKey().getSubject())
+        .containsExactly(findUnsettled(fixture).getFirst().getId());
   }
 
   @Test

@@ -66,6 +66,7 @@ final class BatchSubmission {
   private final BatchState state;
   private final Runnable onEnd;
   private final CloseBatchCall.Builder closeCall;
+  private List<Long> omittedIds = List.of();
   private boolean isClosed;
   private boolean isResumed;
   private boolean hasUnknownClose;
@@ -245,6 +246,7 @@ final class BatchSubmission {
             return;
           }
           isUploaded = true;
+          omittedIds = sender.getOmittedIds();
           closeCall.clearTotals().mergeFrom(uploaded).setPartCount(uploaded.getPartCount());
           readProgress(this::runNextStep);
         });
@@ -344,7 +346,11 @@ final class BatchSubmission {
           createStep().setAnnounceClose(true), () -> readProgress(this::closeBatch));
       return;
     }
-    BatchTotals totals = BatchTotals.newBuilder().addAllTotals(closeCall.getTotalsList()).build();
+    BatchTotals totals =
+        BatchTotals.newBuilder()
+            .addAllTotals(closeCall.getTotalsList())
+            .addAllOmittedTransactionIds(omittedIds)
+            .build();
     if (isUnrecordedPartialClose(progress, totals)) {
       shards.commitAtHome(
           createStep().setRecordPartialClose(totals), () -> readProgress(this::closeBatch));
@@ -373,13 +379,12 @@ final class BatchSubmission {
         });
   }
 
-  /** {@link FinalMatch} needs the totals of a close that leaves lines out, on any gateway. */
+  /** {@link FinalMatch} needs the lines that the latest close leaves out, on any gateway. */
   private boolean isUnrecordedPartialClose(BatchProgress progress, BatchTotals totals) {
     BatchState home = progress.getStatus(Transactions.HOME_SHARD).getState();
-    return !schedule.isHostCapture()
+    return (!omittedIds.isEmpty() || home.hasPartialClose())
         && progress.hasFormat3()
         && home.getStage() == BatchStage.DRAINING
-        && !Set.copyOf(totals.getTotalsList()).equals(Set.copyOf(progress.getTotals()))
         && !(home.hasPartialClose() && home.getPartialClose().equals(totals));
   }
 

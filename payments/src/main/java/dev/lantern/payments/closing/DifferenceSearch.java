@@ -46,7 +46,8 @@ final class DifferenceSearch {
   /** From the first read of the report. */
   private final List<BatchTotal> reportedTotals;
 
-  private boolean resubmitsMissingLines;
+  /** The transaction ids that were never uploaded, and so can be resubmitted without a review. */
+  private final Set<Long> omittedIds;
 
   /** The transaction ids that are in both the ledger and the report, with different amounts. */
   private final Set<Long> mismatchedIds = new HashSet<>();
@@ -61,9 +62,9 @@ final class DifferenceSearch {
       long batchId,
       ReportReader report,
       List<BatchTotal> reportedTotals,
-      boolean resubmitsMissingLines) {
+      Set<Long> omittedIds) {
     this.reportedTotals = reportedTotals;
-    this.resubmitsMissingLines = resubmitsMissingLines;
+    this.omittedIds = omittedIds;
     this.report = report;
     this.session = session;
     this.shards = new ShardRequests(session);
@@ -156,9 +157,7 @@ final class DifferenceSearch {
           classifyLines(page.stream().filter(isUnexpected).toList(), onHandled);
         },
         () -> {
-          boolean isSameReport = totals.toList().equals(reportedTotals);
-          if (isSameReport || readNumber == MAX_READ_COUNT) {
-            resubmitsMissingLines &= isSameReport;
+          if (totals.toList().equals(reportedTotals) || readNumber == MAX_READ_COUNT) {
             onEnd.run();
           } else {
             repeatPass.run();
@@ -224,6 +223,17 @@ final class DifferenceSearch {
             line.getCurrency());
       }
     }
-    shards.recordDifferences(exceptions, resubmitsMissingLines, onEnd);
+    shards.recordDifferences(
+        exceptions.stream().filter(exception -> !isOmitted(exception)).toList(),
+        /* resubmitsMissingLines= */ false,
+        () ->
+            shards.recordDifferences(
+                exceptions.stream().filter(this::isOmitted).toList(),
+                /* resubmitsMissingLines= */ true,
+                onEnd));
+  }
+
+  private boolean isOmitted(SettlementException exception) {
+    return omittedIds.contains(exception.getKey().getSubject());
   }
 }

@@ -142,22 +142,22 @@ final class FinalMatch {
     }
     differingShardCount = differingShards.size();
     new DifferenceSearch(
-            session, batchId, report, reportedTotals.toList(), areOmissionsConfirmed(progress))
+            session, batchId, report, reportedTotals.toList(), findOmittedIds(progress))
         .handleDifferences(
             differingShardSizes,
             differenceCount -> refunds.runRound(() -> finishAfterRemedies(differenceCount)));
   }
 
-  /**
-   * Returns whether the close left lines out and the report has exactly that close's totals. What
-   * such a report lacks has not settled.
-   */
-  private boolean areOmissionsConfirmed(BatchProgress progress) {
+  /** Returns the lines that the close left out, if the report has exactly that close's totals. */
+  private Set<Long> findOmittedIds(BatchProgress progress) {
     BatchState state = progress.getStatus(Transactions.HOME_SHARD).getState();
-    return state.getBatchId() == batchId
-        && state.hasPartialClose()
-        && Set.copyOf(state.getPartialClose().getTotalsList())
-            .equals(Set.copyOf(reportedTotals.toList()));
+    boolean isReportOfClose =
+        state.getBatchId() == batchId
+            && Set.copyOf(state.getPartialClose().getTotalsList())
+                .equals(Set.copyOf(reportedTotals.toList()));
+    return isReportOfClose
+        ? Set.copyOf(state.getPartialClose().getOmittedTransactionIdsList())
+        : Set.of();
   }
 
   /** The remedies may have approved captures into the batch, which changes its totals. */

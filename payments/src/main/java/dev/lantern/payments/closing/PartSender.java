@@ -43,7 +43,7 @@ final class PartSender {
   private final long batchId;
   private final Set<Status> omittingStatuses;
   private final PostponementHandler postponementHandler;
-  private int omittedCount;
+  private final List<Long> omittedIds = new ArrayList<>();
   private boolean hasFailed;
 
   /** A line is omitted only if each of its attempts ends with one of {@code omittingStatuses}. */
@@ -61,6 +61,11 @@ final class PartSender {
   /** Returns whether a part was not accepted, after which no further one is sent. */
   boolean hasFailed() {
     return hasFailed;
+  }
+
+  /** Returns the transaction ids of the lines that no part holds. */
+  List<Long> getOmittedIds() {
+    return List.copyOf(omittedIds);
   }
 
   /** Reports the lines that the acquirer then holds under {@code partId}. */
@@ -145,7 +150,8 @@ final class PartSender {
         session.getProfile().name(),
         batchId,
         Long.toUnsignedString(line.getTransactionId()));
-    hasFailed |= ++omittedCount > MAX_OMITTED_COUNT;
+    omittedIds.add(line.getTransactionId());
+    hasFailed |= omittedIds.size() > MAX_OMITTED_COUNT;
   }
 
   private void tryLines(long partId, List<AcquirerTransaction> lines, Consumer<Boolean> onResult) {
