@@ -15,6 +15,8 @@ import static dev.lantern.simulation.SettlementScenarios.resolveException;
 import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedCall;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.common.config.AcquirerProfile.Recovery;
+import dev.lantern.common.config.AcquirerProfile.ReversalKey;
 import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.proto.OperationKind;
@@ -74,6 +76,32 @@ class HostCloseTest {
     runPastCutoff(fixture);
 
     fixture.readOutcomes();
+    assertThat(countSettledStrays(fixture)).isZero();
+  }
+
+  @ExpectedToFail("1.1: only the list shows a copy whose response was lost")
+  @Test
+  void settlesNoDuplicateAtAHostThatRefusesItsList() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1, Duration.ofMinutes(6));
+    rejectCalls(fixture, KindCase.LIST_TRANSACTIONS);
+    createDuplicatedSales(fixture);
+
+    runPastCutoff(fixture);
+
+    fixture.readOutcomes();
+    assertThat(countSettledStrays(fixture)).isZero();
+  }
+
+  @ExpectedToFail("5.9: the reversal limit does not clear the duplicates before the cutoff")
+  @Test
+  void settlesNoDuplicateAtAHostThatTakesOneVoidASecond() {
+    Recovery limits = new Recovery(50, 1, 10_000, ReversalKey.REFERENCE, 0, false);
+    SettlementFixture fixture =
+        new SettlementFixture(AcquirerContract.E, limits, 1, Duration.ofMinutes(6));
+    IntStream.range(0, 9).forEach(_ -> createDuplicatedSales(fixture));
+
+    runPastCutoff(fixture);
+
     assertThat(countSettledStrays(fixture)).isZero();
   }
 
