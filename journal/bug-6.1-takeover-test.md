@@ -16,4 +16,8 @@ The two runs were simultaneous, on different cores, and were stopped after four 
 
 **Fix.** `TakeoverIT`, `StandbyLossIT` and `NodeFailureIT`, the classes with a latency limit, run alone. No limit, wait, load or seed changed.
 
-**Cost.** The suite takes longer. The other cluster tests still share the machine.
+A model-run tester who did not write the change read it, and found the tests as strict as before.
+
+**What remains.** The tests still need CPU time. At 274a13ec, on 12 cores that it partly shared with another loaded cluster and with up to 19% stolen, `cut-database a` failed, and five other cases passed.
+
+**Cost.** The suite takes about 10 minutes longer. The other cluster tests still share the machine.
