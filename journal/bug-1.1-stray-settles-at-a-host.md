@@ -38,11 +38,11 @@ The refund and the exception remain for these.
 ## Tests
 
 `HostCloseTest.settlesNoDuplicateByACloseOnCommandWhileACallIsRefused`, `endsACloseOnCommandAtTheCutoffIfAVoidStaysRefused` and `HostClockTest` cover the fixes. `HostClockTest` was not run without its fix.
-`HostCloseTest.settlesNoDuplicateAtAHostThatRefusesEveryVoid` and `StuckOperationTest.settlesNoFailedSaleAtAHostWithoutAnAgeLimit` are expected to fail.
+`HostCloseTest.settlesNoDuplicateAtAHostThatRefusesEveryVoid`, `settlesNoDuplicateAtAHostThatRefusesItsList` and `StuckOperationTest.settlesNoFailedSaleAtAHostWithoutAnAgeLimit` are expected to fail.
 `StuckCloseTest.refundsOnlyTheDuplicateWhoseVoidIsRefusedAfterACloseOnCommand` required the early close. It now requires that none is sent until the operator's command, and then the same refund.
 
 On real processes, `e` held 7 copies while it refused voids, and then 6 while it refused its list. Each close on command raised `voids_overdue` without an amount, sent no close, and settled no duplicate once the calls were accepted.
-Case (e) has been shown only in the simulator.
+With both sites' clocks an hour ahead, 0 of 10 requests that arrived after the close settled, and 60 of 60 timely payments succeeded. That script was not run without the fix.
 
 ## Cost
 

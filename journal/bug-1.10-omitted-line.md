@@ -26,8 +26,11 @@ Only the acquirer's word says that an uploaded line did not settle, so those lin
 
 `RefusedBatchTest.settlesARejectedLineOnceTheAcquirerAcceptsIt` was expected to fail before. `resubmitsNoCaptureThatSettledWithALowerAmount`, `resubmitsNoLineThatOnlyALaterReadOfTheReportLacks` and
 `resubmitsNoLineIfTheReportLacksMoreThanTheCloseLeftOut` cover the limits. `settlesEveryLineButTheOneThatIsRefused` now has a rejected line fail twice before the operator's command.
+`settlesAnUncountedLineOnceTheAcquirerCountsIt` is expected to fail.
 
 On real processes, with the first version, a refund that a proxy rejected in batch 1 settled once in batch 2 without a command.
+With the last version, the tester's capture settled once and raised `amount_mismatch`. The script for the second read ended as invalid before it counted settlements, because it requires
+exactly two reads and there were three. So that fix has been shown only in the simulator.
 
 ## Cost
 

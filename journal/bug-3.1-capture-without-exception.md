@@ -29,3 +29,7 @@ and unchanged waits. It passed. In the script `mark-failed` now succeeds, and th
 ## Cost
 
 Each capture that is in doubt at a close raises an exception, which closes with its result.
+
+## H6 on real processes
+
+At `b`, `close-exception` on a pending refund's `void_refused` got 409, `mark-failed` was accepted, and the refund then succeeded.

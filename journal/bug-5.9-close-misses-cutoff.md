@@ -18,6 +18,7 @@ or whose original was declined.
 ## Tests
 
 `CutoffDeadlineTest.voidsDuplicatesWhileTheDutyKeepsMoving` fails without the sweep. `voidsMoreDuplicatesThanTheReversalLimitAllowsInOneMargin` was expected to fail, and passes.
+`HostCloseTest.settlesNoDuplicateAtAHostThatTakesOneVoidASecond` is expected to fail.
 
 On real processes, seven switchovers in `e`'s drain margin of 90 s let 0 of 26 copies settle, 13 of which were voided in the margin. At `f`, 14 hidden copies were live after 4 minutes and none after 5, without a close.
 The run with 52,000 duplicates was not repeated.
