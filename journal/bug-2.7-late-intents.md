@@ -42,3 +42,7 @@ isolated, or that loses its lease, still gives up at 4 s. A grant is about 20 by
 
 **Left.** The payment still fails, without a charge, after a stall of over 20 s, or of over 4 s if its shard changes leader or its
 acquirer begins to drain. `retryAfterAStallLongerThanTheGrantTimeoutIsApproved` is expected to fail.
+
+**Open: late grants can exceed an acquirer's streams.** Another model-run tester sent 400 payments/s on one loop to one acquirer with 100 streams a connection, and stalled every journal for 12 s, twice.
+The second stall gave a final 402 to 2,101 and 1,735 of 6,000 payments in two runs, and to none with a limit of 10,000 streams. By reading, the payments that gave up their slots are all sent at once, and the
+connector drops a call after 2 s in its queue. No earlier build was compared, no fix was attempted, and there is no test.
