@@ -49,3 +49,6 @@ The original script passed with the first version: the refund was sent. With the
 
 A skipped batch's funds stay pending until the next close. A host with an unconfirmed close gets no sales, for up to a day if no operator closes a batch. The new exceptions need format 3.
 A ledger that has had a gap makes ten or more status calls, not three, at each step of a batch.
+
+**Independent check.** A model-run tester who did not write them read the changes of `RefusedBatchTest` (the skip limit, from 3 to 8) and of `LifecycleApiIT` (a missing event has index 2, since 1 is a
+capture's), and found that each follows a change of the product. Another found that the delayed-close case of `HostCloseTest` requires only one of its 100 sales to be approved; that is not yet tightened.
