@@ -51,4 +51,5 @@ A skipped batch's funds stay pending until the next close. A host with an unconf
 A ledger that has had a gap makes ten or more status calls, not three, at each step of a batch.
 
 **Independent check.** A model-run tester who did not write them read the changes of `RefusedBatchTest` (the skip limit, from 3 to 8) and of `LifecycleApiIT` (a missing event has index 2, since 1 is a
-capture's), and found that each follows a change of the product. Another found that the delayed-close case of `HostCloseTest` requires only one of its 100 sales to be approved; that is not yet tightened.
+capture's), and found that each follows a change of the product. Another found that the delayed-close case of `HostCloseTest` required only one of its 100 sales to be approved. It now requires that the host
+decides each sale once, that every sale which the host approved is approved, and that those settle once.

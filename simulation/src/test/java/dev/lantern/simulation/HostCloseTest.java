@@ -24,6 +24,7 @@ import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
+import dev.lantern.simulation.acquirer.ModelTransaction;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -187,7 +188,22 @@ class HostCloseTest {
     sendUnrecordedCall(fixture, delayedClose);
 
     fixture.closeBatch();
-    assertThat(fixture.readOutcomes()).contains(Outcome.APPROVED);
+    // The host decides each of the 100 sales once, and declines some of them at random.
+    assertThat(fixture.readOutcomes()).containsOnly(Outcome.APPROVED, Outcome.DECLINED);
+    var transactions = fixture.acquirer.getTransactions();
+    assertThat(transactions)
+        .hasSize(100)
+        .extracting(ModelTransaction::getCardNumber)
+        .doesNotHaveDuplicates();
+    assertThat(findApprovals(fixture, OperationKind.SALE))
+        .extracting(sale -> sale.getDecision().getTransactionId())
+        .containsExactlyInAnyOrderElementsOf(
+            transactions.stream()
+                .filter(ModelTransaction::isLive)
+                .map(ModelTransaction::getId)
+                .toList());
+    fixture.closeBatch();
+    fixture.checkSettlement();
     assertThat(countSettledStrays(fixture)).isZero();
     assertThat(findOpenExceptions(fixture)).isEmpty();
   }

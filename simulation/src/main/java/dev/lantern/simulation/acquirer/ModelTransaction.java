@@ -104,11 +104,6 @@ public final class ModelTransaction {
     return receivedAtMs;
   }
 
-  /** Returns whether the sender's clock was ahead, which defeats the acquirer's age limit. */
-  public boolean isPostdated() {
-    return operation.getCreatedAtMs() > receivedAtMs;
-  }
-
   /** Returns whether the transaction was approved and has not been reversed. */
   public boolean isLive() {
     return isApproved && !isReversed;

@@ -146,14 +146,21 @@ public final class FaultHistory {
 
   /**
    * Returns the length of the longest part of a period that has no disruption, no outage of {@code
-   * acquirer}, none of {@code failureTimesMs} and no unfinished upgrade.
+   * acquirer}, none of {@code failureTimesMs} and no unfinished upgrade. The time after {@code
+   * settledAtMs} counts as free of faults, because no later fault can have caused the settlement.
    */
   long findLongestFaultFreeMs(
-      ModelAcquirer acquirer, Collection<Long> failureTimesMs, long startMs, long endMs) {
+      ModelAcquirer acquirer,
+      Collection<Long> failureTimesMs,
+      long startMs,
+      long endMs,
+      long settledAtMs) {
     List<Interval> faults = new ArrayList<>(disruptions);
     faults.addAll(outagesByAcquirer.getOrDefault(acquirer, List.of()));
     faults.add(new Interval(0, upgradedAtMs));
     failureTimesMs.forEach(timeMs -> faults.add(new Interval(timeMs, timeMs)));
+    faults.removeIf(fault -> fault.startMs() > settledAtMs);
+    faults.replaceAll(fault -> new Interval(fault.startMs(), Math.min(fault.endMs(), settledAtMs)));
     faults.add(new Interval(endMs, endMs));
     faults.sort(Comparator.comparingLong(Interval::startMs));
     long longestMs = 0;

@@ -190,7 +190,6 @@ public final class SettlementChecker {
         stray);
     requireInvariant(
         !stray.isSettledByClose()
-            || stray.isPostdated()
             || isInGap(stray)
             || isWithheld(stray.getReference())
             || history.isBeforeUpgrade(stray.getSettledAtMs())
@@ -198,12 +197,8 @@ public final class SettlementChecker {
                 && acquirer.hasPermanentFailureAbout(stray.getReference())),
         "a close settles no stray that can be voided",
         stray);
-    // A wrong wall clock defeats a host's age limit, which leaves the refund as the defence (S4).
     requireInvariant(
-        stray.isPostdated()
-            || isInGap(stray)
-            || isWithheld(stray.getReference())
-            || !hadTimeToVoid(stray),
+        isInGap(stray) || isWithheld(stray.getReference()) || !hadTimeToVoid(stray),
         "a stray is voided before the cutoff",
         stray);
     requireInvariant(
@@ -219,7 +214,11 @@ public final class SettlementChecker {
     long deadlineMs = history.getDeadlineMs(stray.getSettledAtMs());
     long marginStartMs = deadlineMs - acquirer.getProfile().settlement().drainMarginMs();
     return history.findLongestFaultFreeMs(
-            acquirer, acquirer.findFailureTimesMs(stray), marginStartMs, deadlineMs)
+            acquirer,
+            acquirer.findFailureTimesMs(stray),
+            marginStartMs,
+            deadlineMs,
+            stray.getSettledAtMs())
         >= RECOVERY_TIME_MS;
   }
 
