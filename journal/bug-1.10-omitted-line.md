@@ -18,7 +18,7 @@ A 5xx or a timeout no longer counts as the rejection of a line, except in a refu
 The first version resubmitted every line that such a report lacked, which also covered lines that the acquirer accepts and does not count. A model-run tester made it charge twice in two ways, on real processes:
 
 - The acquirer settled a capture with a lower amount. No verdict compares a capture's amount, so the line counted as missing. It is now an `amount_mismatch`.
-- The second read of the report lacked a page, and 9 of 21 payments settled twice. A second read whose totals differ from the first is now repeated, at most twice.
+- The second read of the report lacked a page, and 9 of 21 payments settled twice. A second read whose totals differ from the first now [restarts the match](bug-incomplete-report-read.md).
 
 Only the acquirer's word says that an uploaded line did not settle, so those lines stay with the operator.
 
@@ -29,8 +29,8 @@ Only the acquirer's word says that an uploaded line did not settle, so those lin
 `settlesAnUncountedLineOnceTheAcquirerCountsIt` is expected to fail.
 
 On real processes, with the first version, a refund that a proxy rejected in batch 1 settled once in batch 2 without a command.
-With the last version, the tester's capture settled once and raised `amount_mismatch`. The script for the second read ended as invalid before it counted settlements, because it requires
-exactly two reads and there were three. So that fix has been shown only in the simulator.
+With the last version, the tester's capture settled once and raised `amount_mismatch`.
+With a proxy that rejected one line and dropped half of the second read, 0 of 46 charges settled twice, and the rejected line settled once.
 
 ## Cost
 

@@ -312,16 +312,7 @@ class RefusedBatchTest {
   @Test
   void settlesOnceIfTheReportOfADelayedCloseIsMissing() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
-    Runnable acceptCloses = rejectCalls(fixture, CLOSE_BATCH);
-    sendPayments(fixture);
-    SettlementException refusal = awaitRefusal(fixture);
-    AcquirerCall delayedClose = fixture.getSentCalls(CLOSE_BATCH).getLast().call();
-    Runnable acceptUploads = rejectCalls(fixture, UPLOAD_BATCH_PART);
-    sendPayments(fixture);
-    assertThat(resolveException(fixture, refusal, Action.RESUBMIT)).isEmpty();
-    awaitBatch(fixture, 2);
-    acceptCloses.run();
-    SettlementScenarios.sendUnrecordedCall(fixture, delayedClose.toBuilder());
+    Runnable acceptUploads = deliverCloseOfSkippedBatch(fixture);
     rejectCalls(fixture, AcquirerCall.KindCase.LIST_SETTLED);
     acceptUploads.run();
     fixture.runFor(Duration.ofSeconds(90));
@@ -329,6 +320,18 @@ class RefusedBatchTest {
     SettlementException missing =
         findException(fixture, ExceptionKind.REPORT_MISSING).orElseThrow();
     assertThat(resolveException(fixture, missing, Action.MARK_APPROVED)).isEmpty();
+
+    awaitBatch(fixture, 3);
+    assertEverythingSettled(fixture);
+  }
+
+  @Test
+  void settlesOnceIfTheReportOfADelayedCloseIsIncomplete() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    Runnable acceptUploads = deliverCloseOfSkippedBatch(fixture);
+    fixture.acquirer.getRefusals().emptyReportPages(4);
+
+    acceptUploads.run();
 
     awaitBatch(fixture, 3);
     assertEverythingSettled(fixture);
@@ -426,6 +429,21 @@ class RefusedBatchTest {
         .extracting(sent -> sent.call().getCloseBatch().getBatchId())
         .containsExactly(closedBatchId + 1L);
     assertEverythingSettled(fixture);
+  }
+
+  /** Skips batch 1, delivers its close, and returns the task that lets batch 2 be uploaded. */
+  private static Runnable deliverCloseOfSkippedBatch(SettlementFixture fixture) {
+    Runnable acceptCloses = rejectCalls(fixture, CLOSE_BATCH);
+    sendPayments(fixture);
+    SettlementException refusal = awaitRefusal(fixture);
+    AcquirerCall delayedClose = fixture.getSentCalls(CLOSE_BATCH).getLast().call();
+    Runnable acceptUploads = rejectCalls(fixture, UPLOAD_BATCH_PART);
+    sendPayments(fixture);
+    assertThat(resolveException(fixture, refusal, Action.RESUBMIT)).isEmpty();
+    awaitBatch(fixture, 2);
+    acceptCloses.run();
+    SettlementScenarios.sendUnrecordedCall(fixture, delayedClose.toBuilder());
+    return acceptUploads;
   }
 
   private static void rejectUploadsOfFirstBatch(SettlementFixture fixture) {

@@ -9,6 +9,7 @@ import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.resolution.Backoff;
 import dev.lantern.payments.settlement.BatchProgress;
 import dev.lantern.payments.settlement.CutoffSchedule;
+import dev.lantern.payments.settlement.RunningTotals;
 import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStage;
@@ -530,7 +531,8 @@ final class BatchSubmission {
     }
     return hasUnknownClose
         || (isResumed && !progress.hasGap())
-        || countTransactions(acquirerTotals) >= countTransactions(ledgerTotals);
+        || RunningTotals.countTransactions(acquirerTotals)
+            >= RunningTotals.countTransactions(ledgerTotals);
   }
 
   /** After a close by a lost history, a host may hold transactions that no pass has checked. */
@@ -582,11 +584,5 @@ final class BatchSubmission {
     return totals.stream()
         .map(TextFormat.printer().emittingSingleLine(true)::printToString)
         .toList();
-  }
-
-  private static long countTransactions(List<BatchTotal> totals) {
-    return totals.stream()
-        .mapToLong(total -> total.getChargeCount() + total.getRefundCount())
-        .sum();
   }
 }

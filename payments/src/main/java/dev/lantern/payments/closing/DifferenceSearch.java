@@ -33,8 +33,6 @@ final class DifferenceSearch {
   private static final long MAX_LINES_PER_PASS = 1_000_000;
   private static final long UNDECIDED_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final int MAX_READ_COUNT = 3;
-
   /** A recovered batch can have millions of differences. */
   private static final int MAX_LOGGED_COUNT = 100;
 
@@ -55,6 +53,9 @@ final class DifferenceSearch {
   /** The report's other lines that match no line of the batch, by transaction id. */
   private final Map<Long, AcquirerTransaction> unexpectedLinesById = new HashMap<>();
 
+  /** Ends the search, if a read has other totals than the first. */
+  private final Runnable onReportChanged;
+
   private long differenceCount;
 
   DifferenceSearch(
@@ -62,7 +63,9 @@ final class DifferenceSearch {
       long batchId,
       ReportReader report,
       List<BatchTotal> reportedTotals,
-      Set<Long> omittedIds) {
+      Set<Long> omittedIds,
+      Runnable onReportChanged) {
+    this.onReportChanged = onReportChanged;
     this.reportedTotals = reportedTotals;
     this.omittedIds = omittedIds;
     this.report = report;
@@ -85,10 +88,10 @@ final class DifferenceSearch {
       passShards.add(entry.getKey());
       lineCount += entry.getValue();
     }
-    runPass(passShards, lineCount, 1, () -> handleDifferences(remainingShards, onEnd));
+    runPass(passShards, lineCount, () -> handleDifferences(remainingShards, onEnd));
   }
 
-  private void runPass(Set<Integer> passShards, long lineCount, int readNumber, Runnable onEnd) {
+  private void runPass(Set<Integer> passShards, long lineCount, Runnable onEnd) {
     // Sized in advance, since rehashing a million entries would stall the loop.
     LongHashSet unmatchedHashes = new LongHashSet(Math.toIntExact(2 * lineCount));
     scanLedger(
@@ -102,8 +105,6 @@ final class DifferenceSearch {
                 line ->
                     passShards.contains(shards.getShard(line))
                         && !unmatchedHashes.remove(Transactions.computeHash(line)),
-                () -> runPass(passShards, lineCount, readNumber + 1, onEnd),
-                readNumber,
                 () ->
                     scanLedger(
                         unmatchedHashes.isEmpty() ? Set.of() : passShards,
@@ -145,11 +146,7 @@ final class DifferenceSearch {
   }
 
   /** A read whose totals differ from the first may lack lines that have settled. */
-  private void scanReport(
-      Predicate<AcquirerTransaction> isUnexpected,
-      Runnable repeatPass,
-      int readNumber,
-      Runnable onEnd) {
+  private void scanReport(Predicate<AcquirerTransaction> isUnexpected, Runnable onEnd) {
     RunningTotals totals = new RunningTotals();
     report.readPages(
         (page, onHandled) -> {
@@ -157,10 +154,10 @@ final class DifferenceSearch {
           classifyLines(page.stream().filter(isUnexpected).toList(), onHandled);
         },
         () -> {
-          if (totals.toList().equals(reportedTotals) || readNumber == MAX_READ_COUNT) {
+          if (totals.toList().equals(reportedTotals)) {
             onEnd.run();
           } else {
-            repeatPass.run();
+            onReportChanged.run();
           }
         });
   }

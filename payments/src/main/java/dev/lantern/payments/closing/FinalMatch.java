@@ -38,10 +38,11 @@ final class FinalMatch {
   private final long batchId;
   private final ReportReader report;
   private final Runnable onEnd;
-  private final RunningTotals reportedTotals = new RunningTotals();
+  private final ReportVerifier verifier;
   private final Map<String, Long> feesByCurrency = new TreeMap<>();
+  private RunningTotals reportedTotals = new RunningTotals();
 
-  /** A lower bound of the differences, for a report that is abandoned in its second read. */
+  /** A lower bound of the differences, for a report that is abandoned after a read. */
   private int differingShardCount;
 
   /** {@code onEnd} runs when the batch has settled at every shard. */
@@ -60,6 +61,7 @@ final class FinalMatch {
     this.report =
         report.withWatchdog(
             new StallWatchdog(session, ExceptionKind.REPORT_MISSING, batchId, this::abandonReport));
+    this.verifier = new ReportVerifier(session, batchId, report);
     this.onEnd = onEnd;
   }
 
@@ -74,6 +76,8 @@ final class FinalMatch {
         finishMatch(progress, 0);
         return;
       }
+      reportedTotals = new RunningTotals();
+      feesByCurrency.clear();
       ShardDigests digests = new ShardDigests(progress);
       report.readPages(
           (page, onHandled) -> {
@@ -81,8 +85,21 @@ final class FinalMatch {
             page.forEach(this::addToTotals);
             onHandled.run();
           },
-          () -> handleDifferences(progress, digests.findDifferingShards()));
+          () -> verifyRead(progress, digests.findDifferingShards()));
     });
+  }
+
+  /**
+   * An incomplete report of a recovered batch is never matched, as that resubmits what it lacks.
+   */
+  private void verifyRead(BatchProgress progress, Set<Integer> differingShards) {
+    differingShardCount = differingShards.size();
+    Runnable matchReport = () -> handleDifferences(progress, differingShards);
+    verifier.verifyRead(
+        RunningTotals.countTransactions(reportedTotals.toList()),
+        matchReport,
+        this::start,
+        progress.isRecovered() ? this::abandonReport : matchReport);
   }
 
   private void abandonReport() {
@@ -140,9 +157,13 @@ final class FinalMatch {
     for (int shard : differingShards) {
       differingShardSizes.put(shard, progress.getStatus(shard).getState().getDigest().getCount());
     }
-    differingShardCount = differingShards.size();
     new DifferenceSearch(
-            session, batchId, report, reportedTotals.toList(), findOmittedIds(progress))
+            session,
+            batchId,
+            report,
+            reportedTotals.toList(),
+            findOmittedIds(progress),
+            () -> verifier.rejectRead(this::start, this::abandonReport))
         .handleDifferences(
             differingShardSizes,
             differenceCount -> refunds.runRound(() -> finishAfterRemedies(differenceCount)));

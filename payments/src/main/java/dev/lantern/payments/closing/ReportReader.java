@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Streams one of an acquirer's paged reports. It holds at most two pages: the one that is being
@@ -24,18 +25,23 @@ final class ReportReader {
   /** One for each report. It takes a cursor and the receiver of its page. */
   private final List<BiConsumer<Long, Consumer<AcquirerResult>>> pageFetchers;
 
-  private ReportReader(List<BiConsumer<Long, Consumer<AcquirerResult>>> pageFetchers) {
+  private final List<Long> batchIds;
+
+  private ReportReader(
+      List<Long> batchIds, List<BiConsumer<Long, Consumer<AcquirerResult>>> pageFetchers) {
+    this.batchIds = batchIds;
     this.pageFetchers = pageFetchers;
   }
 
   /** Returns a reader without lines, for a batch id that the acquirer never closed. */
   static ReportReader ofSkippedBatch() {
-    return new ReportReader(List.of());
+    return new ReportReader(List.of(), List.of());
   }
 
   /** Returns a reader of the approvals that no closed batch holds. */
   static ReportReader ofOpenTransactions(AcquirerSession session) {
     return new ReportReader(
+        List.of(),
         List.of((cursor, onPage) ->
             session.callAcquirer(createListCall(cursor), Set.of(Status.OK), onPage)));
   }
@@ -58,7 +64,8 @@ final class ReportReader {
     for (long skippedId : skippedIds) {
       fetchers.add(createFetcher(session, skippedId, Set.of(Status.OK, Status.NOT_FOUND)));
     }
-    return new ReportReader(fetchers);
+    return new ReportReader(
+        Stream.concat(Stream.of(batchId), skippedIds.stream()).toList(), fetchers);
   }
 
   private static BiConsumer<Long, Consumer<AcquirerResult>> createFetcher(
@@ -80,7 +87,12 @@ final class ReportReader {
         fetcher.accept(cursor, page -> watchdog.endWait(() -> onPage.accept(page)));
       });
     }
-    return new ReportReader(fetchers);
+    return new ReportReader(batchIds, fetchers);
+  }
+
+  /** Returns the ids of the batches whose final reports are read. */
+  List<Long> getBatchIds() {
+    return batchIds;
   }
 
   /** Passes each page to {@code pageHandler}, with a task to run when it has been handled. */

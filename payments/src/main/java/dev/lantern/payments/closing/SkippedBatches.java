@@ -118,15 +118,30 @@ final class SkippedBatches {
 
   private void readSettledLines(BatchProgress progress, long batchId, Runnable onDone) {
     checkedIds.add(batchId);
-    StallWatchdog watchdog =
-        new StallWatchdog(
-            session,
-            ExceptionKind.REPORT_MISSING,
-            progress.getBatchId(),
-            () -> readSubmittedLines(batchId, onDone));
-    ReportReader.ofSettledBatch(session, batchId, List.of())
-        .withWatchdog(watchdog)
-        .readPages(this::addSettledLines, onDone);
+    Runnable onApproved = () -> readSubmittedLines(batchId, onDone);
+    ReportReader report =
+        ReportReader.ofSettledBatch(session, batchId, List.of())
+            .withWatchdog(
+                new StallWatchdog(
+                    session, ExceptionKind.REPORT_MISSING, progress.getBatchId(), onApproved));
+    readCompleteReport(
+        report, new ReportVerifier(session, progress.getBatchId(), report), onDone, onApproved);
+  }
+
+  private void readCompleteReport(
+      ReportReader report, ReportVerifier verifier, Runnable onComplete, Runnable onApproved) {
+    long[] lineCount = {0};
+    report.readPages(
+        (page, onHandled) -> {
+          lineCount[0] += page.size();
+          addSettledLines(page, onHandled);
+        },
+        () ->
+            verifier.verifyRead(
+                lineCount[0],
+                onComplete,
+                () -> readCompleteReport(report, verifier, onComplete, onApproved),
+                onApproved));
   }
 
   /** Without its report, every line that the ledger submitted under the id counts as settled. */

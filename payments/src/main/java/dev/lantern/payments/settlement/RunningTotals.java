@@ -37,6 +37,13 @@ public final class RunningTotals {
     return totalsByCurrency.values().stream().map(BatchTotal.Builder::build).toList();
   }
 
+  /** Returns the number of charges and refunds in {@code totals}. */
+  public static long countTransactions(List<BatchTotal> totals) {
+    return totals.stream()
+        .mapToLong(total -> total.getChargeCount() + total.getRefundCount())
+        .sum();
+  }
+
   private BatchTotal.Builder getTotal(String currency) {
     return totalsByCurrency.computeIfAbsent(
         currency, key -> BatchTotal.newBuilder().setCurrency(key));

@@ -1,0 +1,31 @@
+# An incomplete read of a final report charged twice
+
+A model-run tester left this as a lead. It was then shown on real processes, with a proxy that dropped every other line from one read of `b`'s report.
+
+| The incomplete read was | Result |
+| --- | --- |
+| The first of an ordinary batch | The batch settled with the totals and fees of 11 of its 22 charges, and no exception. A stray in the missing part would not have been refunded |
+| That of a skipped id whose close arrived late | 14 of its 27 charges were uploaded again, and settled twice |
+| The last of a recovered batch | The missing lines were resubmitted. This was shown only in the simulator |
+
+## Cause
+
+A read that ended without an error counted as the whole report. A second read was compared with the first, but the third was accepted as it was.
+
+## Fix
+
+`ReportVerifier` requires at least the line count of the acquirer's batch status. While the status call fails, it requires the count of the previous read.
+A second read with other totals restarts the match. After a minute of rejected reads it raises `report_missing`.
+
+`mark-approved` then matches the report as it is. In a recovered batch or a skipped id that would submit the missing lines again, so there they count as settled.
+
+## Tests
+
+`IncompleteReportTest` and `RefusedBatchTest.settlesOnceIfTheReportOfADelayedCloseIsIncomplete` fail without the fix.
+
+## Cost and limits
+
+Each match makes one more status call, and reads the report twice if that fails. An acquirer whose status counts a line that its report never lists
+now delays its later closes until `mark-approved`. Before, it raised only `missing_from_report`.
+
+A report that stays equally incomplete while the status call fails looks like that of a smaller batch, and is still believed.
