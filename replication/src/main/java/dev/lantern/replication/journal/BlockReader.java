@@ -86,9 +86,10 @@ final class BlockReader {
     cacheBytes = 0;
   }
 
-  /** Returns whether {@code read} has completed. It ends early at a segment that was removed. */
+  /** Returns whether {@code read} has completed. It ends early at entries that were removed. */
   private boolean advanceRead(EntryRead read) throws IOException {
-    while (read.hasRemainingBlocks() && files.containsSegment(read.getNextBlock().getSegment())) {
+    while (read.hasRemainingBlocks()
+        && files.containsEntries(read.getNextBlock().getSegment(), read.getShard())) {
       Block block = read.getNextBlock();
       BlockContent content = cache.get(block);
       if (content == null) {

@@ -24,10 +24,15 @@ public interface Disk {
    */
   void writeZeros(String name, long offset, int length) throws IOException;
 
+  /**
+   * Durably writes the remaining bytes of {@code bytes}, under the rules of {@link #writeZeros}.
+   */
+  void writeDurably(String name, long offset, ByteBuffer bytes) throws IOException;
+
   /** Makes the content of the file survive a power loss. */
   void syncFile(String name) throws IOException;
 
-  /** Renames atomically and durably. */
+  /** Renames atomically and durably, replacing any file {@code newName}. */
   void renameFile(String name, String newName) throws IOException;
 
   /** Deletes durably. */

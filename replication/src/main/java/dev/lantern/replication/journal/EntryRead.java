@@ -36,6 +36,10 @@ final class EntryRead {
     this.onRead = onRead;
   }
 
+  int getShard() {
+    return shard;
+  }
+
   boolean hasRemainingBlocks() {
     return !remainingExtents.isEmpty();
   }

@@ -79,6 +79,14 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public void writeDurably(String name, long offset, ByteBuffer bytes) throws IOException {
+    try (FileChannel channel = openForWriting(name)) {
+      writeFully(channel, offset, bytes);
+      channel.force(false);
+    }
+  }
+
+  @Override
   public void syncFile(String name) throws IOException {
     getWriteChannel(name).force(false);
   }

@@ -51,7 +51,7 @@ public final class Journal {
   /**
    * What the journal runs on. Each executor runs one task at a time, in order.
    *
-   * @param background reads entries, and prepares and removes segment files
+   * @param background reads entries, and prepares, compacts and removes segment files
    * @param random used under the journal's lock only
    * @param writePacer runs on the writer before it takes the open frame, and may block so that more
    *     records share the fsync. It receives the length of the previous frame.
@@ -90,6 +90,7 @@ public final class Journal {
   private final Settings settings;
   private final SegmentFiles files;
   private final BlockReader reader;
+  private final SegmentCompactor compactor;
   private final SortedMap<Integer, LogIndex> indexesByShard;
 
   private volatile ClusterRecord clusterRecord;
@@ -128,6 +129,7 @@ public final class Journal {
         JournalRecovery.recover(environment.disk(), settings.segmentBytes(), randomId);
     this.files = new SegmentFiles(environment.disk(), recovery.segments);
     this.reader = new BlockReader(environment.disk(), files, settings.blockCacheBytes());
+    this.compactor = new SegmentCompactor(environment.disk(), files, settings.segmentBytes());
     this.indexesByShard = recovery.indexesByShard;
     this.clusterRecord = ClusterRecord.parseFrom(recovery.clusterRecord);
     this.openSegment =
@@ -297,8 +299,13 @@ public final class Journal {
     for (LogIndex index : indexesByShard.values()) {
       oldestSequence = Math.min(oldestSequence, index.getOldestSegment());
     }
+    List<SegmentCompactor.Task> compactions = List.of();
     if (openFrameOffset == SegmentHeader.BYTES) {
       rewoundSequence = Long.MAX_VALUE;
+      // Once this frame is durable, recovery cannot lose a rewind that these tasks depend on.
+      compactions =
+          CompactionPlanner.planTasks(
+              indexesByShard, oldestSequence, openSegment.sequence(), settings);
     }
     ClosedFrame closed =
         new ClosedFrame(
@@ -306,7 +313,8 @@ public final class Journal {
             openFrameOffset,
             openFrameOffset + openFrame.getLength(),
             openFrameCallbacks,
-            Math.min(oldestSequence, rewoundSequence));
+            Math.min(oldestSequence, rewoundSequence),
+            compactions);
     Frame reusedFrame = writtenFrame;
     writtenFrame = openFrame;
     openFrame = reusedFrame;
@@ -329,6 +337,9 @@ public final class Journal {
     if (frame.oldestSequence() > removedBeforeSequence) {
       removedBeforeSequence = frame.oldestSequence();
       executeIo(environment.background(), () -> files.removeSegmentsBefore(frame.oldestSequence()));
+    }
+    if (!frame.compactions().isEmpty()) {
+      executeIo(environment.background(), () -> startCompactions(frame.compactions()));
     }
     // By the middle of a segment, an obsolete one would have been recycled.
     if (frame.offset() >= settings.segmentBytes() / 2
@@ -356,6 +367,26 @@ public final class Journal {
         () -> {
           if (!files.prepareSpareFile(settings.segmentBytes())) {
             prepareSpareFile();
+          }
+        });
+  }
+
+  private void startCompactions(List<SegmentCompactor.Task> tasks) {
+    boolean isRunning = compactor.hasTasks();
+    compactor.addTasks(tasks);
+    if (!isRunning) {
+      continueCompactions();
+    }
+  }
+
+  /** Takes one task for each block, so that reads of entries do not wait for a whole segment. */
+  private void continueCompactions() {
+    executeIo(
+        environment.background(),
+        () -> {
+          compactor.compactNextBlock();
+          if (compactor.hasTasks()) {
+            continueCompactions();
           }
         });
   }
@@ -405,7 +436,12 @@ public final class Journal {
   }
 
   private record ClosedFrame(
-      Block block, long offset, long endOffset, List<Runnable> callbacks, long oldestSequence) {
+      Block block,
+      long offset,
+      long endOffset,
+      List<Runnable> callbacks,
+      long oldestSequence,
+      List<SegmentCompactor.Task> compactions) {
     SegmentHeader segment() {
       return block.getSegment();
     }

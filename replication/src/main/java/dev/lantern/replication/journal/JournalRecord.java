@@ -2,7 +2,7 @@ package dev.lantern.replication.journal;
 
 import java.nio.ByteBuffer;
 
-/** One change to the journal. Only {@link Type#ENTRY} and {@link Type#CLUSTER} have a payload. */
+/** One change to the journal. Rewinds and promises have no payload. */
 record JournalRecord(Type type, int shard, long index, long term, ByteBuffer payload) {
   static final int HEADER_BYTES = 1 + Integer.BYTES + 2 * Long.BYTES + Integer.BYTES;
 
@@ -18,7 +18,7 @@ record JournalRecord(Type type, int shard, long index, long term, ByteBuffer pay
     REWIND,
     /** The promised term, with the accepted configuration version in place of the index. */
     PROMISE,
-    /** No change: a write that measures the disk while the journal is idle. */
+    /** No change: a write that measures an idle disk, or the padding of a compacted block. */
     PROBE,
     /** The node's {@code ClusterRecord}, which replaces any earlier one. From format 3. */
     CLUSTER;

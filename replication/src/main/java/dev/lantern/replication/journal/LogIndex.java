@@ -3,6 +3,8 @@ package dev.lantern.replication.journal;
 import dev.lantern.replication.proto.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * What the journal holds for one shard, and where. The shard's loop changes it under the journal's
@@ -10,6 +12,7 @@ import java.util.List;
  */
 final class LogIndex {
   private final List<Extent> extents = new ArrayList<>();
+  private final SortedMap<Long, Long> obsoleteBytesBySegment = new TreeMap<>();
   private LogPosition start = LogPosition.getDefaultInstance();
   private long byteCount;
   private long promisedTerm;
@@ -29,6 +32,11 @@ final class LogIndex {
 
   long getByteCount() {
     return byteCount;
+  }
+
+  /** Returns the mutable sizes of the entries that have left this index but not the disk. */
+  SortedMap<Long, Long> getObsoleteBytesBySegment() {
+    return obsoleteBytesBySegment;
   }
 
   long getPromisedTerm() {
@@ -111,7 +119,10 @@ final class LogIndex {
   }
 
   private void removeExtents(List<Extent> removed) {
-    removed.forEach(extent -> byteCount -= extent.byteCount());
+    for (Extent extent : removed) {
+      byteCount -= extent.byteCount();
+      obsoleteBytesBySegment.merge(extent.getSegmentSequence(), extent.byteCount(), Long::sum);
+    }
     removed.clear();
   }
 

@@ -4,7 +4,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates and removes segment files. An obsolete file is reused for the next segment, because an
@@ -21,6 +25,9 @@ final class SegmentFiles {
 
   private final Disk disk;
   private final Deque<SegmentHeader> segments;
+
+  /** Background thread: the newest segment from which each shard's entries were removed. */
+  private final Map<Integer, Long> compactedSequencesByShard = new HashMap<>();
 
   /** Set by the background thread, cleared by the writer thread. */
   private volatile boolean hasSpareFile;
@@ -79,6 +86,27 @@ final class SegmentFiles {
     preallocatedBytes = 0;
     hasSpareFile = true;
     return true;
+  }
+
+  /** Background thread: replaces {@code segment} with a copy without {@code trimmedShards}. */
+  void replaceSegment(SegmentHeader segment, String copyName, Set<Integer> trimmedShards)
+      throws IOException {
+    trimmedShards.forEach(
+        shard -> compactedSequencesByShard.merge(shard, segment.sequence(), Math::max));
+    disk.renameFile(copyName, segment.getFileName());
+  }
+
+  @Nullable SegmentHeader findSegment(long sequence) {
+    return segments.stream()
+        .filter(segment -> segment.sequence() == sequence)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Background thread: returns whether {@code segment} still has its entries of {@code shard}. */
+  boolean containsEntries(SegmentHeader segment, int shard) {
+    return containsSegment(segment)
+        && segment.sequence() > compactedSequencesByShard.getOrDefault(shard, 0L);
   }
 
   boolean containsSegment(SegmentHeader segment) {

@@ -129,7 +129,12 @@ final class SimulatedDisk implements Disk {
 
   @Override
   public void writeZeros(String name, long offset, int length) throws IOException {
-    writeBytes(name, offset, ByteBuffer.allocate(length));
+    writeDurably(name, offset, ByteBuffer.allocate(length));
+  }
+
+  @Override
+  public void writeDurably(String name, long offset, ByteBuffer bytes) throws IOException {
+    writeBytes(name, offset, bytes);
     syncFile(name);
   }
 

@@ -37,6 +37,21 @@ class JournalRecoveryTest {
     }
   }
 
+  @Property(tries = 100, seed = "7")
+  void recoversEveryShardWhileOneRetainsItsEntries(@ForAll long seed) throws IOException {
+    Fixture fixture = new Fixture(seed);
+    ShardModel retainingShard = fixture.shards.getFirst();
+    retainingShard.isTrimming = false;
+    for (int crashCount = 0; crashCount < 8; crashCount++) {
+      fixture.applyRandomChanges();
+      fixture.disk.losePower(fixture.random);
+      fixture.openJournal();
+      fixture.shards.forEach(ShardModel::adoptRecoveredState);
+
+      assertThat(retainingShard.log.getStart().getIndex()).isZero();
+    }
+  }
+
   @Property(tries = 500, seed = "2")
   void neverReturnsChangedEntriesAfterABitFlip(@ForAll long seed) throws IOException {
     Fixture fixture = new Fixture(seed);
@@ -223,6 +238,7 @@ class JournalRecoveryTest {
     private ShardLog log;
     private int commitIndex;
     private long term = 1;
+    private boolean isTrimming = true;
 
     private ShardModel(SimulatedWorld world) {
       this.world = world;
@@ -240,7 +256,7 @@ class JournalRecoveryTest {
         case 2 -> {
           commitIndex = random.nextInt(commitIndex, entries.size() + 1);
           log.releaseThrough(commitIndex);
-          log.trimThrough(commitIndex);
+          log.trimThrough(isTrimming ? commitIndex : 0);
         }
         case 3, 4 -> syncLog();
         default -> appendRandomEntry();
