@@ -15,6 +15,7 @@ import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.RSAKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.Map;
@@ -76,6 +77,9 @@ final class Pem {
     String algorithm = publicKey.getAlgorithm();
     Signature signature =
         Signature.getInstance(SIGNATURE_ALGORITHMS.getOrDefault(algorithm, algorithm));
+    if (PssParameters.isPssKey(publicKey)) {
+      signature.setParameter(PssParameters.selectForKey((RSAKey) publicKey));
+    }
     signature.initSign(privateKey);
     signature.update(publicKey.getEncoded());
     byte[] signatureBytes = signature.sign();

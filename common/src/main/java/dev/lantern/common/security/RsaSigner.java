@@ -8,7 +8,6 @@ import java.security.NoSuchAlgorithmException;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.SignatureException;
-import java.security.spec.MGF1ParameterSpec;
 import java.security.spec.PSSParameterSpec;
 import java.util.Map;
 import javax.net.ssl.SSLEngine;
@@ -21,12 +20,11 @@ final class RsaSigner implements OpenSslPrivateKeyMethod {
   private static final AmazonCorrettoCryptoProvider PROVIDER =
       AmazonCorrettoCryptoProvider.INSTANCE;
 
-  /** RFC 8446, 4.2.3: the salt is as long as the digest. */
   private static final Map<Integer, PSSParameterSpec> PSS_SCHEMES =
       Map.of(
-          SSL_SIGN_RSA_PSS_RSAE_SHA256, createPssParameters(256),
-          SSL_SIGN_RSA_PSS_RSAE_SHA384, createPssParameters(384),
-          SSL_SIGN_RSA_PSS_RSAE_SHA512, createPssParameters(512));
+          SSL_SIGN_RSA_PSS_RSAE_SHA256, PssParameters.createForTls(256),
+          SSL_SIGN_RSA_PSS_RSAE_SHA384, PssParameters.createForTls(384),
+          SSL_SIGN_RSA_PSS_RSAE_SHA512, PssParameters.createForTls(512));
 
   /** For TLS 1.2. RFC 9155 forbids the remaining scheme, which uses SHA-1. */
   private static final Map<Integer, String> PKCS1_SCHEMES =
@@ -49,7 +47,7 @@ final class RsaSigner implements OpenSslPrivateKeyMethod {
   public byte[] sign(SSLEngine engine, int scheme, byte[] input) throws GeneralSecurityException {
     Signature signature;
     if (PSS_SCHEMES.get(scheme) instanceof PSSParameterSpec parameters) {
-      signature = Signature.getInstance("RSASSA-PSS", PROVIDER);
+      signature = Signature.getInstance(PssParameters.ALGORITHM, PROVIDER);
       signature.setParameter(parameters);
     } else if (PKCS1_SCHEMES.get(scheme) instanceof String algorithm) {
       signature = Signature.getInstance(algorithm, PROVIDER);
@@ -64,15 +62,5 @@ final class RsaSigner implements OpenSslPrivateKeyMethod {
   @Override
   public byte[] decrypt(SSLEngine engine, byte[] input) throws GeneralSecurityException {
     throw new NoSuchAlgorithmException("No cipher suite with RSA key exchange is enabled");
-  }
-
-  private static PSSParameterSpec createPssParameters(int digestBits) {
-    String digest = "SHA-" + digestBits;
-    return new PSSParameterSpec(
-        digest,
-        "MGF1",
-        new MGF1ParameterSpec(digest),
-        digestBits / Byte.SIZE,
-        PSSParameterSpec.TRAILER_FIELD_BC);
   }
 }

@@ -16,6 +16,8 @@ import java.util.concurrent.TimeUnit;
  * exchange and without early data. A ticket key thus permits only impersonating the server, as the
  * private key already does. A TLS 1.2 ticket holds the traffic's own secret, so this context
  * refuses TLS 1.2.
+ *
+ * <p>The JDK, which serves RSA-PSS keys, accepts only its own process's tickets.
  */
 public final class SharedTicketKeys {
   private static final long PERIOD_MILLIS = TimeUnit.HOURS.toMillis(1);
@@ -29,7 +31,9 @@ public final class SharedTicketKeys {
     context = TlsContexts.createTls13ServerContext(identity, applicationProtocols);
     privateKey = Pem.readPrivateKey(identity).getEncoded();
     // A session resumes only under the same value, which is otherwise particular to a process.
-    getSessions().setSessionIdContext("merchant".getBytes(UTF_8));
+    if (context.sessionContext() instanceof OpenSslServerSessionContext sessions) {
+      sessions.setSessionIdContext("merchant".getBytes(UTF_8));
+    }
     rotateKeys(nowMillis);
   }
 
@@ -39,14 +43,11 @@ public final class SharedTicketKeys {
 
   /** Issues tickets under this hour's key. The next hour's is accepted too, for clock skew. */
   public void rotateKeys(long nowMillis) {
-    if (nowMillis / PERIOD_MILLIS != period) {
+    if (nowMillis / PERIOD_MILLIS != period
+        && context.sessionContext() instanceof OpenSslServerSessionContext sessions) {
       period = nowMillis / PERIOD_MILLIS;
-      getSessions().setTicketKeys(deriveKey(period), deriveKey(period - 1), deriveKey(period + 1));
+      sessions.setTicketKeys(deriveKey(period), deriveKey(period - 1), deriveKey(period + 1));
     }
-  }
-
-  private OpenSslServerSessionContext getSessions() {
-    return (OpenSslServerSessionContext) context.sessionContext();
   }
 
   private OpenSslSessionTicketKey deriveKey(long keyPeriod) {

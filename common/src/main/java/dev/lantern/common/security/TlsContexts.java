@@ -42,12 +42,20 @@ public final class TlsContexts {
   /** Returns a server context that offers {@code applicationProtocols}, such as h2, by ALPN. */
   public static SslContext createServerContext(
       TlsIdentity identity, String... applicationProtocols) {
-    return buildContext(
-        createServerBuilder(identity).protocols(TLS_1_3, TLS_1_2), applicationProtocols);
+    // The JDK would let a client of TLS 1.2 renegotiate, outside the handshake threads.
+    return selectProvider(identity.certificateFile()) == SslProvider.JDK
+        ? createTls13ServerContext(identity, applicationProtocols)
+        : buildContext(
+            createServerBuilder(identity).protocols(TLS_1_3, TLS_1_2),
+            SslProvider.OPENSSL,
+            applicationProtocols);
   }
 
   static SslContext createTls13ServerContext(TlsIdentity identity, String... applicationProtocols) {
-    return buildContext(createServerBuilder(identity).protocols(TLS_1_3), applicationProtocols);
+    return buildContext(
+        createServerBuilder(identity).protocols(TLS_1_3),
+        selectProvider(identity.certificateFile()),
+        applicationProtocols);
   }
 
   /** Returns a client context that trusts only {@code caFile} and verifies host names. */
@@ -56,6 +64,7 @@ public final class TlsContexts {
         SslContextBuilder.forClient()
             .trustManager(Pem.readCertificates(caFile))
             .protocols(TLS_1_3, TLS_1_2),
+        selectProvider(caFile),
         applicationProtocols);
   }
 
@@ -149,11 +158,18 @@ public final class TlsContexts {
   }
 
   private static SslContext buildPeerContext(SslContextBuilder builder, PeerTrustManager trust) {
-    return buildWithBoringSsl(builder.trustManager(trust).protocols(TLS_1_3));
+    return buildWithProvider(builder.trustManager(trust).protocols(TLS_1_3), SslProvider.OPENSSL);
+  }
+
+  /** BoringSSL can neither sign nor verify a handshake with an RSA-PSS key. */
+  private static SslProvider selectProvider(Path certificateFile) {
+    return PssParameters.isPssKey(Pem.readCertificates(certificateFile)[0].getPublicKey())
+        ? SslProvider.JDK
+        : SslProvider.OPENSSL;
   }
 
   private static SslContext buildContext(
-      SslContextBuilder builder, String... applicationProtocols) {
+      SslContextBuilder builder, SslProvider provider, String... applicationProtocols) {
     if (applicationProtocols.length > 0) {
       builder.applicationProtocolConfig(
           new ApplicationProtocolConfig(
@@ -162,12 +178,12 @@ public final class TlsContexts {
               ApplicationProtocolConfig.SelectedListenerFailureBehavior.ACCEPT,
               applicationProtocols));
     }
-    return buildWithBoringSsl(builder.ciphers(CIPHER_SUITES));
+    return buildWithProvider(builder.ciphers(CIPHER_SUITES), provider);
   }
 
-  private static SslContext buildWithBoringSsl(SslContextBuilder builder) {
+  private static SslContext buildWithProvider(SslContextBuilder builder, SslProvider provider) {
     try {
-      return builder.sslProvider(SslProvider.OPENSSL).build();
+      return builder.sslProvider(provider).build();
     } catch (SSLException e) {
       throw new OperationException("Cannot set up TLS", e);
     }

@@ -15,6 +15,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.spec.MGF1ParameterSpec;
+import java.security.spec.PSSParameterSpec;
+import java.security.spec.RSAKeyGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
@@ -24,6 +28,7 @@ import javax.net.ssl.SSLSocket;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,22 +41,31 @@ final class RsaCertificateTest {
 
   @BeforeAll
   static void createIdentities() throws Exception {
-    writeSelfSignedIdentity(TlsIdentity.inDirectory(directory, "merchant"));
-    writeSelfSignedIdentity(TlsIdentity.inDirectory(directory, "other"));
+    writeIdentity(TlsIdentity.inDirectory(directory, "merchant"), "RSA", null);
+    writeIdentity(TlsIdentity.inDirectory(directory, "other"), "RSA", null);
+    writeIdentity(TlsIdentity.inDirectory(directory, "pss"), "RSASSA-PSS", null);
+    writeIdentity(
+        TlsIdentity.inDirectory(directory, "restricted-pss"),
+        "RSASSA-PSS",
+        new PSSParameterSpec("SHA-384", "MGF1", MGF1ParameterSpec.SHA384, 48, 1));
   }
 
   @ParameterizedTest
   @CsvSource({
-    "TLSv1.3, rsa_pss_rsae_sha256",
-    "TLSv1.3, rsa_pss_rsae_sha384",
-    "TLSv1.3, rsa_pss_rsae_sha512",
-    "TLSv1.2, rsa_pss_rsae_sha256",
-    "TLSv1.2, rsa_pkcs1_sha256",
-    "TLSv1.2, rsa_pkcs1_sha384",
-    "TLSv1.2, rsa_pkcs1_sha512"
+    "merchant, TLSv1.3, rsa_pss_rsae_sha256",
+    "merchant, TLSv1.3, rsa_pss_rsae_sha384",
+    "merchant, TLSv1.3, rsa_pss_rsae_sha512",
+    "merchant, TLSv1.2, rsa_pss_rsae_sha256",
+    "merchant, TLSv1.2, rsa_pkcs1_sha256",
+    "merchant, TLSv1.2, rsa_pkcs1_sha384",
+    "merchant, TLSv1.2, rsa_pkcs1_sha512",
+    "pss, TLSv1.3, rsa_pss_pss_sha256",
+    "pss, TLSv1.3, rsa_pss_pss_sha512",
+    "restricted-pss, TLSv1.3, rsa_pss_pss_sha384"
   })
-  void servesAClientThatOffersOnlyOneScheme(String protocol, String scheme) throws IOException {
-    TlsIdentity identity = TlsIdentity.inDirectory(directory, "merchant");
+  void servesAClientThatOffersOnlyOneScheme(String identityName, String protocol, String scheme)
+      throws IOException {
+    TlsIdentity identity = TlsIdentity.inDirectory(directory, identityName);
     TestCertificates certificates = new TestCertificates(identity.certificateFile(), identity);
     try (EchoServer server =
             new EchoServer(
@@ -89,12 +103,16 @@ final class RsaCertificateTest {
         .hasRootCauseMessage("The private key is not that of the certificate");
   }
 
-  private static void writeSelfSignedIdentity(TlsIdentity output) throws Exception {
-    KeyPairGenerator generator = KeyPairGenerator.getInstance("RSA");
-    generator.initialize(2_048);
+  private static void writeIdentity(
+      TlsIdentity output, String algorithm, @Nullable PSSParameterSpec restriction)
+      throws Exception {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance(algorithm);
+    generator.initialize(new RSAKeyGenParameterSpec(2_048, RSAKeyGenParameterSpec.F4, restriction));
     KeyPair keys = generator.generateKeyPair();
     X500Principal name = new X500Principal("CN=localhost");
     Instant now = Instant.now();
+    // The client trusts this very certificate, and so does not verify its signature.
+    PrivateKey issuerKey = KeyPairGenerator.getInstance("EC").generateKeyPair().getPrivate();
     byte[] certificate =
         new JcaX509v3CertificateBuilder(
                 name,
@@ -103,7 +121,7 @@ final class RsaCertificateTest {
                 Date.from(now.plus(Duration.ofDays(1))),
                 name,
                 keys.getPublic())
-            .build(new JcaContentSignerBuilder("SHA256withRSA").build(keys.getPrivate()))
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey))
             .getEncoded();
     writePem(output.certificateFile(), "CERTIFICATE", certificate);
     writePem(output.privateKeyFile(), "PRIVATE KEY", keys.getPrivate().getEncoded());
