@@ -59,9 +59,9 @@ public final class ConnectionGroup {
   private final AdaptiveRecvByteBufAllocator readAllocator =
       new AdaptiveRecvByteBufAllocator(MAX_READ_BYTES / 16, MAX_READ_BYTES / 4, MAX_READ_BYTES);
   private final ReadScheduler readScheduler;
+  private final IdleConnections idleConnections;
   private final AtomicLong retiredRequestCount = new AtomicLong();
   private int nextSliceIndex;
-  private volatile int maxConnectionCount = Integer.MAX_VALUE;
 
   /** Creates a group that is served by {@code handler}. Callable from any thread. */
   public ConnectionGroup(
@@ -72,6 +72,7 @@ public final class ConnectionGroup {
     this.handler = handler;
     this.buffers = new BufferLimiter(limits.maxBufferedBytesPerLoop());
     this.readScheduler = new ReadScheduler(loop, overloadControl);
+    this.idleConnections = new IdleConnections(loop, limits.receiveTimeout());
 
     readAllocator.maxMessagesPerRead(MAX_READS_PER_ITERATION);
     long slicePeriodNanos = SWEEP_PERIOD_NANOS / SWEEP_SLICE_COUNT;
@@ -122,9 +123,8 @@ public final class ConnectionGroup {
     listConnections().forEach(connection -> startClosing(connection, CLOSE_GRACE_MILLIS));
   }
 
-  /** Sets this group's share of the process's connections, on any thread. */
-  void setMaxConnectionCount(int count) {
-    maxConnectionCount = count;
+  IdleConnections getIdleConnections() {
+    return idleConnections;
   }
 
   /** Counts and configures an accepted {@code channel} before its handshake, on any thread. */
@@ -232,6 +232,7 @@ public final class ConnectionGroup {
         .addListener(_ -> {
           getSlice(connection).remove(connection);
           http2Connections.remove(connection);
+          idleConnections.removeConnection(connection);
         });
   }
 
@@ -278,20 +279,13 @@ public final class ConnectionGroup {
     long nowNanos = System.nanoTime();
     slice.values().forEach(ConnectionMeter::updateCharge);
     buffers.enforceLimit();
-    long idleTimeoutNanos = computeIdleTimeoutNanos();
+    long idleTimeoutNanos = limits.idleTimeout().toNanos();
     for (MerchantConnection connection : List.copyOf(slice.keySet())) {
       connection.enforceTimeouts(nowNanos, idleTimeoutNanos);
+      if (slice.containsKey(connection)) {
+        idleConnections.updateConnection(connection, nowNanos);
+      }
     }
-  }
-
-  /**
-   * Shortens the timeout over the last quarter of the connection limit, so that pools' idle
-   * connections do not keep out the ones that have a request.
-   */
-  private long computeIdleTimeoutNanos() {
-    double freeShare = 1 - (double) channelCount.get() / maxConnectionCount;
-    long timeoutNanos = (long) (limits.idleTimeout().toNanos() * Math.min(1, 4 * freeShare));
-    return Math.max(timeoutNanos, limits.receiveTimeout().toNanos());
   }
 
   /** Ends a pipeline. Netty would log each reset that reached its own last handler. */

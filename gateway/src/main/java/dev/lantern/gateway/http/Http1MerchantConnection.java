@@ -94,6 +94,11 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public long getIdleNanos(long nowNanos) {
+    return exchange == null && !isReceivingHead ? nowNanos - stateStartNanos : 0;
+  }
+
+  @Override
   public boolean announceClose() {
     boolean wasKeepAlive = isKeepAlive;
     isKeepAlive = false;

@@ -169,6 +169,13 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
   }
 
   @Override
+  public long getIdleNanos(long nowNanos) {
+    return hasClosedStream || connection().numActiveStreams() > 0
+        ? 0
+        : nowNanos - lastActivityNanos;
+  }
+
+  @Override
   public boolean isThrottled() {
     return isThrottled.getAsBoolean();
   }

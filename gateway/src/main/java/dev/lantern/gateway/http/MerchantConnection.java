@@ -5,6 +5,9 @@ interface MerchantConnection {
   /** Refuses requests and closes the connection as the timeouts of {@link HttpLimits} require. */
   void enforceTimeouts(long nowNanos, long idleTimeoutNanos);
 
+  /** Returns for how long the connection has had no request, not even a partial one. */
+  long getIdleNanos(long nowNanos);
+
   /** Returns an upper estimate of the memory that the codec holds outside of exchanges. */
   long getRetainedBytes();
 

@@ -16,6 +16,7 @@ import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -33,6 +34,12 @@ public final class MerchantListener implements AutoCloseable {
 
   /** A worker loop serves more requests than this many threads can open connections for. */
   private static final int MAX_HANDSHAKE_THREADS_PER_GROUP = 4;
+
+  /**
+   * Idle connections count as free slots, up to this part of the limit. That bounds the excess
+   * while evictions are pending, within the open files that the limit leaves.
+   */
+  private static final int IDLE_SLOT_DIVISOR = 16;
 
   private static final AttributeKey<AddressLimiter.Slot> ADDRESS_SLOT =
       AttributeKey.valueOf("addressSlot");
@@ -64,9 +71,6 @@ public final class MerchantListener implements AutoCloseable {
         Stream.generate(() -> new Handshaker(handshakeLoops.next(), tls, bytesPerThread))
             .limit(threadCount)
             .toList();
-    groups.forEach(group ->
-        group.setMaxConnectionCount(
-            Math.ceilDiv(group.getLimits().maxConnectionCount(), groups.size())));
     ChannelFuture binding =
         new Bootstrap()
             .group(acceptorLoop)
@@ -130,17 +134,25 @@ public final class MerchantListener implements AutoCloseable {
       Channel channel = (Channel) accepted;
       acceptedCount++;
       ConnectionGroup selected = groups.get(Math.floorMod(acceptedCount, groups.size()));
-      int freeCount = selected.getLimits().maxConnectionCount();
+      int maxCount = selected.getLimits().maxConnectionCount();
+      int freeCount = maxCount;
+      int idleCount = 0;
+      int pendingEvictionCount = 0;
       for (ConnectionGroup group : groups) {
         int count = group.getConnectionCount();
         freeCount -= count;
+        idleCount += group.getIdleConnections().getCount();
+        pendingEvictionCount += group.getIdleConnections().getPendingEvictionCount();
         if (count < selected.getConnectionCount()) {
           selected = group;
         }
       }
       InetAddress address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-      if (addresses.tryAddConnection(address, freeCount, () -> abortChannel(channel))
+      int idleSlotCount = Math.min(idleCount, Math.ceilDiv(maxCount, IDLE_SLOT_DIVISOR));
+      if (addresses.tryAddConnection(
+              address, freeCount + idleSlotCount, () -> abortChannel(channel))
           instanceof AddressLimiter.Slot slot) {
+        evictIdleConnections(1 - freeCount - pendingEvictionCount);
         channel.attr(ADDRESS_SLOT).set(slot);
         channel.closeFuture().addListener(_ -> slot.release());
         handshakers
@@ -148,6 +160,20 @@ public final class MerchantListener implements AutoCloseable {
             .adoptChannel(channel, selected);
       } else {
         channel.unsafe().closeForcibly();
+      }
+    }
+
+    private void evictIdleConnections(int excessCount) {
+      for (int count = 0; count < excessCount; count++) {
+        IdleConnections connections =
+            groups.stream()
+                .map(ConnectionGroup::getIdleConnections)
+                .max(Comparator.comparingInt(IdleConnections::getEvictableCount))
+                .orElseThrow();
+        if (connections.getEvictableCount() <= 0) {
+          return;
+        }
+        connections.requestEviction();
       }
     }
 

@@ -59,7 +59,6 @@ final class ConnectionLimitTest {
   }
 
   @Test
-  @ExpectedToFail("5.8: at the connection limit, an idle connection closes after receiveTimeout")
   void keepsAnIdleConnectionUntilTheIdleTimeoutAtTheLimit() throws Exception {
     try (EchoServer server = startServer(Duration.ofSeconds(1))) {
       for (int count = 0; count < MAX_CONNECTION_COUNT; count++) {
@@ -72,6 +71,50 @@ final class ConnectionLimitTest {
           .failFast(() -> server.groups.getFirst().getConnectionCount() < MAX_CONNECTION_COUNT)
           .until(() -> server.groups.getFirst().getConnectionCount() == MAX_CONNECTION_COUNT);
     }
+  }
+
+  @Test
+  void evictsOneIdleConnectionForEachNewOneAtTheLimit() throws IOException {
+    try (EchoServer server = startServer(Duration.ofSeconds(1))) {
+      List<Socket> keptSockets = fillWithIdleConnections(server).subList(2, MAX_CONNECTION_COUNT);
+      for (Socket socket : keptSockets) {
+        assertThat(sendRequest(socket, "/v1/balance")).isEqualTo(SUCCESS);
+      }
+
+      keptSockets.add(openSocket(server, "127.0.0.2"));
+
+      await().until(() -> server.groups.getFirst().getConnectionCount() == MAX_CONNECTION_COUNT);
+      for (Socket socket : keptSockets) {
+        assertThat(sendRequest(socket, "/v1/balance")).isEqualTo(SUCCESS);
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("5.8: at the connection limit, a new connection evicts an idle one")
+  void servesANewConnectionAndEveryIdleOneAtTheLimit() throws IOException {
+    try (EchoServer server = startServer(Duration.ofSeconds(1))) {
+      List<Socket> tlsSockets = fillWithIdleConnections(server);
+      tlsSockets.add(openSocket(server, "127.0.0.2"));
+      await()
+          .until(
+              () -> server.groups.getFirst().getIdleConnections().getPendingEvictionCount() == 0);
+
+      for (Socket socket : tlsSockets) {
+        assertThat(sendRequest(socket, "/v1/balance")).isEqualTo(SUCCESS);
+      }
+    }
+  }
+
+  private List<Socket> fillWithIdleConnections(EchoServer server) throws IOException {
+    List<Socket> tlsSockets = new ArrayList<>();
+    for (int count = 0; count < MAX_CONNECTION_COUNT; count++) {
+      tlsSockets.add(openSocket(server, "127.0.0.2"));
+      assertThat(sendRequest(tlsSockets.getLast(), "/v1/balance")).isEqualTo(SUCCESS);
+    }
+    IdleConnections idleConnections = server.groups.getFirst().getIdleConnections();
+    await().until(() -> idleConnections.getCount() == MAX_CONNECTION_COUNT);
+    return tlsSockets;
   }
 
   private EchoServer startServer(Duration receiveTimeout) throws IOException {

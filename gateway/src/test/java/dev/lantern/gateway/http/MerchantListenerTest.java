@@ -248,7 +248,7 @@ final class MerchantListenerTest {
   }
 
   @Test
-  void closesIdleConnectionsEarlyAtTheLimit() throws IOException {
+  void closesAnIdleConnectionForANewOneAtTheLimit() throws IOException {
     List<Socket> sockets = new ArrayList<>();
     for (int count = 0; count < MAX_CONNECTION_COUNT; count++) {
       sockets.add(openSocket());
@@ -256,8 +256,9 @@ final class MerchantListenerTest {
 
     await()
         .atMost(LIMITS.idleTimeout().dividedBy(4))
-        .until(() -> countConnections() < MAX_CONNECTION_COUNT);
+        .until(() -> groups.stream().anyMatch(group -> group.getIdleConnections().getCount() > 0));
     openSocket().close();
+    await().until(() -> countConnections() == MAX_CONNECTION_COUNT - 1);
     for (Socket socket : sockets) {
       socket.close();
     }
