@@ -11,7 +11,24 @@
 **On real processes.** An acquirer 60 ms away, with a limit of 25, got at most 21 inquiries in a second through eight cuts of 0.5 s.
 That run shows little: between the cuts the sender reached only 12 a second, and there was no takeover.
 
-**Cost.** By the formula, inquiries and voids go at 86% of the limit for 60 ms, and 69% for 200 ms. The caps on payments in doubt still assume
-94%, so a full backlog at a distant acquirer can reach the 8-minute void before its last inquiries.
+**Cost.** By the formula, inquiries and voids go at 86% of the limit for 60 ms, and 69% for 200 ms.
 
-**Left.** A sender measures only its own round trip. The calls of a cut site that is farther away can still exceed the limit. That has no test.
+## The backlog at a distant acquirer
+
+The caps on payments in doubt assumed 94%, so beyond about 145 ms a full backlog reached the 8-minute void before its last inquiries.
+
+**Partly fixed.** A gateway loop now lowers its cap, and the rate at which it expects the backlog to drain, by the same factor as the sender.
+`WeightedRouterTest.admitsNoMoreThanADistantAcquirerIsAskedAboutBeforeTheDecisionTimeout` shows it. It was not run on real processes, where it takes a full backlog and 8 minutes.
+The cost is a cap that is 9% lower at 60 ms, and 26% at 200 ms.
+
+**Left.** A loop does not count what earlier takeovers put in doubt. The shard leaders' cap does, and they know no round trip.
+`capsTheBacklogOfRepeatedTakeoversAtWhatADistantAcquirerIsAskedAboutIn8Minutes` is expected to fail. The void keeps the promised 10 minutes, and charges nobody.
+Left to try: report the round trip with each fetch of calls.
+
+## The held calls of a more distant site
+
+**Open.** A sender measures only its own round trip. `EchoMonitorTest.leavesRoomInTheLimitForTheHeldCallsOfAMoreDistantSite` is expected to fail.
+
+**Failed attempt.** Every sender assumed that the other site is 60 ms farther away, the round trip between the sites. Sending to a near acquirer at 84% of its limit in place of 94% made a close void
+approved payments in `BatchCloseTest.meetsTheCutoffWithTenThousandPaymentsInDoubt`. That is worse than a few refused inquiries.
+Left to try: pass each site's round trips through the witnesses.

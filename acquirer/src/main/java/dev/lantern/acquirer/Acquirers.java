@@ -43,7 +43,7 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
       metrics.put(profile.name(), context.metrics().new Contribution(profile.name()));
     }
     router = new WeightedRouter(scheduler, profiles, siteLoopCount, this::acceptsPayment);
-    metricsTimer = scheduler.schedulePeriodically(METRICS_PERIOD_NANOS, this::publishMetrics);
+    metricsTimer = scheduler.schedulePeriodically(METRICS_PERIOD_NANOS, this::sampleState);
   }
 
   public WeightedRouter getRouter() {
@@ -94,6 +94,12 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
   public void close() {
     metricsTimer.cancel();
     connectors.values().forEach(AcquirerConnector::close);
+  }
+
+  private void sampleState() {
+    connectors.forEach(
+        (acquirer, connector) -> router.updateRoundTrip(acquirer, connector.getRoundTripNanos()));
+    publishMetrics();
   }
 
   private void publishMetrics() {

@@ -7,8 +7,11 @@ import dev.lantern.payments.resolution.RateLimitedSender;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class EchoMonitorTest {
+  private static final int CALLS_PER_SECOND = 500;
+
   private final EchoMonitor monitor = new EchoMonitor();
   private long nowNanos;
 
@@ -46,12 +49,22 @@ final class EchoMonitorTest {
   @ParameterizedTest
   @ValueSource(longs = {0, 10, 30, 100, 200})
   void leavesRoomInTheLimitForTheCallsThatACutHolds(long roundTripMs) {
-    int callsPerSecond = 500;
+    assertThat(countCallsInTheSecondOfAHeal(roundTripMs, roundTripMs))
+        .isBetween(CALLS_PER_SECOND * 9L / 10, (long) CALLS_PER_SECOND);
+  }
+
+  @Test
+  @ExpectedToFail("5.13: a sender does not know the round trip of the site that was cut")
+  void leavesRoomInTheLimitForTheHeldCallsOfAMoreDistantSite() {
+    assertThat(countCallsInTheSecondOfAHeal(60, 0)).isLessThanOrEqualTo(CALLS_PER_SECOND);
+  }
+
+  private long countCallsInTheSecondOfAHeal(long roundTripMs, long activeRoundTripMs) {
     for (int index = 0; index < 100; index++) {
       exchangeEcho(roundTripMs);
     }
     long intervalNanos =
-        RateLimitedSender.computeIntervalNanos(callsPerSecond, monitor.getRoundTripNanos());
+        RateLimitedSender.computeIntervalNanos(CALLS_PER_SECOND, monitor.getRoundTripNanos());
     long firstHeldNanos = nowNanos - MILLISECONDS.toNanos(roundTripMs);
     monitor.recordEcho(nowNanos);
     while (!monitor.isOverdue(nowNanos)) {
@@ -59,8 +72,10 @@ final class EchoMonitorTest {
     }
 
     long heldCount = (nowNanos - firstHeldNanos) / intervalNanos;
-    assertThat(heldCount + Math.ceilDiv(MILLISECONDS.toNanos(1_000), intervalNanos))
-        .isBetween(callsPerSecond * 9L / 10, (long) callsPerSecond);
+    long activeIntervalNanos =
+        RateLimitedSender.computeIntervalNanos(
+            CALLS_PER_SECOND, MILLISECONDS.toNanos(activeRoundTripMs));
+    return heldCount + Math.ceilDiv(MILLISECONDS.toNanos(1_000), activeIntervalNanos);
   }
 
   private void exchangeEcho(long roundTripMs) {

@@ -12,6 +12,7 @@ import dev.lantern.payments.resolution.RecoveryCapacity;
 final class RecoveryBudget {
   private final double resolutionsPerNano;
   private final int capacity;
+  private double distanceFactor = 1;
   private int inFlightCount;
   private double inDoubtCount;
   private long updatedAtNanos;
@@ -22,13 +23,17 @@ final class RecoveryBudget {
     capacity = (int) Math.max(1, RecoveryCapacity.computeMaxOpenCount(profile) / shareCount);
   }
 
+  void updateRoundTrip(long roundTripNanos) {
+    distanceFactor = RecoveryCapacity.computeDistanceFactor(roundTripNanos);
+  }
+
   int getInFlightCount() {
     return inFlightCount;
   }
 
   boolean hasFreeSlot(long nowNanos) {
     drainBacklog(nowNanos);
-    return inFlightCount + inDoubtCount + 1 <= capacity;
+    return inFlightCount + inDoubtCount + 1 <= Math.max(1, distanceFactor * capacity);
   }
 
   void reserveSlot() {
@@ -49,7 +54,8 @@ final class RecoveryBudget {
 
   private void drainBacklog(long nowNanos) {
     if (inDoubtCount > 0) {
-      inDoubtCount = Math.max(0, inDoubtCount - (nowNanos - updatedAtNanos) * resolutionsPerNano);
+      double resolvedCount = (nowNanos - updatedAtNanos) * distanceFactor * resolutionsPerNano;
+      inDoubtCount = Math.max(0, inDoubtCount - resolvedCount);
     }
     updatedAtNanos = nowNanos;
   }

@@ -104,6 +104,11 @@ public final class WeightedRouter implements AcquirerRouter {
     }
   }
 
+  /** Lowers the cap of a distant acquirer, whose inquiries and voids are sent more slowly. */
+  public void updateRoundTrip(String acquirer, long roundTripNanos) {
+    getRoute(acquirer).budget().updateRoundTrip(roundTripNanos);
+  }
+
   public boolean isCircuitOpen(String acquirer) {
     return getRoute(acquirer).breaker().isOpen();
   }

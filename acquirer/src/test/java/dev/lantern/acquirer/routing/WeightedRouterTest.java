@@ -1,5 +1,6 @@
 package dev.lantern.acquirer.routing;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +15,8 @@ import dev.lantern.common.config.AcquirerProfile.Settlement;
 import dev.lantern.common.config.Endpoint;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.resolution.RateLimitedSender;
+import dev.lantern.payments.resolution.RecoveryCapacity;
 import dev.lantern.testkit.SimulatedWorld;
 import java.nio.file.Path;
 import java.time.LocalTime;
@@ -146,6 +149,33 @@ final class WeightedRouterTest {
     world.runFor(SECONDS.toNanos(10));
 
     assertThat(reserveAcquirers(CAP)).hasSizeBetween(49, 50);
+  }
+
+  @Test
+  void admitsNoMoreThanADistantAcquirerIsAskedAboutBeforeTheDecisionTimeout() {
+    long roundTripNanos = MILLISECONDS.toNanos(200);
+    Recovery limits = new Recovery(500, 5_000, 8_000, ReversalKey.REFERENCE, 0, false);
+    WeightedRouter site =
+        new WeightedRouter(
+            world.startProcess("site"), List.of(createProfile("x", 1, limits)), 1, _ -> true);
+
+    site.updateRoundTrip("x", roundTripNanos);
+
+    assertThat(
+            reserveAcquirers(site, 250_000).size()
+                * RateLimitedSender.computeIntervalNanos(500, roundTripNanos))
+        .isBetween(SECONDS.toNanos(400), SECONDS.toNanos(420));
+  }
+
+  @Test
+  @ExpectedToFail("5.13: a shard leader's cap does not depend on the acquirer's distance")
+  void capsTheBacklogOfRepeatedTakeoversAtWhatADistantAcquirerIsAskedAboutIn8Minutes() {
+    Recovery limits = new Recovery(500, 5_000, 8_000, ReversalKey.REFERENCE, 0, false);
+    double maxOpenCount = RecoveryCapacity.computeMaxOpenCount(createProfile("x", 1, limits));
+
+    assertThat(
+            maxOpenCount * RateLimitedSender.computeIntervalNanos(500, MILLISECONDS.toNanos(200)))
+        .isLessThan(SECONDS.toNanos(480));
   }
 
   @Test

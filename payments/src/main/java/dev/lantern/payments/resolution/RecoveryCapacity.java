@@ -19,6 +19,12 @@ public final class RecoveryCapacity {
     return 1 / (1.0 / limits.inquiriesPerSecond() + 1.0 / limits.reversalsPerSecond());
   }
 
+  /** Returns the share of these figures that a sender reaches at {@code roundTripNanos}. */
+  public static double computeDistanceFactor(long roundTripNanos) {
+    return (double) RateLimitedSender.computeIntervalNanos(1, 0)
+        / RateLimitedSender.computeIntervalNanos(1, roundTripNanos);
+  }
+
   /**
    * Returns the number of operations that may be in flight or in doubt. Each of them gets an
    * inquiry before the resolver would void it for its age, and a reversal within ten minutes.
