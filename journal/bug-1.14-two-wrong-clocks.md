@@ -4,7 +4,7 @@
 
 **How it shows:** In the witnesses' simulation, both sites run 8 days ahead, and after 30 s every node follows them.
 
-**Why there is no fix:** Lantern has three sources of time, and promises that one wrong location has no effect.
+**Why there is no complete fix:** Lantern has three sources of time, and promises that one wrong location has no effect.
 
 | Case | It cannot be told from | Which requires |
 | --- | --- | --- |
@@ -16,3 +16,11 @@ Expiry could wait for all three locations. Then one wrong or absent location wou
 double fault for a single one, and does not help in the second case.
 
 **Test:** `ClockQuorumTest.keepsTheTimeWhenTwoLocationsHaveTheSameWrongClock`, which is expected to fail.
+
+## Check
+
+A model that did not write this proof tried to refute it, by reading. The first two rows hold, so no fix covers a start with two wrong clocks.
+
+The third row is a choice and no proof where two locations step away from a third with which they agreed, as in the test. "They have been corrected" then means that all three were
+wrong, which no promise covers either. The witnesses could keep the earlier time while one location still has it. That would pass the test, last only until the nodes restart, and keep a
+cluster with three wrong clocks wrong until the last is corrected. It was not tried.

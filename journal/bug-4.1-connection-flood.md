@@ -21,3 +21,9 @@ first request on a connection can be reset if its address has the most such conn
 
 **Limits.** Behind a proxy that hides the addresses, only that proxy can tell a flood from merchants. So it is with as many addresses as connections.
 Bandwidth and handshakes have no limit for each address.
+
+**Handshakes stay open.** The newest connection's handshake goes first, so one address that exceeds the handshake capacity keeps others waiting.
+`HandshakeQueueTest.startsTheHandshakeOfAnotherAddressDuringAFlood` is expected to fail. Established connections are not affected. No fix was tried: taking addresses in turn is a new security feature,
+and would give a proxy that carries every merchant the share of one address.
+
+**Bandwidth breaks no promise.** The brief promises nothing about an attack on the network. Packets fill an edge's link before its process sees them, so only a device in front can limit them.

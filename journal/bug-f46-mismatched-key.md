@@ -6,7 +6,7 @@
 
 **Cause.** Only RSA keys were compared with their certificate.
 
-**Fix.** Reading any key signs and verifies a few bytes. Text outside the PEM block, as from `openssl pkcs12 -nodes`, is now ignored. RSA-PSS keys are still refused.
+**Fix.** Reading any key signs and verifies a few bytes. Text outside the PEM block, as from `openssl pkcs12 -nodes`, is now ignored.
 
 **Test.** `SecretsTest.refusesAnEcdsaKeyOfAnotherCertificate` and `readsAKeyBelowTheAttributesThatOpensslPrints`. Both fail without the fix.
 

@@ -29,3 +29,10 @@ down. Every other source of time is one of those peers, and in the second case t
 certificate was valid, so a provisional connection with a later check does not help. Any rule that connects in the first case
 accepts an expired certificate in the second. The node refuses, which loses no data, and correcting its clock ends the fault.
 `PeerTrustManagerTest` keeps the case as an expected failure.
+
+## Check
+
+A model that did not write this proof tried to refute it, by reading. The two causes cannot be told apart, so it holds if a node must never accept an expired certificate.
+But the fix above already accepts one while the node's own certificate has expired by an unconfirmed clock, and the failure model has no malicious node. The remaining case is therefore a choice
+of security over availability. Skipping the expiry until a time is agreed would remove it. It also needs peers whose certificates expire before the node's own, as after an addition or
+during a renewal: `init` issues all of a new cluster's together.

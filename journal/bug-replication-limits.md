@@ -2,15 +2,7 @@
 
 **Found by:** Model-run reviews, by reading.
 
-## Open: a tail keeps other shards' segments
-
-The tail quota counts each shard's own bytes, but all shards of a store share its segments, which are removed only from the oldest. If
-only some shards lack a site, as after the loss of two of its three stores, their first retained entry keeps every later segment.
-The other shards continue, so the journal can outgrow the quota. At 10 million payments a day that takes over a week.
-
-No fix was attempted. Refusing the healthy shards' payments would stop them on a disk that may have room, and would not help a
-follower. A real fix rewrites the retained entries into a newer segment, which changes recovery. `SharedSegmentsTest` shows it, and is
-expected to fail.
+A tail that kept other shards' segments is [3.11](bug-3.11-shared-segments.md).
 
 ## No promise is broken
 

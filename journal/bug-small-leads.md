@@ -4,7 +4,7 @@
 | --- | --- |
 | VED is refused | Fixed. `CurrenciesTest` fails without it, and a cluster approved a payment. A node of 0.2.0 prints its major units without decimals |
 | A host name with an underscore prints a stack trace | `Endpoint.toHttpsUri` now names the host in a plain error; `EndpointTest`. The JDK's HTTP client cannot use such a name. Not run on a cluster |
-| An RSA-PSS key is refused | Open, and not attempted. Netty's signing interface for BoringSSL has only the `rsa_pss_rsae` schemes, which need an ordinary RSA key. The README lists it as Y17 |
+| An RSA-PSS key is refused | [Fixed](bug-y17-rsa-pss-keys.md) |
 | stripe-java's auto-paging throws with `ending_before` | No fault of Lantern. `PagingIterator` of 31.1.0 keeps the parameters and adds `starting_after`. The range between the two is the page's own end and its cursor, which is empty, so accepting both would silently cut the list short |
 | `void_refused` by reference stays open after a void by id succeeds | Not changed, by reading. The void by id reverses one known approval, and the one by reference also covers a copy that nobody has seen (P5). The acquirer still refuses it, so the exception is true, and an operator ends it |
 | An edge repeats a request that precedes a rejection for about 6 s | Not changed. The answer is right, only late |

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +72,26 @@ final class HandshakeQueueTest {
     runFor(400);
 
     assertThat(channels).allMatch(Channel::isOpen);
+  }
+
+  @Test
+  @ExpectedToFail("4.1: one address can take all handshakes")
+  void startsTheHandshakeOfAnotherAddressDuringAFlood() {
+    addChannels(2);
+    Channel merchant =
+        new EmbeddedChannel() {
+          @Override
+          protected SocketAddress remoteAddress0() {
+            return new InetSocketAddress(InetAddress.ofLiteral("127.0.0.2"), 1);
+          }
+        };
+    queue.addChannel(merchant);
+    for (int millis = 0; millis < 250; millis++) {
+      addChannels(2);
+      runFor(1);
+    }
+
+    assertThat(startedChannels).contains(merchant);
   }
 
   @Test
