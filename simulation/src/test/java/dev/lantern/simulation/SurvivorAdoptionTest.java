@@ -8,10 +8,8 @@ import com.google.protobuf.Message;
 import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Scheduler;
-import dev.lantern.replication.cluster.ClusterRecords;
 import dev.lantern.replication.proto.AuditRecord;
 import dev.lantern.replication.proto.ClusterRecord;
-import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.MembershipChange;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.OperatorAction;
@@ -173,26 +171,45 @@ class SurvivorAdoptionTest {
         .noneMatch(member -> member.getDiskId() == oldDiskId);
   }
 
+  /** Rebuilt witnesses assign the id as those of an upgraded cluster do. */
   @Test
-  @ExpectedToFail("F10: the cluster id is lost with the journal, and the shard files have none")
-  void admitsNoCheckpointOfAnEarlierClusterWhoseJournalIsLost() {
+  void refusesAnotherJournalWithoutAnIdOnceItsNodeHasReportedTheId() {
     stopPayments();
+    rebuildStoreWithoutClusterId();
     ReplicaMachine store = (ReplicaMachine) findNodes("b-store-1").getFirst();
+    store.captureDiskImage();
+    wipeNodes("b-store-1");
+    rebuildWitnesses(WITNESSES);
+    startAllNodes();
+    waiter.requireCondition("every replica joins", cluster::isFullyRedundant);
+
     store.kill();
-    store.wipeJournal();
-    replaceClusterExceptOneStore();
+    store.damageDisk(Machine.DiskDamage.ROLLBACK);
 
     assertThatThrownBy(this::startAllNodes).hasMessageContaining("belongs to another cluster");
   }
 
   @Test
-  @ExpectedToFail(
-      "F10: only a cluster that has had its id from the start refuses a journal without one")
-  void refusesAJournalWithoutAnIdOnceAnUpgradedClusterHasOne() {
-    ClusterView upgraded = cluster.getView().toBuilder().clearRequiresClusterId().build();
+  void admitsTheJournalWithoutAnIdOfANodeThatWasDownWhenTheIdWasAssigned() {
+    stopPayments();
+    rebuildStoreWithoutClusterId();
+    rebuildWithoutFirstStandbyStore();
 
-    assertThat(ClusterRecords.isForeign(ClusterRecord.getDefaultInstance(), true, upgraded))
-        .isTrue();
+    startAllNodes();
+
+    waiter.requireCondition("every replica joins", cluster::isFullyRedundant);
+  }
+
+  @Test
+  @ExpectedToFail("F10: a node that has never reported the id can have any journal without one")
+  void refusesAnotherClustersJournalWithoutAnIdAtANodeThatWasDownWhenTheIdWasAssigned() {
+    stopPayments();
+    rebuildStoreWithoutClusterId();
+    ((ReplicaMachine) findNodes("b-store-1").getFirst()).wipeCheckpoints();
+    replaceClusterExceptOneStore();
+    rebuildWithoutFirstStandbyStore();
+
+    assertThatThrownBy(this::startAllNodes).hasMessageContaining("belongs to another cluster");
   }
 
   @Test
@@ -291,6 +308,17 @@ class SurvivorAdoptionTest {
     waiter.requireCondition("site a serves", () -> isServedBy("a-"));
   }
 
+  private void rebuildWithoutFirstStandbyStore() {
+    rebuildWitnesses(WITNESSES);
+    findNodes(WITNESSES).forEach(Machine::start);
+    waiter.requireCondition(
+        "the cluster has an id",
+        () ->
+            isServedBy("a-")
+                && cluster.getView().getEpoch() >= 100
+                && cluster.getView().getClusterId() != 0);
+  }
+
   private void rebuildStoreWithoutClusterId() {
     long clusterId = cluster.getView().getClusterId();
     cluster
@@ -298,10 +326,7 @@ class SurvivorAdoptionTest {
         .setMessageRewriter(message ->
             switch (message) {
               case ViewUpdate update ->
-                  update.toBuilder()
-                      .setView(
-                          update.getView().toBuilder().clearClusterId().clearRequiresClusterId())
-                      .build();
+                  update.toBuilder().setView(update.getView().toBuilder().clearClusterId()).build();
               case ShardMessage sent -> sent.toBuilder().clearClusterId().build();
               case NodeReport report when report.hasStore() ->
                   report.toBuilder()

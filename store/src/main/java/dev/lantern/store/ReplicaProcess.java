@@ -55,6 +55,13 @@ public final class ReplicaProcess {
             runtime.getNode().dataDirectory(),
             createIoThread("journal-writer"),
             createIoThread("journal-background"));
+    if (stateMachines != null) {
+      Path shardsDirectory =
+          runtime.getNode().dataDirectory().resolve(StoreProcess.SHARDS_DIRECTORY);
+      ClusterIdMarker marker = new ClusterIdMarker(shardsDirectory, journal);
+      marker.restoreClusterId();
+      Thread.ofVirtual().name("cluster-id-marker").start(marker::writeClusterId);
+    }
     NodeLoop controlLoop = runtime.getControlLoop();
     List<ReplicaNode.Loop> loops =
         Stream.concat(Stream.of(controlLoop), runtime.getWorkerLoops().stream())

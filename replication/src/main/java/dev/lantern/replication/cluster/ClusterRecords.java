@@ -1,8 +1,8 @@
 package dev.lantern.replication.cluster;
 
-import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.proto.ClusterRecord;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.Member;
 
 /**
  * Binds a journal to one cluster. Journal positions repeat between clusters, so replication cannot
@@ -16,21 +16,36 @@ public final class ClusterRecords {
     return clusterId != 0 && otherClusterId != 0 && clusterId != otherClusterId;
   }
 
-  /** Returns whether a journal with {@code record} belongs to another cluster than {@code view}. */
-  public static boolean isForeign(ClusterRecord record, boolean hasEntries, ClusterView view) {
+  /**
+   * Returns whether the journal of {@code member}, with {@code record}, belongs to another cluster
+   * than {@code view}.
+   */
+  public static boolean isForeign(
+      Member member, ClusterRecord record, boolean hasEntries, ClusterView view) {
     return record.getClusterId() == 0
-        ? hasEntries && view.getRequiresClusterId()
+        ? hasEntries && view.getClusterId() != 0 && !mayLackClusterId(member, view)
         : isForeign(record.getClusterId(), view.getClusterId());
   }
 
+  private static boolean mayLackClusterId(Member member, ClusterView view) {
+    return view.getJournalsBeforeClusterIdList().stream()
+            .filter(journal -> journal.getNode().equals(member.getNode()))
+            .anyMatch(
+                journal -> journal.getDiskId() == 0 || journal.getDiskId() == member.getDiskId())
+        || view.getShardsList().stream()
+            .flatMap(shard -> shard.getInSyncList().stream())
+            .anyMatch(inSync -> inSync.getDiskId() == member.getDiskId());
+  }
+
   /**
-   * Returns what replaces the record of {@code journal} once {@code view} has arrived, or halts the
-   * node if they are of different clusters. A view without an id can lack adoptions, and changes
-   * nothing.
+   * Returns what replaces {@code stored} once {@code view} has arrived, or halts the node if they
+   * are of different clusters. A view without an id can lack adoptions, and changes nothing.
+   *
+   * @param hadEntriesAtStart whether the journal had entries when the process opened it
    */
-  public static ClusterRecord createRecord(Journal journal, ClusterView view) {
-    ClusterRecord stored = journal.getClusterRecord();
-    if (isForeign(stored, !journal.getStoredShards().isEmpty(), view)) {
+  public static ClusterRecord createRecord(
+      Member self, ClusterRecord stored, boolean hadEntriesAtStart, ClusterView view) {
+    if (isForeign(self, stored, hadEntriesAtStart, view)) {
       throw new IllegalStateException(
           ("This node's data directory belongs to another cluster, or predates a restore: it has"
                   + " clusterId=%d, but the witnesses have clusterId=%d. Do not erase it: it may"

@@ -33,6 +33,10 @@ final class Acceptor {
     return proposal.getState().getView().getRevision();
   }
 
+  static boolean isAfter(Proposal proposal, Proposal other) {
+    return PROPOSAL_ORDER.compare(proposal, other) > 0;
+  }
+
   WitnessRecord getRecord() {
     return record;
   }
@@ -68,7 +72,7 @@ final class Acceptor {
 
   /** Keeps {@code proposal} if it follows the accepted one. */
   void mergeProposal(Proposal proposal) {
-    if (PROPOSAL_ORDER.compare(proposal, record.getAccepted()) > 0) {
+    if (isAfter(proposal, record.getAccepted())) {
       record = record.toBuilder().setAccepted(proposal).build();
       writeRecord();
     }

@@ -2,14 +2,20 @@ package dev.lantern.replication.consensus;
 
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Network;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.cluster.ClusterRecords;
 import dev.lantern.replication.proto.GroupRecoveryRequest;
 import dev.lantern.replication.proto.GroupRecoveryResponse;
 import dev.lantern.replication.proto.WitnessRecord;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Rule R6 for witnesses. A process cannot know that its disk is current, so it takes part in
@@ -25,12 +31,15 @@ final class GroupRecovery {
   private final long nonce;
   private final Supplier<List<Address>> peers;
   private final Set<Address> mergedPeers = new HashSet<>();
+  private final Map<Address, GroupRecoveryResponse> responsesByPeer = new HashMap<>();
+  private final long initialClusterId;
   private boolean isComplete;
 
   GroupRecovery(Network network, Acceptor acceptor, Supplier<List<Address>> peers, long nonce) {
     this.network = network;
     this.acceptor = acceptor;
     this.nonce = nonce;
+    this.initialClusterId = getClusterId(acceptor.getRecord());
     this.peers = peers;
     network.register(GroupRecoveryRequest.getDefaultInstance(), this::handleRequest);
     network.register(GroupRecoveryResponse.getDefaultInstance(), this::handleResponse);
@@ -77,6 +86,7 @@ final class GroupRecovery {
             .setNonce(request.getNonce())
             .setRecord(acceptor.getRecord())
             .setIsRecovered(isComplete)
+            .setInitialClusterId(initialClusterId)
             .build());
   }
 
@@ -85,17 +95,61 @@ final class GroupRecovery {
   }
 
   private void handleResponse(Address source, GroupRecoveryResponse response) {
-    if (!isComplete && response.getNonce() == nonce) {
-      if (response.getIsRecovered()
-          && ClusterRecords.isForeign(
-              getClusterId(acceptor.getRecord()), getClusterId(response.getRecord()))) {
-        // Another cluster's terms can be higher, and its state would replace the running group's.
+    if (isComplete || response.getNonce() != nonce) {
+      return;
+    }
+    responsesByPeer.put(source, response);
+    // Another cluster's terms can be higher, and its state would replace the group's.
+    if (areOfDifferentClusters(acceptor.getRecord(), response.getRecord())) {
+      long groupClusterId = findGroupClusterId(response);
+      if (groupClusterId == 0) {
+        if (!responsesByPeer.keySet().containsAll(peers.get())) {
+          return;
+        }
+      } else if (groupClusterId == getClusterId(response.getRecord())) {
         acceptor.discardRecord();
         mergedPeers.clear();
+      } else {
+        // The request is repeated until that peer has discarded its record.
+        return;
       }
-      mergedPeers.add(source);
-      acceptor.promiseTerm(response.getRecord().getPromisedTerm());
-      acceptor.mergeProposal(response.getRecord().getAccepted());
     }
+    mergedPeers.add(source);
+    acceptor.promiseTerm(response.getRecord().getPromisedTerm());
+    acceptor.mergeProposal(response.getRecord().getAccepted());
+  }
+
+  private static boolean areOfDifferentClusters(WitnessRecord first, WitnessRecord second) {
+    return ClusterRecords.isForeign(getClusterId(first), getClusterId(second))
+        || wouldLowerFormat(first, second)
+        || wouldLowerFormat(second, first);
+  }
+
+  /** An id is proposed only after format 3 has committed, so every later proposal has it. */
+  private static boolean wouldLowerFormat(WitnessRecord record, WitnessRecord replacedRecord) {
+    return getClusterId(replacedRecord) != 0
+        && !ClusterFormat.hasFormat3(record.getAccepted().getState().getView())
+        && Acceptor.isAfter(record.getAccepted(), replacedRecord.getAccepted());
+  }
+
+  /**
+   * Returns the id of a peer that has recovered, or else one with which two witnesses started, or
+   * else 0. Without an id, the terms decide.
+   */
+  private long findGroupClusterId(GroupRecoveryResponse lastResponse) {
+    List<GroupRecoveryResponse> responses =
+        peers.get().stream().map(responsesByPeer::get).filter(Objects::nonNull).toList();
+    List<Long> initialIds =
+        Stream.concat(
+                Stream.of(initialClusterId),
+                responses.stream().map(GroupRecoveryResponse::getInitialClusterId))
+            .toList();
+    return Stream.concat(Stream.of(lastResponse), responses.stream())
+        .filter(GroupRecoveryResponse::getIsRecovered)
+        .map(response -> getClusterId(response.getRecord()))
+        .findFirst()
+        .or(() ->
+            initialIds.stream().filter(id -> Collections.frequency(initialIds, id) > 1).findFirst())
+        .orElse(0L);
   }
 }

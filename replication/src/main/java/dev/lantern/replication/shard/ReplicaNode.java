@@ -28,6 +28,7 @@ public final class ReplicaNode {
 
   private final Scheduler controlScheduler;
   private final Journal journal;
+  private final boolean hadEntriesAtStart;
   private final Member self;
   private final List<Loop> workerLoops;
   private final List<ShardHost> hosts = new ArrayList<>();
@@ -48,6 +49,7 @@ public final class ReplicaNode {
     Loop control = loops.getFirst();
     this.controlScheduler = control.scheduler();
     this.journal = journal;
+    this.hadEntriesAtStart = !journal.getStoredShards().isEmpty();
     this.workerLoops = loops.subList(1, loops.size());
     this.self =
         Member.newBuilder()
@@ -132,7 +134,8 @@ public final class ReplicaNode {
   }
 
   private void publishView(ClusterView view) {
-    journal.storeClusterRecord(ClusterRecords.createRecord(journal, view));
+    journal.storeClusterRecord(
+        ClusterRecords.createRecord(self, journal.getClusterRecord(), hadEntriesAtStart, view));
     for (int i = 0; i < hosts.size(); i++) {
       ShardHost host = hosts.get(i);
       workerLoops.get(i).scheduler().execute(() -> host.updateView(view));

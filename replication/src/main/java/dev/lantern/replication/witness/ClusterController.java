@@ -100,6 +100,7 @@ final class ClusterController {
     }
     gateways.updateGateways(view);
     records.assignClusterId(previous, view, wallClockMillis);
+    records.recordIdentifiedDisks(view);
   }
 
   CommandResult applyCommand(

@@ -1,11 +1,14 @@
 package dev.lantern.replication.witness;
 
+import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.Adoption;
 import dev.lantern.replication.proto.ClusterRecord;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.ShardConfiguration;
+import dev.lantern.replication.proto.StoreReport;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -50,7 +53,7 @@ record ClusterRecordPolicy(Topology topology, ClusterHealth health) {
     List<String> leaders = shards.stream().map(shard -> shard.getLeader().getNode()).toList();
     if (previous.getShardsList().stream().allMatch(shard -> shard.getTerm() == 0)) {
       if (shards.stream().anyMatch(ShardConfiguration::hasLeader)) {
-        next.setClusterId(wallClockMillis).setRequiresClusterId(true);
+        next.setClusterId(wallClockMillis);
       }
     } else if (shards.stream().allMatch(this::hasReportingLeader)) {
       next.setClusterId(
@@ -59,6 +62,25 @@ record ClusterRecordPolicy(Topology topology, ClusterHealth health) {
               .filter(id -> id != 0)
               .findFirst()
               .orElse(wallClockMillis));
+      topology.getNodes().stream()
+          .filter(node -> node.role() == Role.STORE || node.role() == Role.LOG_REPLICA)
+          .forEach(node -> next.addJournalsBeforeClusterIdBuilder().setNode(node.name()));
+    }
+  }
+
+  /**
+   * Records the disk with which each node first reports the cluster's id. Any later disk of that
+   * node starts empty, and receives the id before its first entry.
+   */
+  void recordIdentifiedDisks(ClusterView.Builder next) {
+    for (int index = 0; index < next.getJournalsBeforeClusterIdCount(); index++) {
+      Member journal = next.getJournalsBeforeClusterId(index);
+      if (journal.getDiskId() == 0 && listNodes().anyMatch(journal.getNode()::equals)) {
+        StoreReport report = health.getNode(journal.getNode()).getReport().getStore();
+        if (report.getCluster().getClusterId() == next.getClusterId()) {
+          next.getJournalsBeforeClusterIdBuilder(index).setDiskId(report.getMember().getDiskId());
+        }
+      }
     }
   }
 

@@ -42,7 +42,7 @@ final class NodeHealth {
     StoreReport store = report.getStore();
     boolean hasEntries =
         store.getReplicasList().stream().anyMatch(replica -> replica.getLast().getIndex() > 0);
-    return ClusterRecords.isForeign(store.getCluster(), hasEntries, view);
+    return ClusterRecords.isForeign(store.getMember(), store.getCluster(), hasEntries, view);
   }
 
   /** Keeps {@code next} unless it is a duplicate or was overtaken by a later report. */

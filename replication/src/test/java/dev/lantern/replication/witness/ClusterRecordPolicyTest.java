@@ -3,7 +3,10 @@ package dev.lantern.replication.witness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.ClusterRecords;
+import dev.lantern.replication.proto.ClusterRecord;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.Member;
 import org.junit.jupiter.api.Test;
 
 final class ClusterRecordPolicyTest {
@@ -19,7 +22,7 @@ final class ClusterRecordPolicyTest {
     policy.assignClusterId(initial, next, 42);
 
     assertThat(next.getClusterId()).isEqualTo(42);
-    assertThat(next.getRequiresClusterId()).isTrue();
+    assertThat(isRefusedWithoutId(next)).isTrue();
   }
 
   /** The format was raised after the appointment, so the candidate has an entry and no id. */
@@ -29,7 +32,12 @@ final class ClusterRecordPolicyTest {
 
     policy.assignClusterId(next.build(), next, 42);
 
-    assertThat(next.getRequiresClusterId()).isFalse();
+    assertThat(isRefusedWithoutId(next)).isFalse();
+  }
+
+  private static boolean isRefusedWithoutId(ClusterView.Builder view) {
+    Member store = Member.newBuilder().setNode("a-store-1").setDiskId(7).build();
+    return ClusterRecords.isForeign(store, ClusterRecord.getDefaultInstance(), true, view.build());
   }
 
   private ClusterView.Builder appointLeader() {

@@ -25,8 +25,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OperatorCommandsTest {
   private final WitnessCluster cluster = WitnessCluster.startCluster(4);
@@ -232,29 +232,33 @@ class OperatorCommandsTest {
     assertThat(group.getWitness("witness-3").getView().getEpoch()).isEqualTo(100);
   }
 
-  @Test
-  void replacesAnotherClustersStateOnAWitnessThatJoinsTheRunningGroup() {
-    assertForeignStateIsReplacedAfterRestartOf("witness-3");
-  }
-
-  @Test
-  @ExpectedToFail("F10: witnesses that start together take the state with the highest term")
-  void replacesAnotherClustersStateWhenAllWitnessesStartTogether() {
-    assertForeignStateIsReplacedAfterRestartOf("witness-");
-  }
-
-  private void assertForeignStateIsReplacedAfterRestartOf(String witnessPrefix) {
+  /** A state of format 2 has no cluster id. */
+  @ParameterizedTest
+  @CsvSource({
+    "witness-3, true",
+    "witness-3, false",
+    "witness-2 witness-3, true",
+    "witness-2 witness-3, false",
+    "witness-, true",
+    "witness-, false"
+  })
+  void replacesAnotherClustersStateOnOneOfTheStartingWitnesses(
+      String witnessPrefixes, boolean hasClusterId) {
     long clusterId = cluster.getView().getClusterId();
     WitnessRecord.Builder foreign = WitnessRecord.newBuilder().setPromisedTerm(1_000_000);
     foreign
         .getAcceptedBuilder()
         .setTerm(1_000_000)
         .getStateBuilder()
-        .setView(cluster.getView().toBuilder().setClusterId(clusterId + 1));
-    cluster.killNodes(witnessPrefix);
+        .setView(
+            hasClusterId
+                ? cluster.getView().toBuilder().setClusterId(clusterId + 1)
+                : cluster.getView().toBuilder().clearClusterId().setFormatVersion(2));
+    List<String> prefixes = List.of(witnessPrefixes.split(" "));
+    prefixes.forEach(cluster::killNodes);
     cluster.getWitnessDisk("witness-3").setContent(RecordFormat.encodeRecord(foreign.build()));
 
-    cluster.startNodes(witnessPrefix);
+    prefixes.forEach(cluster::startNodes);
     cluster.runFor(3000);
 
     WitnessRecord stored =
