@@ -79,11 +79,11 @@ final class RebuildWitnessesCommand implements Callable<Integer> {
   private static void requireStoppedWitnesses(ClusterConfiguration configuration) {
     try (AdminClient client = AdminClient.createRelay(configuration)) {
       List<String> runningWitnesses =
-          client.withNodes(configuration.getNodes(Role.WITNESS)).listRespondingNodes();
+          client.withNodes(configuration.getNodes(Role.WITNESS)).listRunningNodes();
       if (!runningWitnesses.isEmpty()) {
         throw new OperationException(
             runningWitnesses
-                + " still run. If 'lantern status' works, no rebuild is needed. Otherwise stop all three witnesses first");
+                + " still run, or are frozen. If 'lantern status' works, no rebuild is needed. Otherwise stop all three witnesses first");
       }
     }
   }

@@ -16,6 +16,9 @@ import dev.lantern.common.security.TlsContexts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -42,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AdminClient implements AutoCloseable {
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
+  private static final int OPEN_CONNECTION_TIMEOUT_MS = 1000;
   private static final int MAX_FAILED_PING_COUNT = 3;
   private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
@@ -124,9 +128,12 @@ public final class AdminClient implements AutoCloseable {
     return sendToAnyNode(method, path, body, response -> response);
   }
 
-  /** Returns the names of the nodes that answer a ping, with any status. Needs no token. */
-  public List<String> listRespondingNodes() {
-    return nodes.stream().filter(this::answersPing).map(NodeConfiguration::name).toList();
+  /** Returns the nodes that answer a ping with any status, or are frozen. Needs no token. */
+  public List<String> listRunningNodes() {
+    return nodes.stream()
+        .filter(node -> keepsConnectionOpen(node) || answersPing(node))
+        .map(NodeConfiguration::name)
+        .toList();
   }
 
   @Override
@@ -241,6 +248,18 @@ public final class AdminClient implements AutoCloseable {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
     } finally {
       response.cancel(true);
+    }
+  }
+
+  /** The kernel accepts connections for a frozen process. A proxy of a stopped one closes them. */
+  private static boolean keepsConnectionOpen(NodeConfiguration node) {
+    Socket socket = new Socket(Proxy.NO_PROXY);
+    try (socket) {
+      socket.connect(node.admin().advertised().toSocketAddress(), (int) PING_TIMEOUT.toMillis());
+      socket.setSoTimeout(OPEN_CONNECTION_TIMEOUT_MS);
+      return socket.getInputStream().read() >= 0;
+    } catch (IOException e) {
+      return socket.isConnected() && e instanceof SocketTimeoutException;
     }
   }
 

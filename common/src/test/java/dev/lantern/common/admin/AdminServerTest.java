@@ -9,6 +9,7 @@ import dev.lantern.common.TestConfigurations;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.ConfigurationFile;
 import dev.lantern.common.config.Endpoint;
+import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.security.Secrets;
@@ -164,8 +165,19 @@ class AdminServerTest {
   @Test
   void listsTheRespondingNodesWithoutAToken() {
     try (AdminClient relay = AdminClient.createRelay(configuration)) {
-      assertThat(relay.withNodes(configuration.getNodes(Role.WITNESS)).listRespondingNodes())
+      assertThat(relay.withNodes(configuration.getNodes(Role.WITNESS)).listRunningNodes())
           .containsExactly("witness-3");
+    }
+  }
+
+  @Test
+  void listsANodeThatAcceptsConnectionsAndDoesNotRespond() throws IOException {
+    NodeConfiguration witness = configuration.getNode("witness-1");
+    try (AdminClient relay = AdminClient.createRelay(configuration);
+        ServerSocket frozen = new ServerSocket()) {
+      frozen.bind(witness.admin().listen().toSocketAddress());
+
+      assertThat(relay.withNodes(List.of(witness)).listRunningNodes()).containsExactly("witness-1");
     }
   }
 
