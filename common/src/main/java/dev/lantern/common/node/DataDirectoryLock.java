@@ -71,8 +71,11 @@ public final class DataDirectoryLock implements AutoCloseable {
     }
   }
 
-  /** Throws if {@code directory} records authorities, and none is one of {@code secrets}. */
-  public static void requireCluster(Path directory, Secrets secrets) throws IOException {
+  /**
+   * Returns whether {@code directory} records authorities, and then throws if none is one of {@code
+   * secrets}.
+   */
+  public static boolean requireCluster(Path directory, Secrets secrets) throws IOException {
     List<String> expectedNames = listAuthorityMarkers(secrets);
     List<String> names = new ArrayList<>();
     try (var markers = Files.newDirectoryStream(directory, AUTHORITY_PREFIX + "*")) {
@@ -87,6 +90,7 @@ public final class DataDirectoryLock implements AutoCloseable {
                   + " secrets_directory, and use another directory")
               .formatted(directory, names, secrets.getCaCertificateFile(), expectedNames));
     }
+    return !names.isEmpty();
   }
 
   private static List<String> listAuthorityMarkers(Secrets secrets) throws IOException {

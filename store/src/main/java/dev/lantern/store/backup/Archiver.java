@@ -18,9 +18,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
@@ -55,6 +57,11 @@ public final class Archiver implements AutoCloseable {
   private final AdminClient client;
   private final DataDirectoryLock lock;
   private final List<ShardArchiveWriter> writers = new ArrayList<>();
+  private final Secrets secrets;
+
+  /** An archive of release 0.2.0 names no cluster, and is bound only after these shards match. */
+  private final Set<Integer> uncomparedShards = new HashSet<>();
+
   private volatile ClusterConfiguration configuration;
   private volatile ClusterStatus status;
   private volatile long statusNanos;
@@ -75,8 +82,10 @@ public final class Archiver implements AutoCloseable {
     this.lock =
         new DataDirectoryLock(
             PrivateFiles.createDirectories(directory), configuration.paymentShardCount());
+    this.secrets = new Secrets(configuration.secretsDirectory());
+    boolean hasAuthority;
     try {
-      lock.bindToCluster(new Secrets(configuration.secretsDirectory()));
+      hasAuthority = DataDirectoryLock.requireCluster(directory, secrets);
     } catch (IOException | OperationException e) {
       lock.close();
       throw e;
@@ -86,6 +95,12 @@ public final class Archiver implements AutoCloseable {
     this.client = new AdminClient(configuration);
     for (int shard = 0; shard <= configuration.paymentShardCount(); shard++) {
       writers.add(new ShardArchiveWriter(new ShardArchive(directory, shard)));
+      if (!hasAuthority && writers.getLast().getLastIndex() > 0) {
+        uncomparedShards.add(shard);
+      }
+    }
+    if (uncomparedShards.isEmpty()) {
+      lock.bindToCluster(secrets);
     }
   }
 
@@ -238,12 +253,20 @@ public final class Archiver implements AutoCloseable {
         progress = writer.appendEntries(source, isServing);
       }
     }
+    recordComparison(writer.getShard());
     // The leader in an old status may be deposed, and would look up to date too.
     if (progress == Progress.UP_TO_DATE
         && System.nanoTime() - statusNanos < MAX_STATUS_AGE.toNanos()) {
       writer.recordSync();
     }
     return progress == Progress.UP_TO_DATE;
+  }
+
+  private synchronized void recordComparison(int shard) throws IOException {
+    if (uncomparedShards.equals(Set.of(shard))) {
+      lock.bindToCluster(secrets);
+    }
+    uncomparedShards.remove(shard);
   }
 
   /** Takes one snapshot at a time. A shard that fails does not hold up the others. */

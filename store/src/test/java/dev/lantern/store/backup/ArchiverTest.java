@@ -9,6 +9,7 @@ import dev.lantern.common.Json;
 import dev.lantern.common.admin.AdminRequest;
 import dev.lantern.common.admin.AdminServer;
 import dev.lantern.common.config.ClusterConfiguration;
+import dev.lantern.common.node.DataDirectoryLock;
 import dev.lantern.common.security.Secrets;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.EntryRange;
@@ -20,6 +21,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +37,7 @@ class ArchiverTest {
 
   @TempDir private Path directory;
   private ClusterConfiguration configuration;
-  private final List<ModelShard> shards = List.of(new ModelShard(), new ModelShard());
+  private final List<ModelShard> shards = Arrays.asList(new ModelShard(), new ModelShard());
   private volatile Duration retention = Duration.ofSeconds(10);
 
   @BeforeEach
@@ -72,6 +74,28 @@ class ArchiverTest {
                 (_, _) -> {}))
         .hasMessageContaining("belongs to another cluster");
     assertThat(configuration.getNode(STORE).dataDirectory()).doesNotExist();
+  }
+
+  @Test
+  void bindsAnArchiveWithoutAnAuthorityOnlyToTheClusterThatContinuesIt() throws Exception {
+    archiveOnce();
+    Path archive = directory.resolve("archive");
+    try (var markers = Files.newDirectoryStream(archive, "cluster-authority-*")) {
+      for (Path marker : markers) {
+        Files.delete(marker);
+      }
+    }
+    ClusterConfiguration owner = configuration;
+    configuration = TestClusters.createCluster(Files.createDirectory(directory.resolve("other")));
+    ModelShard ownShard = shards.set(1, new ModelShard());
+    assertThatThrownBy(this::archiveOnce).hasMessageContaining("the archive already has index");
+
+    configuration = owner;
+    shards.set(1, ownShard);
+    archiveOnce();
+
+    assertThat(DataDirectoryLock.requireCluster(archive, new Secrets(owner.secretsDirectory())))
+        .isTrue();
   }
 
   private void archiveOnce() throws Exception {
@@ -115,7 +139,8 @@ class ArchiverTest {
     private CompletableFuture<Boolean> entriesRead = new CompletableFuture<>();
 
     synchronized void sendEntries(AdminRequest request, OutputStream body) throws IOException {
-      long index = Math.max(startIndex, Long.parseLong(request.getQueryParameter("after")));
+      long index =
+          Math.clamp(Long.parseLong(request.getQueryParameter("after")), startIndex, commitIndex);
       EntryRange.Builder range =
           EntryRange.newBuilder().setPrevious(createPosition(index)).setCommitIndex(commitIndex);
       while (index + range.getEntriesCount() < commitIndex) {
