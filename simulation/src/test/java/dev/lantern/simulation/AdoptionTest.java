@@ -310,20 +310,24 @@ class AdoptionTest {
         .matches(Decision::getHasPaymentEventId);
   }
 
-  @Test
-  void cancelsOnlyTheAuthorizationThatALostHistoryHasVoided() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cancelsOnlyTheAuthorizationThatALostHistoryHasVoided(boolean hasDuplicates) {
     List<Operation> authorizations =
         fixture.createAuthorizations(12).stream()
             .filter(payment -> References.getShard(payment.getReference()) == 1)
             .toList();
     Operation canceled = authorizations.getLast();
+    if (hasDuplicates) {
+      authorizations.forEach(payment -> lostHistory.sendAuthorization(payment::getReference));
+    }
     lostHistory.sendCancellation(canceled);
     searchGap(fixture);
     releaseHold(fixture);
 
     // A loss of entries always starts a new term.
     fixture.cluster.submitCommand(OperatorAction.OPERATOR_ACTION_SWITCHOVER, "b", () -> {});
-    fixture.runFor(Duration.ofSeconds(30));
+    fixture.runFor(Duration.ofSeconds(hasDuplicates ? 90 : 30));
 
     assertThat(authorizations)
         .hasSizeGreaterThan(1)
@@ -443,6 +447,23 @@ class AdoptionTest {
 
     assertThat(submitRequest(createRefundRequest(sale, 0)))
         .isInstanceOf(SubmissionResult.Completed.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"eur, 0, true", "eur, 20, true", "usd, 0, false", "usd, 20, false"})
+  void stopsARefundOnlyForALostRefundInItsCurrency(
+      String lostCurrency, long amount, boolean isAccepted) {
+    Operation sale = createApprovedSale();
+    Operation.Builder lostSale = sale.toBuilder();
+    lostSale.getDecisionBuilder().setTransactionId(lostHistory.sendSale());
+    lostHistory.sendRefund(lostSale.build(), 20, "eur");
+    lostHistory.sendRefund(lostSale.build(), 20, lostCurrency);
+    assertThat(searchGap(fixture)).hasSize(3);
+    releaseHold(fixture);
+
+    assertThat(submitRequest(createRefundRequest(sale, amount)))
+        .isInstanceOf(
+            isAccepted ? SubmissionResult.Completed.class : SubmissionResult.Unavailable.class);
   }
 
   private void assertKeyIsAdopted(Operation.Builder retry) {

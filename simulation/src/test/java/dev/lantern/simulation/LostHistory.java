@@ -85,9 +85,13 @@ final class LostHistory {
   }
 
   long sendRefund(Operation sale, long amount) {
+    return sendRefund(sale, amount, "usd");
+  }
+
+  long sendRefund(Operation sale, long amount, String currency) {
     var refund =
         RefundCall.newBuilder()
-            .setOperation(createFollowUp(sale, amount))
+            .setOperation(createFollowUp(sale, amount).toBuilder().setCurrency(currency))
             .setChargeTransactionId(sale.getDecision().getTransactionId());
     return sendUnrecordedCall(fixture, AcquirerCall.newBuilder().setRefund(refund))
         .getTransactionId();

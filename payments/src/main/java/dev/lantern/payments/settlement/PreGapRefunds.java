@@ -8,6 +8,7 @@ import dev.lantern.payments.shard.ShardState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -48,10 +49,27 @@ final class PreGapRefunds {
     Operation payment = Objects.requireNonNull(shard.findOperation(refund.getPaymentReference()));
     long spareAmount =
         shard.getUnreservedAmount(payment) - (Attempts.hasParent(refund) ? 0 : refund.getAmount());
-    return settlement.hasUnsearchedGap(acquirer)
-        || settlement.maySearchResume(payment.getReference())
-        || lostRefunds.containsAmount(acquirer, refund.getAmount())
-        || lostRefunds.sumAmounts(acquirer, payment.getAmount()) > spareAmount;
+    if (settlement.hasUnsearchedGap(acquirer)
+        || settlement.maySearchResume(payment.getReference())) {
+      return true;
+    }
+    Predicate<LostRefunds> hasConflict =
+        refunds ->
+            refunds.containsAmount(acquirer, refund.getAmount())
+                || refunds.sumAmounts(acquirer, payment.getAmount()) > spareAmount;
+    return hasConflict.test(lostRefunds) && hasConflict.test(excludeOtherCurrencies(payment));
+  }
+
+  /** Returns the lost refunds without the undecided ones in another currency. Only for a leader. */
+  private LostRefunds excludeOtherCurrencies(Operation payment) {
+    String acquirer = payment.getAcquirer();
+    LostRefunds remaining = new LostRefunds(lostRefunds.captureImage());
+    settlement
+        .getExceptions()
+        .loadUnrecordedTransactions()
+        .findRefundAmountsInOtherCurrencies(acquirer, payment.getCurrency())
+        .forEach(amount -> remaining.addCount(acquirer, amount, -1));
+    return remaining;
   }
 
   /** Returns whether a pending refund from before a gap may be the lost one of {@code amount}. */

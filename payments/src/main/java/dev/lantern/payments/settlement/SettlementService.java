@@ -187,6 +187,24 @@ final class SettlementService implements SettlementLeader {
   }
 
   @Override
+  public void voidDuplicates(Operation payment, List<AcquirerTransaction> lines) {
+    var strays =
+        CheckTransactions.newBuilder()
+            .setAcquirer(payment.getAcquirer())
+            .setSkipsQueuedReferences(true);
+    // An ISO response has no kind or reference, and so does not rule out a lost capture.
+    lines.stream()
+        .filter(line -> line.getKind() == TransactionKind.TRANSACTION_KIND_AUTHORIZATION)
+        .filter(line -> line.getReference() == payment.getReference())
+        .forEach(strays::addTransactions);
+    if (strays.getTransactionsCount() > 0
+        && hasFormat2()
+        && !leader.getLeadership().isAtCapacity()) {
+      handleCommand(SettlementCommand.newBuilder().setVoidStrays(strays).build(), _ -> {});
+    }
+  }
+
+  @Override
   public void stop() {
     dispatcher.stop();
     resolver.stop();

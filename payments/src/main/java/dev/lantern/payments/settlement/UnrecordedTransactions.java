@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.stream.LongStream;
 
 /**
  * An index of a shard's open UNRECORDED_TRANSACTION exceptions, whichever format stored them. It is
@@ -96,6 +97,18 @@ final class UnrecordedTransactions {
             Long.MIN_VALUE);
     Entry last = new Entry(first.kind, first.currency, first.amount, acquirer, Long.MAX_VALUE);
     return !keylessEntries.subSet(first, true, last, true).isEmpty();
+  }
+
+  /**
+   * Returns the undecided refunds of {@code acquirer} that name a currency but {@code currency}.
+   */
+  LongStream findRefundAmountsInOtherCurrencies(String acquirer, String currency) {
+    TransactionKind kind = TransactionKind.TRANSACTION_KIND_REFUND;
+    return keylessEntries.tailSet(new Entry(kind, "", Long.MAX_VALUE, "", 0)).stream()
+        .takeWhile(entry -> entry.kind == kind)
+        .filter(
+            entry -> entry.acquirer.equals(acquirer) && !entry.currency.equalsIgnoreCase(currency))
+        .mapToLong(Entry::amount);
   }
 
   private boolean hasEntry(TransactionKind kind, String currency, long minAmount, long maxAmount) {

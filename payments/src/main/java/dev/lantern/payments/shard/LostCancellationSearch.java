@@ -69,19 +69,27 @@ final class LostCancellationSearch {
     if (leadership.getClusterView().getRecoveryHold()) {
       scheduleStep(POLL_INTERVAL_NANOS, sequence);
     } else if (settlement.isConfigured(payment.getAcquirer())) {
-      settlement.inquireInBackground(payment, result -> handleResult(payment, result.getStatus()));
+      settlement.inquireInBackground(payment, result -> handleResult(payment, result));
     } else {
       scheduleStep(0, sequence + 1);
     }
   }
 
-  private void handleResult(Operation payment, AcquirerResult.Status status) {
+  private void handleResult(Operation payment, AcquirerResult result) {
     if (isStopped) {
       return;
     }
+    // While a duplicate is live, the inquiry may name it whether or not the approval is reversed.
+    boolean hidesApproval =
+        result.getStatus() == AcquirerResult.Status.APPROVED
+            && AppliedState.isStrayApproval(payment, result.getTransactionId());
+    if (hidesApproval) {
+      settlement.voidDuplicates(payment, result.getTransactionsList());
+    }
     boolean isDecided =
-        switch (status) {
-          case APPROVED, DECLINED, NOT_FOUND -> true;
+        switch (result.getStatus()) {
+          case APPROVED -> !hidesApproval;
+          case DECLINED, NOT_FOUND -> true;
           case REVERSED -> !leadership.isAtCapacity() && expirer.proposeCancel(payment);
           default -> false;
         };

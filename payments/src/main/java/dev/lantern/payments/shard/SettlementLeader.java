@@ -1,7 +1,9 @@
 package dev.lantern.payments.shard;
 
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
+import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.proto.Operation;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The resolver, void queue and batch closing of one payment shard, for one term. */
@@ -51,4 +53,7 @@ public interface SettlementLeader {
   default void inquireInBackground(Operation payment, Consumer<AcquirerResult> onResult) {
     onResult.accept(AcquirerResult.getDefaultInstance());
   }
+
+  /** Voids the uncaptured duplicates of {@code payment} in {@code lines}, as a close would (S4). */
+  default void voidDuplicates(Operation payment, List<AcquirerTransaction> lines) {}
 }

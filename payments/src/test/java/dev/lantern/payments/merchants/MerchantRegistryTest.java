@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Drives the registry with commands, and observes it through a gateway's directory. */
 final class MerchantRegistryTest {
@@ -117,6 +118,23 @@ final class MerchantRegistryTest {
     synchronizeDirectory();
     assertThat(directory.findByApiKey("second")).isNull();
     assertThat(directory.findByApiKey("third")).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail("4.4: nothing that survives a restore shows a revocation in its gap")
+  void refusesAKeyThatWasRevokedInTheGapOfARestore() {
+    sendChunk("create", 0, true, "r1");
+    sendUpdate(
+        "replace",
+        UpdateMerchant.newBuilder().setNumber(1).setReplacementKeyHash(ApiKeys.hashKey("second")));
+
+    // The restored shard replays the archived command, and then records its gap.
+    registry = createRegistry();
+    sendChunk("create", 0, true, "r1");
+    registry.applyCommand(createCommand("gap").setSkippedNumberCount(500_000).build(), ++term);
+    synchronizeDirectory();
+
+    assertThat(directory.findByApiKey("create-r1")).isNull();
   }
 
   @Test
