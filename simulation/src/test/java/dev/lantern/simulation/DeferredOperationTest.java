@@ -13,6 +13,7 @@ import static dev.lantern.simulation.SettlementScenarios.findUnsettled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.Location;
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.proto.Operation;
@@ -262,6 +263,42 @@ class DeferredOperationTest {
 
     fixture.checkSettlement();
     assertThat(findApprovals(fixture, OperationKind.CAPTURE)).hasSameSizeAs(authorizations);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"A,DECLINED", "E,DECLINED", "E,REJECTED"})
+  void approvesACaptureWhoseOnlyResponseIsTheRefusalOfItsCopy(
+      AcquirerContract contract, Status status) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1);
+    List<Operation> authorizations = fixture.createAuthorizations(3);
+    fixture.acquirer.refuseCaptureCopies(status);
+    submitFollowUps(fixture, OperationKind.CAPTURE, authorizations);
+
+    fixture.runFor(Duration.ofSeconds(status == Status.DECLINED ? 25 : 150));
+    fixture.closeBatch();
+
+    fixture.checkSettlement();
+    assertThat(findApprovals(fixture, OperationKind.CAPTURE)).hasSameSizeAs(authorizations);
+  }
+
+  @Test
+  void declinesACaptureOnceAnInquiryHasShownNoApprovalOfIt() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1);
+    List<Operation> authorizations = fixture.createAuthorizations(3);
+    fixture.acquirer.addCallFault(
+        new CallFault(CallFault.Effect.DECLINE, Set.of(CAPTURE), 1, true));
+    submitFollowUps(fixture, OperationKind.CAPTURE, authorizations);
+
+    fixture.runFor(Duration.ofSeconds(25));
+    fixture.closeBatch();
+
+    fixture.checkSettlement();
+    assertThat(fixture.cluster.getPaymentChecker().getFinalOperations())
+        .filteredOn(operation -> operation.getKind() == OperationKind.CAPTURE)
+        .hasSameSizeAs(authorizations)
+        .allMatch(capture -> capture.getOutcome() == Outcome.DECLINED);
+    assertThat(fixture.getSentCalls(CAPTURE)).hasSameSizeAs(authorizations);
+    assertThat(fixture.readExceptions()).isEmpty();
   }
 
   private static List<Operation> createSales(SettlementFixture fixture) {

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,6 +93,13 @@ public final class Resolver {
     resolution.submitFirstCall();
   }
 
+  /** See {@link dev.lantern.payments.shard.SettlementLeader#confirmRefusal}. */
+  public void confirmRefusal(long reference, Runnable onConfirmed) {
+    if (resolutions.get(reference) instanceof Resolution resolution) {
+      resolution.onRefusalConfirmed = onConfirmed;
+    }
+  }
+
   /** Returns whether operations are in doubt, and the latest call about one was not sent. */
   public boolean isUnreachable(String acquirer) {
     return unreachableAcquirers.contains(acquirer) && countInDoubt(acquirer) > 0;
@@ -134,6 +142,11 @@ public final class Resolver {
     private long rankTimeMs;
     private long callNanos;
     private int failureCount;
+
+    /** No resubmission has left after this time. At first, it covers those of earlier terms. */
+    private long lastResubmissionNanos = termStartNanos + Operations.SEND_DEADLINE_NANOS;
+
+    private @Nullable Runnable onRefusalConfirmed;
     private boolean isResubmitting;
     private boolean isProposed;
 
@@ -167,6 +180,7 @@ public final class Resolver {
       callNanos = getNowNanos();
       RecoveryCall.Builder call = RecoveryCall.newBuilder();
       if (isResubmitting) {
+        onRefusalConfirmed = null;
         return call.setCall(Operations.createCall(intent, AuthorizeCall.getDefaultInstance()));
       }
       return call.setCall(
@@ -185,6 +199,9 @@ public final class Resolver {
               ? response.toBuilder().setStatus(Status.REJECTED).build()
               : selectApproval(response);
       isResubmitting = false;
+      if (wasResubmitted && getNowNanos() - lastResubmissionNanos > 0) {
+        lastResubmissionNanos = getNowNanos();
+      }
       Status status = result.getStatus();
       if (status == Status.NOT_SENT) {
         unreachableAcquirers.add(intent.getAcquirer());
@@ -197,6 +214,8 @@ public final class Resolver {
       }
       if (!isCapture() && CallResults.isPartialApproval(result, intent.getAmount())) {
         proposeVoid();
+      } else if (status == Status.DECLINED && isCapture()) {
+        handleCaptureDecline(result);
       } else if (status == Status.APPROVED || status == Status.DECLINED) {
         proposeResult(result);
       } else if (status == Status.REJECTED && wasResubmitted && context.hasFormat2()) {
@@ -269,8 +288,25 @@ public final class Resolver {
       if (isFromEarlierEpoch() && termStartNanos - lastSendNanos < 0) {
         lastSendNanos = termStartNanos;
       }
-      return lastSendNanos
-          + MILLISECONDS.toNanos(profile.getCallTimeoutMs() + profile.recovery().visibilityLagMs());
+      return lastSendNanos + getVisibilityDelayNanos();
+    }
+
+    private long getVisibilityDelayNanos() {
+      return MILLISECONDS.toNanos(
+          profile.getCallTimeoutMs() + profile.recovery().visibilityLagMs());
+    }
+
+    /** An inquiry can show the decline of one copy before it shows the approval of another. */
+    private void handleCaptureDecline(AcquirerResult result) {
+      long remainingNanos =
+          Math.max(
+              getVisibleNanos() - callNanos,
+              lastResubmissionNanos + getVisibilityDelayNanos() - callNanos);
+      if (remainingNanos > 0) {
+        submitCall(callNanos + remainingNanos - getNowNanos());
+      } else {
+        proposeResult(result);
+      }
     }
 
     private void submitFirstCall() {
@@ -288,6 +324,10 @@ public final class Resolver {
         submitCall(Math.min(delayNanos, visibleNanos - getNowNanos()));
       } else if (status == Status.PROCESSING) {
         submitCall(BACKOFF.getDelayNanos(failureCount++));
+      } else if (onRefusalConfirmed instanceof Runnable onConfirmed) {
+        isProposed = true;
+        logProposal("declined");
+        onConfirmed.run();
       } else if (isCapture()) {
         isResubmitting = true;
         submitCall(0);

@@ -182,6 +182,11 @@ final class SettlementService implements SettlementLeader {
   }
 
   @Override
+  public void confirmRefusal(long reference, Runnable onConfirmed) {
+    resolver.confirmRefusal(reference, onConfirmed);
+  }
+
+  @Override
   public void inquireInBackground(Operation payment, Consumer<AcquirerResult> onResult) {
     SingleInquiry.inquirePayment(context, payment, CallRank.Priority.BACKGROUND, onResult);
   }

@@ -5,6 +5,7 @@ import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.proto.Decision;
 import dev.lantern.payments.proto.DecisionSource;
 import dev.lantern.payments.proto.Deferral;
+import dev.lantern.payments.proto.DeferralOrBuilder;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
@@ -172,7 +173,12 @@ final class AttemptOutcomes {
             || (isFailure && decision.getSource() == DecisionSource.RESOLUTION));
   }
 
-  private static int countRejections(Deferral.Builder deferral) {
+  /** Returns whether one more rejection would decline the operation with {@code deferral}. */
+  static boolean isNextRejectionFinal(Deferral deferral) {
+    return countRejections(deferral) + 1 >= MAX_REJECTION_COUNT && !deferral.getIsInDoubt();
+  }
+
+  private static int countRejections(DeferralOrBuilder deferral) {
     return deferral.getFailedReferencesCount() - deferral.getVoidedCount();
   }
 

@@ -161,16 +161,35 @@ final class OutcomeService {
       } else {
         responder.accept(createResponse(operation));
       }
-    } else if (operation != null && isDecisive(operation, result.getStatus(), toOutcome(result))) {
-      proposeReport(reference, result, responder);
+    } else if (operation == null || !isDecisive(operation, result.getStatus(), toOutcome(result))) {
+      startResolution(reference, responder);
+    } else if (failsCapture(operation, result.getStatus())) {
+      startResolution(reference, responder);
+      settlement.confirmRefusal(reference, () -> proposeReport(reference, result, _ -> {}));
     } else {
-      OpenOperation open = operations.findOpenOperation(reference);
-      if (open != null) {
-        inDoubtTracker.markInDoubt(open);
-      }
-      leadership.confirmLeadership(
-          () -> responder.accept(createResponse(operations.findOperation(reference))));
+      proposeReport(reference, result, responder);
     }
+  }
+
+  private void startResolution(long reference, Consumer<Message> responder) {
+    OpenOperation open = operations.findOpenOperation(reference);
+    if (open != null) {
+      inDoubtTracker.markInDoubt(open);
+    }
+    leadership.confirmLeadership(
+        () -> responder.accept(createResponse(operations.findOperation(reference))));
+  }
+
+  /** Unlike any other stray approval, that of a capture's copy could not be voided afterwards. */
+  private boolean failsCapture(Operation intent, AcquirerResult.Status status) {
+    if (intent.getKind() != OperationKind.CAPTURE) {
+      return false;
+    }
+    return status == AcquirerResult.Status.DECLINED
+        || (status == AcquirerResult.Status.REJECTED
+            && Attempts.hasParent(intent)
+            && AttemptOutcomes.isNextRejectionFinal(
+                operations.getOperation(intent.getParentReference()).getDeferral()));
   }
 
   private void proposeReport(long reference, AcquirerResult result, Consumer<Message> responder) {

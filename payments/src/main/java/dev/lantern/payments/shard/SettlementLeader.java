@@ -46,6 +46,13 @@ public interface SettlementLeader {
    */
   void resolveOperation(OpenOperation operation);
 
+  /**
+   * Runs {@code onConfirmed} if an inquiry after the visibility lag shows no approval of the
+   * capture in doubt with {@code reference}, whose only send was refused. The network may have
+   * duplicated that send (P9). A resubmission cancels this.
+   */
+  void confirmRefusal(long reference, Runnable onConfirmed);
+
   /** Cancels all timers. */
   void stop();
 

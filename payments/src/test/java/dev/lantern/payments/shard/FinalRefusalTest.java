@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rejection or a decline is final only if no other attempt of its key can take effect. */
 final class FinalRefusalTest {
@@ -137,9 +136,9 @@ final class FinalRefusalTest {
   }
 
   @Test
-  @ExpectedToFail("F1: the only timely response to a capture's first send decides it")
   void approvesACaptureWhoseCopyWasDeclinedLongBeforeItsApprovalArrives() {
     Operation capture = createFollowUp(CAPTURE, "capture", authorizePayment(), 0);
+    cluster.getShardOf(capture.getPaymentReference()).getSettlement().confirmsRefusals = false;
     cluster.acquirers.nextStatus = () -> Status.DECLINED;
     cluster.submitOperation(capture);
     Operation intent = cluster.findByKey("capture").getOperation();

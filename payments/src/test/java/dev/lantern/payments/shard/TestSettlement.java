@@ -24,6 +24,7 @@ final class TestSettlement implements SettlementState, SettlementLeader {
   private final ShardState shard;
   private ShardLeader leader;
 
+  boolean confirmsRefusals = true;
   double maxOpenCount = Double.POSITIVE_INFINITY;
 
   TestSettlement(ShardState shard) {
@@ -129,6 +130,13 @@ final class TestSettlement implements SettlementState, SettlementLeader {
   @Override
   public void resolveOperation(OpenOperation operation) {
     inDoubtReferences.add(operation.getIntent().getReference());
+  }
+
+  @Override
+  public void confirmRefusal(long reference, Runnable onConfirmed) {
+    if (confirmsRefusals) {
+      onConfirmed.run();
+    }
   }
 
   @Override
