@@ -52,8 +52,8 @@ final class CardEndpoints {
   }
 
   void addRoutes(Router router) {
-    router.addRoute("POST", "/v1/payment_intents", submissions.addKeyCheck(this::createPayment));
-    router.addRoute("POST", "/v1/payment_methods", this::createPaymentMethod);
+    router.addOperationRoute("/v1/payment_intents", submissions.addKeyCheck(this::createPayment));
+    router.addOperationRoute("/v1/payment_methods", this::createPaymentMethod);
     router.addRoute("GET", "/v1/payment_methods/{id}", this::retrievePaymentMethod);
   }
 

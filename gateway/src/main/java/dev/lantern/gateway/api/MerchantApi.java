@@ -29,6 +29,7 @@ public final class MerchantApi {
   private final int paymentShardCount;
   private final KeyHash keyHash = new KeyHash();
   private final Router router = new Router();
+  private final SubmissionService submissions;
   private boolean hasFormat2;
 
   public MerchantApi(
@@ -42,7 +43,7 @@ public final class MerchantApi {
     this.paymentShardCount = settings.paymentShardCount();
     boolean isLiveMode = settings.isLiveMode();
     OperationStore store = new OperationStore(queries, paymentShardCount);
-    SubmissionService submissions =
+    this.submissions =
         new SubmissionService(
             scheduler,
             submitter,
@@ -91,7 +92,8 @@ public final class MerchantApi {
       return;
     }
     admission.submitRequest(
-        new RoutedRequest(merchant, route, request, responder), findShard(merchant, head));
+        new RoutedRequest(submissions, merchant, route, request, responder),
+        findShard(merchant, head));
   }
 
   /** Returns the shard of the request's key, where a payment's intent is written. */
@@ -105,6 +107,7 @@ public final class MerchantApi {
   }
 
   private record RoutedRequest(
+      SubmissionService submissions,
       Merchant merchant,
       Router.Match route,
       MerchantRequest request,
@@ -131,10 +134,24 @@ public final class MerchantApi {
               permit,
               responder);
       try {
-        call.setParameterTree(RequestDecoder.decodeParameters(request));
-        route.endpoint().accept(call);
+        if (tryDecodeParameters(call)) {
+          route.endpoint().accept(call);
+        }
       } catch (RuntimeException e) {
         call.respondWithFailure(e);
+      }
+    }
+
+    private boolean tryDecodeParameters(ApiCall call) {
+      try {
+        call.setParameterTree(RequestDecoder.decodeParameters(request));
+        return true;
+      } catch (ApiException refusal) {
+        if (!route.isOperation()) {
+          throw refusal;
+        }
+        submissions.requireUnusedKey(call, () -> call.respondWithFailure(refusal));
+        return false;
       }
     }
 

@@ -21,6 +21,7 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.OperationView;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -170,6 +171,22 @@ final class OperationStore {
         call,
         FindOperation.newBuilder().setIdempotencyKey(key).setAsEvent(isOriginalState),
         onResponse);
+  }
+
+  /** Finds the ledger's operation or claim with {@code key}, also during a recovery hold. */
+  void findKeyHolder(ApiCall call, ByteString key, Consumer<Optional<Operation>> onResult) {
+    queries.findOperation(
+        FindOperation.newBuilder()
+            .setMerchant(call.getMerchant().number())
+            .setIdempotencyKey(key)
+            .setAsEvent(true)
+            .build(),
+        call.guardCallback(response ->
+            onResult.accept(
+                response.hasView()
+                    ? Optional.of(response.getView().getOperation())
+                    : Optional.empty())),
+        call::respondUnavailable);
   }
 
   void listOperations(ApiCall call, ListOperations.Builder query, Consumer<OperationPage> onPage) {

@@ -41,11 +41,13 @@ final class PaymentIntentEndpoints {
   void addRoutes(Router router) {
     router.addRoute("GET", "/v1/payment_intents", this::listPayments);
     router.addRoute("GET", "/v1/payment_intents/{id}", this::retrievePayment);
-    router.addRoute(
-        "POST", "/v1/payment_intents/{id}/capture", submissions.addKeyCheck(this::capturePayment));
-    router.addRoute(
-        "POST", "/v1/payment_intents/{id}/cancel", submissions.addKeyCheck(this::cancelPayment));
-    router.addRoute("POST", "/v1/payment_intents/{id}/confirm", this::refuseConfirmation);
+    router.addOperationRoute(
+        "/v1/payment_intents/{id}/capture", submissions.addKeyCheck(this::capturePayment));
+    router.addOperationRoute(
+        "/v1/payment_intents/{id}/cancel", submissions.addKeyCheck(this::cancelPayment));
+    router.addOperationRoute(
+        "/v1/payment_intents/{id}/confirm",
+        call -> submissions.requireUnusedKey(call, () -> refuseConfirmation(call)));
     router.addRoute("GET", "/v1/charges/{id}", this::retrieveCharge);
   }
 

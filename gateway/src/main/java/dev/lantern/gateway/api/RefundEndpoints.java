@@ -33,7 +33,7 @@ final class RefundEndpoints {
   }
 
   void addRoutes(Router router) {
-    router.addRoute("POST", "/v1/refunds", submissions.addKeyCheck(this::createRefund));
+    router.addOperationRoute("/v1/refunds", submissions.addKeyCheck(this::createRefund));
     router.addRoute("GET", "/v1/refunds", this::listRefunds);
     router.addRoute("GET", "/v1/refunds/{id}", this::retrieveRefund);
   }

@@ -3,15 +3,23 @@ package dev.lantern.gateway.api;
 import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.errors.ApiException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Maps a method and a path of the form {@code /v1/COLLECTION[/ID[/ACTION]]} to an endpoint. */
 public final class Router {
   private static final String VERSION_PREFIX = "/v1/";
 
-  /** An endpoint, and the path's id, which is empty if the route has none. */
-  record Match(Consumer<ApiCall> endpoint, String pathId) {}
+  /**
+   * An endpoint, and the path's id, which is empty if the route has none.
+   *
+   * @param isOperation the request's key is among those of the merchant's operations
+   */
+  record Match(Consumer<ApiCall> endpoint, String pathId, boolean isOperation) {}
+
+  private final Set<String> operationTemplates = new HashSet<>();
 
   private final Map<String, Map<String, Consumer<ApiCall>>> endpointsByPathAndMethod =
       new HashMap<>();
@@ -21,6 +29,11 @@ public final class Router {
     endpointsByPathAndMethod
         .computeIfAbsent(pathTemplate, _ -> new HashMap<>())
         .put(method, endpoint);
+  }
+
+  void addOperationRoute(String pathTemplate, Consumer<ApiCall> endpoint) {
+    operationTemplates.add(pathTemplate);
+    addRoute("POST", pathTemplate, endpoint);
   }
 
   Match findRoute(String method, String path) {
@@ -41,6 +54,7 @@ public final class Router {
               404,
               "Unrecognized request URL (" + ApiException.quoteInput(method + ": " + path) + ")."));
     }
-    return new Match(endpoint, pathId);
+    return new Match(
+        endpoint, pathId, method.equals("POST") && operationTemplates.contains(template));
   }
 }

@@ -75,7 +75,11 @@ final class SubmissionService {
         card,
         scheduler.getMonotonicNanos() - call.getEarliestArrivalNanos(),
         call.getPermit()::recordIntent,
-        new ResultHandler(submission, operation.getKind(), hasLargeDetails ? detailBytes : 0));
+        new ResultHandler(
+            submission,
+            operation.getKind(),
+            operation.getFingerprint(),
+            hasLargeDetails ? detailBytes : 0));
   }
 
   /** Submits a capture or refund of the amount in the parameter {@code amountKey}. */
@@ -124,6 +128,23 @@ final class SubmissionService {
     };
   }
 
+  /** Runs {@code onUnused} for a request that can repeat no operation, unless its key is used. */
+  void requireUnusedKey(ApiCall call, Runnable onUnused) {
+    if (!(call.getHead().idempotencyKey() instanceof String key) || !IdempotencyKeys.isValid(key)) {
+      onUnused.run();
+      return;
+    }
+    store.findKeyHolder(
+        call,
+        IdempotencyKeys.encodeKey(key),
+        holder -> {
+          if (holder.isPresent()) {
+            throw createReuseError(holder.get());
+          }
+          onUnused.run();
+        });
+  }
+
   /**
    * Runs {@code task}, which validates a request and submits it. An invalid request is refused only
    * if it does not repeat an earlier one: a card can expire between a payment and its retry, and an
@@ -164,11 +185,23 @@ final class SubmissionService {
           }
           Operation operation = response.getView().getOperation();
           if (!operation.getFingerprint().equals(computeFingerprint(call, key))) {
-            throw new ApiException(
-                Operations.hasAdoptedKey(operation) ? ApiError.KEY_ADOPTED : ApiError.KEY_REUSED);
+            throw createReuseError(operation);
           }
           onFound.accept(response.getView());
         });
+  }
+
+  private static ApiException createReuseError(Operation holder) {
+    return new ApiException(
+        Operations.hasAdoptedKey(holder) ? ApiError.KEY_ADOPTED : ApiError.KEY_REUSED);
+  }
+
+  /** The shard of a payment rejects a follow-up without consulting the shard of its key. */
+  private static boolean mayHideKeyReuse(SubmissionResult result, OperationKind kind) {
+    return result instanceof SubmissionResult.Rejected(Rejection rejection)
+        && Operations.isFollowUp(kind)
+        && rejection != Rejection.KEY_REUSED
+        && rejection != Rejection.KEY_ADOPTED;
   }
 
   /** A capture or refund has one possible acquirer, whose daily drain is no overload (S3). */
@@ -201,11 +234,17 @@ final class SubmissionService {
   private final class ResultHandler implements Consumer<SubmissionResult> {
     private final OperationRequest submission;
     private final OperationKind kind;
+    private final ByteString fingerprint;
     private final int storedDataBytes;
 
-    private ResultHandler(OperationRequest submission, OperationKind kind, int storedDataBytes) {
+    private ResultHandler(
+        OperationRequest submission,
+        OperationKind kind,
+        ByteString fingerprint,
+        int storedDataBytes) {
       this.submission = submission;
       this.kind = kind;
+      this.fingerprint = fingerprint;
       this.storedDataBytes = storedDataBytes;
     }
 
@@ -219,10 +258,26 @@ final class SubmissionService {
             && isOverload(reason, kind)) {
           admission.getRateLimiter().recordFullAcquirers();
         }
-        respondWithResult(submission, result);
+        if (mayHideKeyReuse(result, kind)) {
+          respondAfterKeyCheck(result);
+        } else {
+          respondWithResult(submission, result);
+        }
       } catch (RuntimeException e) {
         submission.call().respondWithFailure(e);
       }
+    }
+
+    private void respondAfterKeyCheck(SubmissionResult result) {
+      store.findKeyHolder(
+          submission.call(),
+          IdempotencyKeys.encodeKey(submission.idempotencyKey()),
+          holder -> {
+            if (holder.isPresent() && !holder.get().getFingerprint().equals(fingerprint)) {
+              throw createReuseError(holder.get());
+            }
+            respondWithResult(submission, result);
+          });
     }
   }
 }

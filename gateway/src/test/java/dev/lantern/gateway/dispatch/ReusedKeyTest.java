@@ -10,13 +10,13 @@ import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.FindOperationResponse;
+import dev.lantern.payments.proto.Rejection;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ReusedKeyTest {
   private static final String PAYMENT_ID =
@@ -37,7 +37,11 @@ final class ReusedKeyTest {
     "/v1/payment_intents/ID/capture, unknown=1",
     "/v1/payment_intents/ID/cancel, cancellation_reason=unknown",
     "/v1/refunds, payment_intent=ID&amount=text",
-    "/v1/refunds, payment_intent=ID&amount=1"
+    "/v1/refunds, payment_intent=ID&amount=1",
+    "/v1/refunds, amount=%zz",
+    "/v1/payment_intents, amount=%zz",
+    "/v1/payment_methods, {}",
+    "/v1/payment_intents/ID/confirm, ''"
   })
   void invalidRequestGetsAnIdempotencyErrorOnlyIfItsKeyIsUsed(String path, String form) {
     gateway.startServing(1);
@@ -45,19 +49,40 @@ final class ReusedKeyTest {
 
     gateway.sendPayment();
     world.runFor(TimeUnit.SECONDS.toNanos(2));
+    storeLastSubmission();
+
+    assertThat(sendPost(path, form)).contains("idempotency_error");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/v1/refunds, payment_intent=ID, ALREADY_REFUNDED",
+    "/v1/payment_intents/ID/capture, '', UNEXPECTED_STATE",
+    "/v1/payment_intents/ID/cancel, '', PAYMENT_NOT_FOUND"
+  })
+  void rejectedRequestGetsAnIdempotencyErrorOnlyIfItsKeyIsUsed(
+      String path, String form, Rejection rejection) {
+    gateway.followUpRejection = rejection;
+
+    invalidRequestGetsAnIdempotencyErrorOnlyIfItsKeyIsUsed(path, form);
+  }
+
+  @Test
+  void rejectedRequestKeepsItsErrorAfterItsOwnKeyClaim() {
+    gateway.followUpRejection = Rejection.ALREADY_REFUNDED;
+    gateway.startServing(1);
+    sendPost("/v1/refunds", "payment_intent=ID");
+    storeLastSubmission();
+
+    assertThat(sendPost("/v1/refunds", "payment_intent=ID")).contains("charge_already_refunded");
+  }
+
+  private void storeLastSubmission() {
     gateway.responsesByKey.put(
         ByteString.copyFromUtf8("key"),
         FindOperationResponse.newBuilder()
             .setView(Operations.createView(gateway.submissions.getLast()))
             .build());
-
-    assertThat(sendPost(path, form)).contains("idempotency_error");
-  }
-
-  @Test
-  @ExpectedToFail("A39: a request whose body does not parse does not look its key up")
-  void unparsableRequestGetsAnIdempotencyErrorIfItsKeyIsUsed() {
-    invalidRequestGetsAnIdempotencyErrorOnlyIfItsKeyIsUsed("/v1/refunds", "amount=%zz");
   }
 
   private String sendPost(String path, String form) {

@@ -30,6 +30,7 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ReadOperations;
+import dev.lantern.payments.proto.Rejection;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.gateway.GatewayMode;
 import dev.lantern.replication.gateway.Lease;
@@ -68,6 +69,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   final Map<ByteString, FindOperationResponse> responsesByKey = new HashMap<>();
   final Map<Long, FindOperationResponse> responsesByReference = new HashMap<>();
   OperationPage readResponse = OperationPage.getDefaultInstance();
+  Rejection followUpRejection = Rejection.NOT_REJECTED;
   int submissionCount;
   long submittedAgeNanos;
   int connectionCloseCount;
@@ -180,6 +182,10 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
     submissionCount++;
     submittedAgeNanos = ageNanos;
     submissions.add(request);
+    if (followUpRejection != Rejection.NOT_REJECTED && Operations.isFollowUp(request.getKind())) {
+      onAnswer.accept(new SubmissionResult.Rejected(followUpRejection));
+      return;
+    }
     if (request.getKind() == OperationKind.REFUND) {
       onAnswer.accept(new SubmissionResult.Unavailable(SubmissionResult.Reason.NO_ACQUIRER));
       return;
