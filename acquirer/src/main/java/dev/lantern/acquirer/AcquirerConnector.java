@@ -9,6 +9,7 @@ import dev.lantern.payments.acquirer.AcquirerPort.LateResultHandler;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.operation.Operations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -138,7 +139,13 @@ final class AcquirerConnector {
   private boolean mayWait(QueuedCall queued) {
     return !queued.call().getPaced()
         && pool.expectsCapacity()
-        && scheduler.getMonotonicNanos() - queued.queuedAtNanos() < QUEUE_TIMEOUT_NANOS;
+        && scheduler.getMonotonicNanos() - queued.queuedAtNanos()
+            < getQueueTimeoutNanos(queued.call());
+  }
+
+  /** Any other unsent call is repeated, but an unsent authorization fails its payment. */
+  private static long getQueueTimeoutNanos(AcquirerCall call) {
+    return call.hasAuthorize() ? Operations.SEND_DEADLINE_NANOS : QUEUE_TIMEOUT_NANOS;
   }
 
   private boolean writeCall(AcquirerConnection connection, QueuedCall queued) {

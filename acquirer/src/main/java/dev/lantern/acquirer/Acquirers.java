@@ -85,6 +85,13 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
   }
 
   @Override
+  public boolean hasSpareStreams(String acquirer, int extraCount) {
+    AcquirerConnector connector = connectors.get(acquirer);
+    return connector != null
+        && connector.acceptsPayment(router.getInFlightCount(acquirer) + extraCount);
+  }
+
+  @Override
   public void setLateResultHandler(LateResultHandler handler) {
     lateResultHandler = handler;
   }
@@ -116,8 +123,7 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
   }
 
   private boolean acceptsPayment(String acquirer) {
-    AcquirerConnector connector = connectors.get(acquirer);
-    return connector != null && connector.acceptsPayment(router.getInFlightCount(acquirer));
+    return hasSpareStreams(acquirer, 0);
   }
 
   private void deliverLate(String acquirer, long reference, AcquirerResult result) {

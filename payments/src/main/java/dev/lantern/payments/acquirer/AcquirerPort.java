@@ -33,6 +33,13 @@ public interface AcquirerPort {
     return 0;
   }
 
+  /**
+   * Returns whether {@code acquirer} has a stream for a new payment and {@code extraCount} more.
+   */
+  default boolean hasSpareStreams(String acquirer, int extraCount) {
+    return true;
+  }
+
   /** Sets the only handler of late results. Until it is set, they are discarded. */
   void setLateResultHandler(LateResultHandler handler);
 }

@@ -90,6 +90,7 @@ final class OpenSubmission
   private @Nullable ReplacedAttempt replacedAttempt;
   private boolean hasReplacedAttempt;
   private @Nullable String reservedAcquirer;
+  private boolean isOverdue;
   private boolean isKeyClaimed;
   private @Nullable RejectionFence passedFence;
 
@@ -132,7 +133,7 @@ final class OpenSubmission
     }
     if (Operations.isPayment(operation.getKind())) {
       // Without an acquirer the leader can still replay the key.
-      reservedAcquirer = client.reserveAcquirer();
+      reservedAcquirer = client.reserveAcquirer(shard);
       operation.setAcquirer(reservedAcquirer == null ? "" : reservedAcquirer);
     }
     requestNewIntent();
@@ -163,7 +164,11 @@ final class OpenSubmission
       return false;
     }
     // The payments of a stalled shard would otherwise take the slots that the other shards need.
-    releaseAcquirer();
+    if (reservedAcquirer != null && !isOverdue) {
+      isOverdue = true;
+      client.cancelReservation(reservedAcquirer);
+      client.overduePayments.addPayment(shard, reservedAcquirer);
+    }
     return client.lease.isValid(attemptEpoch)
         && client.scheduler.getMonotonicNanos() - submittedNanos < GRANT_TIMEOUT_NANOS;
   }
@@ -379,7 +384,10 @@ final class OpenSubmission
 
   private void reroutePayment() {
     if (!isRoutedPayment()) {
-      refuseSubmission(Reason.NO_ACQUIRER);
+      // NO_ACQUIRER would lower the rate limit of every shard's payments.
+      boolean isStalled =
+          Operations.isPayment(operation.getKind()) && client.overduePayments.containsShard(shard);
+      refuseSubmission(isStalled ? Reason.SHARD_TIMEOUT : Reason.NO_ACQUIRER);
       return;
     }
     client.recordDraining(operation.getAcquirer());
@@ -428,7 +436,10 @@ final class OpenSubmission
     if (reservedAcquirer == null) {
       return;
     }
-    if (state == State.AWAITING_COMMIT) {
+    if (isOverdue) {
+      isOverdue = false;
+      client.overduePayments.removePayment(shard, reservedAcquirer);
+    } else if (state == State.AWAITING_COMMIT) {
       client.releaseAcquirer(reservedAcquirer);
     } else {
       client.cancelReservation(reservedAcquirer);

@@ -34,6 +34,7 @@ public final class PaymentClient implements OperationSubmitter {
   final Lease lease;
   final AcquirerPort acquirerPort;
   final OutcomeReporter reporter;
+  final OverduePayments overduePayments;
   final KeyHash keyHash = new KeyHash();
 
   private final AcquirerRouter router;
@@ -57,6 +58,7 @@ public final class PaymentClient implements OperationSubmitter {
     this.acquirerPort = acquirerPort;
     this.router = router;
     this.leaderClocks = Stream.generate(LeaderClock::new).limit(paymentShardCount + 1L).toList();
+    this.overduePayments = new OverduePayments(paymentShardCount);
     this.reporter = new OutcomeReporter(shardClient, paymentShardCount);
     acquirerPort.setLateResultHandler(
         (acquirer, reference, result) -> reporter.reportLateResult(reference, result));
@@ -90,8 +92,10 @@ public final class PaymentClient implements OperationSubmitter {
     shardClient.expireRequests(BeginIntent.class);
   }
 
-  @Nullable String reserveAcquirer() {
-    return router.reserveAcquirer(isDraining);
+  /** A stalled shard's backlog must fit in the streams, but takes none from the other shards. */
+  @Nullable String reserveAcquirer(int shard) {
+    return router.reserveAcquirer(
+        overduePayments.containsShard(shard) ? isDraining.or(this::lacksStreams) : isDraining);
   }
 
   void releaseAcquirer(String acquirer) {
@@ -112,6 +116,10 @@ public final class PaymentClient implements OperationSubmitter {
 
   void recordAnswer() {
     openSubmissionCount--;
+  }
+
+  private boolean lacksStreams(String acquirer) {
+    return !acquirerPort.hasSpareStreams(acquirer, overduePayments.getCount(acquirer));
   }
 
   private boolean isDraining(String acquirer) {

@@ -9,6 +9,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.client.SubmissionResult.Reason;
+import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.BeginIntentResponse;
@@ -23,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -217,6 +220,48 @@ final class AuthorizationTest {
 
     assertApprovedWithOneSend(cluster.awaitResult(answer));
     assertThat(cluster.acquirers.reservationCount).isZero();
+  }
+
+  @Test
+  void backlogOfAStalledShardFitsInTheStreamsOfItsAcquirer() {
+    cluster.acquirers.streamCount = 6;
+    shard.stallJournal();
+    List<Operation> sales = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      sales.add(createSale("key-" + index, 1_000));
+      var unused = cluster.startOperation(sales.getLast());
+      cluster.runForSeconds(1);
+    }
+    shard.resumeJournal();
+    cluster.runForSeconds(2);
+
+    assertThat(cluster.acquirers.calls).hasSize(6);
+    assertThat(sales)
+        .extracting(sale -> cluster.completeOperation(sale).getOperation().getOutcome())
+        .containsOnly(Outcome.APPROVED);
+    assertThat(cluster.acquirers.reservationCount).isZero();
+  }
+
+  @Test
+  void backlogOfAStalledShardTakesNoStreamFromOtherShards() {
+    SimulatedShards shards = new SimulatedShards(2);
+    shards.acquirers.streamCount = 1;
+    shards.shards.getFirst().stallJournal();
+    List<Operation> sales =
+        IntStream.range(0, 20).mapToObj(index -> createSale("key-" + index, 1_000)).toList();
+    Map<Integer, List<Operation>> salesByShard =
+        sales.stream()
+            .collect(
+                Collectors.groupingBy(sale ->
+                    KeyHash.getShard(
+                        new KeyHash().hashKey(MERCHANT, sale.getIdempotencyKey()), 2)));
+    var unused = shards.startOperation(salesByShard.get(1).getFirst());
+    shards.runForSeconds(4.1);
+
+    assertThat(shards.submitOperation(salesByShard.get(1).getLast()))
+        .isEqualTo(new SubmissionResult.Unavailable(Reason.SHARD_TIMEOUT));
+    assertThat(shards.completeOperation(salesByShard.get(2).getFirst()).getOperation().getOutcome())
+        .isEqualTo(Outcome.APPROVED);
   }
 
   @Test

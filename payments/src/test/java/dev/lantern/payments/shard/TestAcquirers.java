@@ -23,6 +23,8 @@ final class TestAcquirers implements AcquirerPort, AcquirerRouter {
   Supplier<Status> nextStatus = () -> Status.APPROVED;
   LateResultHandler lateResultHandler;
   int reservationCount;
+  int streamCount = Integer.MAX_VALUE;
+  private int openCallCount;
   private final Scheduler scheduler;
 
   TestAcquirers(Scheduler scheduler) {
@@ -40,7 +42,8 @@ final class TestAcquirers implements AcquirerPort, AcquirerRouter {
   @Override
   public void send(
       AcquirerCall call, BooleanSupplier sendGuard, Consumer<AcquirerResult> onResult) {
-    Status status = sendGuard.getAsBoolean() ? nextStatus.get() : Status.NOT_SENT;
+    boolean hasStream = openCallCount++ < streamCount;
+    Status status = hasStream && sendGuard.getAsBoolean() ? nextStatus.get() : Status.NOT_SENT;
     if (status != Status.NOT_SENT) {
       calls.add(call);
     }
@@ -48,7 +51,17 @@ final class TestAcquirers implements AcquirerPort, AcquirerRouter {
         status == Status.APPROVED
             ? createApproval(calls.size())
             : AcquirerResult.newBuilder().setStatus(status).build();
-    scheduler.schedule(LATENCY_NANOS, () -> onResult.accept(result));
+    scheduler.schedule(
+        LATENCY_NANOS,
+        () -> {
+          openCallCount--;
+          onResult.accept(result);
+        });
+  }
+
+  @Override
+  public boolean hasSpareStreams(String acquirer, int extraCount) {
+    return acquirer.equals("a") && reservationCount + extraCount < streamCount;
   }
 
   @Override
@@ -58,6 +71,9 @@ final class TestAcquirers implements AcquirerPort, AcquirerRouter {
 
   @Override
   public String reserveAcquirer(Predicate<String> isDraining) {
+    if (reservationCount >= streamCount) {
+      return null;
+    }
     String acquirer = Stream.of("a", "b").filter(isDraining.negate()).findFirst().orElse(null);
     reservationCount += acquirer == null ? 0 : 1;
     return acquirer;

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http2.DefaultHttp2DataFrame;
 import io.netty.handler.codec.http2.DefaultHttp2GoAwayFrame;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.DefaultHttp2HeadersFrame;
+import io.netty.handler.codec.http2.DefaultHttp2ResetFrame;
 import io.netty.handler.codec.http2.Http2DataFrame;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2FrameCodec;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The connector against an HTTP/2 server with behaviors that the simulators lack. */
 final class HttpConnectorTest {
@@ -52,8 +54,10 @@ final class HttpConnectorTest {
   private final Acquirers acquirers;
   private volatile boolean sendsGoAway;
   private volatile int crossedRequestCount;
+  private volatile int responseDelayMs = 100;
   private volatile boolean isDraining;
   private volatile boolean refusesConnections;
+  private volatile boolean refusesNextStream;
   private volatile boolean ignoresFirstConnection;
   private @Nullable Channel firstConnection;
   private volatile String responseBody = "{\"status\":\"declined\"}";
@@ -101,6 +105,31 @@ final class HttpConnectorTest {
                 .count();
 
     assertThat(loop.submit(reserveBurst).get()).isEqualTo(MAX_STREAM_COUNT);
+  }
+
+  @Test
+  void countsOverduePaymentsAgainstItsStreams() throws Exception {
+    assertThat(loop.submit(() -> acquirers.hasSpareStreams("b", MAX_STREAM_COUNT - 1)).get()).isTrue();
+    assertThat(loop.submit(() -> acquirers.hasSpareStreams("b", MAX_STREAM_COUNT)).get()).isFalse();
+  }
+
+  @Test
+  void keepsASaleQueuedUntilTheSendDeadline() {
+    refusesConnections = true;
+    responseDelayMs = 2_300;
+    var results = Stream.generate(this::startSale).limit(MAX_STREAM_COUNT + 1).toList();
+    waitUntil("every stream has a call", () -> requestCount.get() >= MAX_STREAM_COUNT);
+    responseDelayMs = 0;
+
+    assertThat(results.getLast().join()).isEqualTo(Status.DECLINED);
+  }
+
+  @Test
+  @ExpectedToFail("F11: a call whose stream is refused is in doubt, and its payment is voided")
+  void writesACallAgainAfterItsStreamWasRefused() {
+    refusesNextStream = true;
+
+    assertThat(startSale().join()).isEqualTo(Status.DECLINED);
   }
 
   @Test
@@ -209,6 +238,12 @@ final class HttpConnectorTest {
       if (ignoresFirstConnection && context.channel().equals(firstConnection)) {
         return;
       }
+      if (refusesNextStream) {
+        refusesNextStream = false;
+        context.writeAndFlush(
+            new DefaultHttp2ResetFrame(Http2Error.REFUSED_STREAM).stream(frame.stream()));
+        return;
+      }
       if (crossedRequestCount > 0) {
         crossedRequestCount = crossedRequestCount - 1;
         Http2FrameCodec codec = context.pipeline().get(Http2FrameCodec.class);
@@ -236,7 +271,7 @@ final class HttpConnectorTest {
                 new DefaultHttp2DataFrame(Unpooled.copiedBuffer(responseBody, UTF_8), true)
                     .stream(stream));
           },
-          sendsGoAway ? 0 : 100,
+          sendsGoAway ? 0 : responseDelayMs,
           MILLISECONDS);
     }
   }
