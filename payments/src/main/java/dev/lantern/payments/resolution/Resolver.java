@@ -198,10 +198,7 @@ public final class Resolver {
           wasResubmitted && response.getStatus() == Status.DECLINED
               ? response.toBuilder().setStatus(Status.REJECTED).build()
               : selectApproval(response);
-      isResubmitting = false;
-      if (wasResubmitted && getNowNanos() - lastResubmissionNanos > 0) {
-        lastResubmissionNanos = getNowNanos();
-      }
+      endResubmission();
       Status status = result.getStatus();
       if (status == Status.NOT_SENT) {
         unreachableAcquirers.add(intent.getAcquirer());
@@ -214,10 +211,8 @@ public final class Resolver {
       }
       if (!isCapture() && CallResults.isPartialApproval(result, intent.getAmount())) {
         proposeVoid();
-      } else if (status == Status.DECLINED && isCapture()) {
-        handleCaptureDecline(result);
       } else if (status == Status.APPROVED || status == Status.DECLINED) {
-        proposeResult(result);
+        handleDecision(result);
       } else if (status == Status.REJECTED && wasResubmitted && context.hasFormat2()) {
         proposeResult(result);
       } else if (status == Status.DUPLICATE && wasResubmitted) {
@@ -255,6 +250,13 @@ public final class Resolver {
       return usedIds.isEmpty() || usedIds.contains(result.getTransactionId())
           ? result
           : result.toBuilder().setTransactionId(usedIds.getFirst()).clearApprovalCode().build();
+    }
+
+    private void endResubmission() {
+      if (isResubmitting && getNowNanos() - lastResubmissionNanos > 0) {
+        lastResubmissionNanos = getNowNanos();
+      }
+      isResubmitting = false;
     }
 
     private boolean isCapture() {
@@ -296,13 +298,13 @@ public final class Resolver {
           profile.getCallTimeoutMs() + profile.recovery().visibilityLagMs());
     }
 
-    /** An inquiry can show the decline of one copy before it shows the approval of another. */
-    private void handleCaptureDecline(AcquirerResult result) {
+    /** An inquiry can show the decline of a capture before the approval of its copy. */
+    private void handleDecision(AcquirerResult result) {
       long remainingNanos =
           Math.max(
               getVisibleNanos() - callNanos,
               lastResubmissionNanos + getVisibilityDelayNanos() - callNanos);
-      if (remainingNanos > 0) {
+      if (isCapture() && result.getStatus() == Status.DECLINED && remainingNanos > 0) {
         submitCall(callNanos + remainingNanos - getNowNanos());
       } else {
         proposeResult(result);
