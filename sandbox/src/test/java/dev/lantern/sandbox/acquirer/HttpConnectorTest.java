@@ -109,7 +109,8 @@ final class HttpConnectorTest {
 
   @Test
   void countsOverduePaymentsAgainstItsStreams() throws Exception {
-    assertThat(loop.submit(() -> acquirers.hasSpareStreams("b", MAX_STREAM_COUNT - 1)).get()).isTrue();
+    assertThat(loop.submit(() -> acquirers.hasSpareStreams("b", MAX_STREAM_COUNT - 1)).get())
+        .isTrue();
     assertThat(loop.submit(() -> acquirers.hasSpareStreams("b", MAX_STREAM_COUNT)).get()).isFalse();
   }
 
