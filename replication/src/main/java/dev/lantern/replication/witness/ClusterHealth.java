@@ -90,6 +90,18 @@ final class ClusterHealth {
     return getNode(store).hasOnlySlowDisk(nowMillis) && !unreachableStores.contains(store);
   }
 
+  /** Returns whether {@code site} has no gateway, or no store that could lead at any pace. */
+  boolean isSiteLost(Location site) {
+    return getLiveGateways(site).isEmpty()
+        || topology.getNodes(Role.STORE, site).stream()
+            .map(Topology.Node::name)
+            .noneMatch(this::canLeadAtAnyPace);
+  }
+
+  boolean canLeadAtAnyPace(String store) {
+    return getCondition(store) != NodeCondition.FAILED || hasOnlySlowDisk(store);
+  }
+
   /** Describes why {@code node} is FAILED, if it is. */
   Optional<String> findFault(String node) {
     Optional<String> fault = getNode(node).findFault(nowMillis);

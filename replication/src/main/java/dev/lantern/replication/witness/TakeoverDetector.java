@@ -6,6 +6,7 @@ import dev.lantern.replication.proto.ShardConfiguration;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -116,12 +117,14 @@ final class TakeoverDetector {
   SiteAssessment assessSite(ClusterView view, Location site) {
     boolean isActive = site.getLabel().equals(view.getActiveSite());
     boolean isRetired = site.getLabel().equals(view.getRetiredSite());
+    // A slow site is better than a lost one, which cannot win the epoch back while it stays lost.
+    boolean countsSlowStores = !isActive && health.isSiteLost(site.getOtherSite());
     BitSet servableShards = new BitSet();
     for (ShardConfiguration shard : view.getShardsList()) {
       boolean isServable =
           isActive
               ? canKeepShard(view, shard, site)
-              : !isRetired && !selector.findCandidates(view, shard, site).isEmpty();
+              : !isRetired && canTakeShard(view, shard, site, countsSlowStores);
       servableShards.set(shard.getShard(), isServable);
     }
     return new SiteAssessment(
@@ -130,6 +133,15 @@ final class TakeoverDetector {
         health.isIngressReachable(site),
         health.countReachableAcquirers(site, view.getIsolatedGatewaysList()),
         servableShards);
+  }
+
+  private boolean canTakeShard(
+      ClusterView view, ShardConfiguration shard, Location site, boolean countsSlowStores) {
+    List<String> candidates =
+        countsSlowStores
+            ? selector.findCandidates(view, shard, site, health::canLeadAtAnyPace)
+            : selector.findCandidates(view, shard, site);
+    return !candidates.isEmpty();
   }
 
   private boolean canKeepShard(ClusterView view, ShardConfiguration shard, Location site) {

@@ -9,6 +9,9 @@ import dev.lantern.replication.proto.EpochPhase;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When the epoch moves, how soon in simulated time, and when it must not (E2, E3). */
 class TakeoverTest {
@@ -16,11 +19,48 @@ class TakeoverTest {
 
   @Test
   void takesOverFromASiteWhoseDisksAreSlow() {
-    cluster
-        .findNodes("a-store")
-        .forEach(node -> cluster.getStore(node).persistentStallMillis = 1000);
+    slowDownDisks("a-store");
 
     cluster.waitUntilServing("b", 5000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a-", "a-store", "a-gateway"})
+  void takesOverFromALostSiteAlthoughTheStandbysDisksAreSlow(String killedNodes) {
+    slowDownDisks("b-store");
+    assertNoTakeoverFor(10_000);
+
+    cluster.killNodes(killedNodes);
+
+    cluster.waitUntil(
+        () ->
+            cluster.getView().getShardsList().stream()
+                .allMatch(s -> s.getEpoch() == 2 && s.getInstalledTerm() == s.getTerm()),
+        6000);
+    long termSum = cluster.sumTerms();
+    cluster.runFor(60_000);
+    assertThat(cluster.getView().getActiveSite()).isEqualTo("b");
+    assertThat(cluster.sumTerms()).isEqualTo(termSum);
+  }
+
+  @Test
+  void keepsTheEpochWhileTheDisksOfBothSitesAreSlow() {
+    slowDownDisks("a-store");
+    slowDownDisks("b-store");
+
+    assertNoTakeoverFor(60_000);
+  }
+
+  @Test
+  @ExpectedToFail("B10: slow stores count only while the active site has no gateway or no store")
+  void takesOverFromASiteWithoutAcquirersAlthoughTheStandbysDisksAreSlow() {
+    slowDownDisks("b-store");
+    cluster.runFor(5000);
+
+    setAcquirers("a", List.of());
+    cluster.runFor(30_000);
+
+    assertThat(cluster.getView().getActiveSite()).isEqualTo("b");
   }
 
   @Test
@@ -329,6 +369,12 @@ class TakeoverTest {
 
     largeCluster.waitUntilServing("b", 2000);
     assertThat(largeCluster.sentByteCount - initialByteCount).isLessThan(20_000_000);
+  }
+
+  private void slowDownDisks(String nodePrefix) {
+    cluster
+        .findNodes(nodePrefix)
+        .forEach(node -> cluster.getStore(node).persistentStallMillis = 1000);
   }
 
   private void setAcquirers(String site, List<String> acquirers) {
