@@ -17,13 +17,13 @@ That run shows little: between the cuts the sender reached only 12 a second, and
 
 The caps on payments in doubt assumed 94%, so beyond about 145 ms a full backlog reached the 8-minute void before its last inquiries.
 
-**Partly fixed.** A gateway loop now lowers its cap, and the rate at which it expects the backlog to drain, by the same factor as the sender.
-`WeightedRouterTest.admitsNoMoreThanADistantAcquirerIsAskedAboutBeforeTheDecisionTimeout` shows it. It was not run on real processes, where it takes a full backlog and 8 minutes.
-The cost is a cap that is 9% lower at 60 ms, and 26% at 200 ms.
+**Fix.** A gateway loop lowers its cap, and the rate at which it expects the backlog to drain, by the same factor as the sender. So does a shard leader, to which the sender reports
+its round trip. The leader decides before any proposal, and uses the old cap until it has a report.
 
-**Left.** A loop does not count what earlier takeovers put in doubt. The shard leaders' cap does, and they know no round trip.
-`capsTheBacklogOfRepeatedTakeoversAtWhatADistantAcquirerIsAskedAboutIn8Minutes` is expected to fail. The void keeps the promised 10 minutes, and charges nobody.
-Left to try: report the round trip with each fetch of calls.
+**Test.** `DistantAcquirerTest` voids 242 approved payments without the fix, and none with it. `WeightedRouterTest.admitsNoMoreThanADistantAcquirerIsAskedAboutBeforeTheDecisionTimeout`
+fails without it too. It was not run on real processes, where it takes a full backlog and 8 minutes.
+
+**Cost.** One optional field, and a cap that is 9% lower at 60 ms and 26% at 200 ms. A backlog that a nearer site admitted is sized for that site's rate.
 
 ## The held calls of a more distant site
 

@@ -16,7 +16,6 @@ import dev.lantern.common.config.Endpoint;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.resolution.RateLimitedSender;
-import dev.lantern.payments.resolution.RecoveryCapacity;
 import dev.lantern.testkit.SimulatedWorld;
 import java.nio.file.Path;
 import java.time.LocalTime;
@@ -165,17 +164,6 @@ final class WeightedRouterTest {
             reserveAcquirers(site, 250_000).size()
                 * RateLimitedSender.computeIntervalNanos(500, roundTripNanos))
         .isBetween(SECONDS.toNanos(400), SECONDS.toNanos(420));
-  }
-
-  @Test
-  @ExpectedToFail("5.13: a shard leader's cap does not depend on the acquirer's distance")
-  void capsTheBacklogOfRepeatedTakeoversAtWhatADistantAcquirerIsAskedAboutIn8Minutes() {
-    Recovery limits = new Recovery(500, 5_000, 8_000, ReversalKey.REFERENCE, 0, false);
-    double maxOpenCount = RecoveryCapacity.computeMaxOpenCount(createProfile("x", 1, limits));
-
-    assertThat(
-            maxOpenCount * RateLimitedSender.computeIntervalNanos(500, MILLISECONDS.toNanos(200)))
-        .isLessThan(SECONDS.toNanos(480));
   }
 
   @Test

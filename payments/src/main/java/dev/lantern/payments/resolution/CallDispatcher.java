@@ -46,6 +46,7 @@ public final class CallDispatcher {
   private final AcquirerProfiles profiles;
   private final Map<RateLimitId, TaskQueue> queues = new HashMap<>();
   private final Map<Long, OpenCall> openCalls = new HashMap<>();
+  private final Map<String, Long> roundTripNanosByAcquirer = new HashMap<>();
   private long nextCallId;
   private boolean isStopped;
 
@@ -67,6 +68,11 @@ public final class CallDispatcher {
     openCalls.clear();
   }
 
+  /** Returns the round trip that the sender for {@code acquirer} last reported, or 0. */
+  public long getRoundTripNanos(String acquirer) {
+    return roundTripNanosByAcquirer.getOrDefault(acquirer, 0L);
+  }
+
   /** Queues one call of {@code task} after {@code delayNanos}. */
   void submitTask(String acquirer, RateLimitId.Limit limit, RecoveryTask task, long delayNanos) {
     RateLimitId limitId = RateLimitId.newBuilder().setAcquirer(acquirer).setLimit(limit).build();
@@ -85,6 +91,7 @@ public final class CallDispatcher {
 
   private void handleAwait(AwaitRecoveryCalls request, Consumer<Message> responder) {
     if (request.getEpoch() == epoch) {
+      roundTripNanosByAcquirer.put(request.getLimitId().getAcquirer(), request.getRoundTripNanos());
       TaskQueue queue = getQueue(request.getLimitId());
       queue.waitingGateway = responder;
       queue.notifyGateway();

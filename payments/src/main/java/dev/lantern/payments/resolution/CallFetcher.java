@@ -86,7 +86,11 @@ final class CallFetcher {
   private void awaitCalls(int shard) {
     session.callShardOnce(
         shard,
-        AwaitRecoveryCalls.newBuilder().setLimitId(limitId).setEpoch(session.getEpoch()).build(),
+        AwaitRecoveryCalls.newBuilder()
+            .setLimitId(limitId)
+            .setEpoch(session.getEpoch())
+            .setRoundTripNanos(session.getRoundTripNanos())
+            .build(),
         Empty.getDefaultInstance(),
         AWAIT_TIMEOUT_NANOS,
         _ -> fetchCalls(shard, 0),

@@ -161,7 +161,8 @@ final class SettlementService implements SettlementLeader {
 
   @Override
   public double computeMaxOpenCount(String acquirer) {
-    return RecoveryCapacity.computeMaxOpenCount(profiles.getProfile(acquirer));
+    return RecoveryCapacity.computeMaxOpenCount(profiles.getProfile(acquirer))
+        * RecoveryCapacity.computeDistanceFactor(dispatcher.getRoundTripNanos(acquirer));
   }
 
   @Override

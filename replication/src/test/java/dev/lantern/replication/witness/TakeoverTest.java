@@ -52,7 +52,7 @@ class TakeoverTest {
   }
 
   @Test
-  @ExpectedToFail("B10: slow stores count only while the active site has no gateway or no store")
+  @ExpectedToFail("5.14: slow stores count only while the active site has no gateway or no store")
   void takesOverFromASiteWithoutAcquirersAlthoughTheStandbysDisksAreSlow() {
     slowDownDisks("b-store");
     cluster.runFor(5000);
