@@ -122,7 +122,7 @@ export const EPISODES = {
     defineUpgradeEpisode("a-gateway-2 b-gateway-2"),
     defineToleratedEpisode(
       "close-after-upgrade",
-      ["wait-for-format 2", "close", "sleep 15000"],
+      ["wait-for-format 3", "close", "sleep 15000"],
       [],
     ),
     defineRestartEpisode("add-edges", "--edges 2"),

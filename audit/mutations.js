@@ -140,6 +140,35 @@ const TIMELINE_MUTATIONS = [
     }),
   ],
   [
+    "service-within-30-seconds",
+    (e) => ({
+      exchanges: [{ ...e, first: true, acquirerMs: 1, queuedMs: 0, receivedAt: e.sentAt + 4000 }],
+      timeline: [
+        { type: "episode", name: "", startedAt: e.sentAt - 30_500, endedAt: e.sentAt + 5000 },
+      ],
+    }),
+  ],
+  [
+    "service-within-30-seconds",
+    (e) => ({
+      exchanges: [{ ...e, first: true, status: 503, id: undefined }],
+      timeline: [
+        { type: "step", name: "pass-cutoff", startedAt: e.sentAt, endedAt: e.sentAt },
+        { type: "episode", name: "", startedAt: e.sentAt - 30_500, endedAt: e.sentAt + 5000 },
+      ],
+    }),
+  ],
+  [
+    "service-within-30-seconds",
+    (e) => ({
+      exchanges: [{ ...e, first: true, edge: "edge", id: undefined, receivedAt: e.sentAt + 2000 }],
+      timeline: [
+        { type: "outage", name: "", startedAt: 0, endedAt: e.sentAt - 30_500 },
+        { type: "episode", name: "", startedAt: e.sentAt + 600, endedAt: e.sentAt + 5000 },
+      ],
+    }),
+  ],
+  [
     "epoch-moves-as-documented",
     (e) => ({
       exchanges: [e, { ...e, epoch: Number(e.epoch) + 1 }],
@@ -154,6 +183,16 @@ const TIMELINE_MUTATIONS = [
       exchanges: [{ ...e, first: true, edge: "edge", status: 0, id: undefined }],
       timeline: [
         { type: "episode", name: "", startedAt: 0, endedAt: e.receivedAt, failedEdges: ["other"] },
+      ],
+    }),
+  ],
+  [
+    "edges-hide-faults",
+    (e) => ({
+      exchanges: [{ ...e, first: true, edge: "edge", status: 0, id: undefined }],
+      timeline: [
+        { type: "episode", name: "", startedAt: 0, endedAt: e.sentAt - 9, failedEdges: ["edge"] },
+        { type: "step", name: "restart edge-1", startedAt: e.sentAt - 9, endedAt: e.sentAt - 1 },
       ],
     }),
   ],

@@ -84,7 +84,10 @@ export class Backup {
     const approvalsById = new Map();
     /** @type {Map<number, string | undefined>} */
     const paymentIdsByAmount = new Map();
+    /** @type {Set<string | undefined>} */
+    const failedIds = new Set();
     await readExchanges(this.#directory, (exchange) => {
+      if (exchange.status === 402) failedIds.add(exchange.id);
       if (exchange.status !== 200 || !["payment", "refund"].includes(exchange.kind)) return;
       approvalsById.set(exchange.id, exchange);
       if (exchange.kind === "payment") paymentIdsByAmount.set(exchange.amount, exchange.id);
@@ -112,9 +115,21 @@ export class Backup {
     try {
       await cluster.runCommand("settlement adopt", `--file ${adoptionFile}`);
       if (voidIds.length > 0) await cluster.runCommand("settlement void", voidIds.join(" "));
+      await this.#decideSuspendedRefunds(failedIds);
     } finally {
       // The merchants' open operations cannot finish during the hold.
       await cluster.runCommand("cluster release-hold", "--reason audit");
+    }
+  }
+
+  /** @param {Set<string | undefined>} failedIds the objects that a merchant saw fail */
+  async #decideSuspendedRefunds(failedIds) {
+    const exceptions = parseJsonLines(await this.#cluster.runCommand("settlement exceptions"));
+    const refunds = exceptions.filter((e) => e.kind === "refund_suspended" && !e.closed);
+    logProgress(`${refunds.length} refunds are suspended`);
+    for (const { id, object_id: objectId } of refunds) {
+      const action = failedIds.has(objectId) ? "mark-failed" : "resubmit";
+      await this.#cluster.runCommand(`settlement ${action}`, id);
     }
   }
 

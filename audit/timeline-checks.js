@@ -16,9 +16,39 @@ const MAX_ACQUIRER_LATENCY_MS = 2000;
 /** An edge waits 60 s for a decision; the rest allows for timer error. */
 const MIN_DECISION_WAIT_MS = 59_000;
 const MAX_PAYMENT_DURATION_MS = MAX_ACQUIRER_LATENCY_MS + MAX_ADDED_LATENCY_MS;
+/** A request that waits longer for anything but its acquirer was held in place of a refusal. */
+const MAX_HOLD_MS = 3000;
+/** The steps that neither stop nor restore service, and so do not restart MAX_REFUSAL_MS. */
+const NEUTRAL_STEPS = /^(sleep|wait-for-|pass-cutoff|close|backup|\w+-archiver|acquirer )/;
 
 /** @param {Exchange} exchange */
 const isAnswer = (exchange) => exchange.id !== undefined;
+
+/**
+ * Only a response with the acquirer's time is known not to have waited for a resolution.
+ * @param {Exchange} e
+ */
+const wasHeld = (e) =>
+  e.acquirerMs > 0 && e.receivedAt - e.sentAt - (e.queuedMs ?? 0) - e.acquirerMs > MAX_HOLD_MS;
+
+/**
+ * Returns whether an edge must answer `exchange` despite `episode`.
+ * @param {Exchange} exchange
+ * @param {TimelineEntry} episode
+ */
+const isProtectedByEdge = ({ edge }, { type, failedEdges }) =>
+  edge !== undefined && type !== "outage" && !failedEdges?.includes(edge);
+
+/**
+ * Returns the last time at which a call to an edge may fail because of `episode`.
+ * @param {TimelineEntry} episode an outage, or the loss of an edge
+ * @param {TimelineEntry[]} timeline
+ */
+function findLastFailureTime(episode, timeline) {
+  if (episode.type === "outage") return episode.endedAt + MAX_REFUSAL_MS;
+  const repair = timeline.find((e) => e.type === "step" && e.startedAt >= episode.endedAt);
+  return repair?.name.startsWith("restart edge") ? repair.endedAt : episode.endedAt;
+}
 
 /**
  * Returns the seconds from the episode's start to the end of the last second in which over 1% of
@@ -151,21 +181,28 @@ export const TIMELINE_CHECKS = {
   },
 
   "service-within-30-seconds"({ exchanges, timeline }) {
-    const faultTimes = selectEpisodes(timeline).map((episode) => episode.startedAt);
-    // A payment that is in flight when a fault starts says nothing about the time before it.
+    const episodes = selectEpisodes(timeline);
+    // A fault may delay a payment in flight. It may fail the call only if no edge protects it.
     /** @param {Exchange} e */
-    const isInterrupted = (e) =>
-      faultTimes.some(
-        (time) =>
-          e.sentAt < time && time <= Math.min(e.receivedAt, e.sentAt + MAX_PAYMENT_DURATION_MS),
+    const findInterruption = (e) =>
+      episodes.find(
+        ({ startedAt }) =>
+          e.sentAt < startedAt &&
+          startedAt <= Math.min(e.receivedAt, e.sentAt + MAX_PAYMENT_DURATION_MS),
       );
-    const firstRequests = exchanges.filter(
-      (exchange) => exchange.first && !isInterrupted(exchange),
-    );
+    const firstRequests = exchanges.filter((e) => {
+      const interruption = findInterruption(e);
+      return e.first && (!interruption || (!isAnswer(e) && isProtectedByEdge(e, interruption)));
+    });
     /** @type {Result} */
     const result = { violations: [], measurements: [] };
     for (const episode of getServiceIntervals(timeline)) {
       const refusalSeconds = measureGapSeconds(firstRequests, episode, isAnswer);
+      const holdSeconds = measureGapSeconds(
+        firstRequests,
+        episode,
+        (e) => isAnswer(e) && !wasHeld(e),
+      );
       const slowSeconds = measureGapSeconds(
         firstRequests,
         episode,
@@ -175,11 +212,13 @@ export const TIMELINE_CHECKS = {
           (e.status === 202 && e.receivedAt - e.sentAt <= MAX_ADDED_LATENCY_MS),
       );
       const durationSeconds = Math.floor((episode.endedAt - episode.startedAt) / 1000);
-      const text = `${episode.name}: refused until ${refusalSeconds} s, slow until ${slowSeconds} s, of ${durationSeconds} s`;
+      const text = `${episode.name}: refused until ${refusalSeconds} s, held until ${holdSeconds} s, slow until ${slowSeconds} s, of ${durationSeconds} s`;
       // An episode of several faults has the limit from its last one.
-      const steps = timeline.filter((e) => e.type === "step" && e.endedAt <= episode.endedAt);
+      const steps = timeline.filter(
+        (e) => e.type === "step" && e.endedAt <= episode.endedAt && !NEUTRAL_STEPS.test(e.name),
+      );
       const lastFaultMs = (steps.at(-1)?.startedAt ?? 0) - episode.startedAt;
-      const isLate = refusalSeconds * 1000 > Math.max(lastFaultMs, 0) + MAX_REFUSAL_MS;
+      const isLate = holdSeconds * 1000 > Math.max(lastFaultMs, 0) + MAX_REFUSAL_MS;
       const hasNotResumed = episode.type === "episode" && refusalSeconds === durationSeconds;
       (isLate || hasNotResumed ? result.violations : result.measurements).push(text);
     }
@@ -203,10 +242,10 @@ export const TIMELINE_CHECKS = {
       const hasWaited = e.receivedAt - e.sentAt >= MIN_DECISION_WAIT_MS;
       if (isAnswer(e) && (e.status !== 202 || hasWaited || racedCalls.has(e))) continue;
       const isExcused = episodes.some(
-        ({ type, failedEdges, startedAt, endedAt }) =>
-          (type === "outage" || failedEdges?.includes(String(e.edge))) &&
-          e.receivedAt >= startedAt &&
-          e.sentAt <= endedAt + MAX_REFUSAL_MS,
+        (episode) =>
+          !isProtectedByEdge(e, episode) &&
+          e.receivedAt >= episode.startedAt &&
+          e.sentAt <= findLastFailureTime(episode, timeline),
       );
       const cause = episodes.filter(({ startedAt }) => startedAt <= e.receivedAt).at(-1);
       const text = `status ${e.status} ${e.error ?? ""} after ${cause?.name ?? "no fault"}`;
