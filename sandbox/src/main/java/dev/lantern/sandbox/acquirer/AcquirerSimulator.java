@@ -77,7 +77,7 @@ final class AcquirerSimulator implements AutoCloseable {
     if (request.call().hasAuthorize()) {
       int latencyMs = processOperation(request, session, responder);
       if (faults.contains(SimulatorMode.DUPLICATE_REQUESTS)
-          || faults.contains(SimulatorMode.DUPLICATE_REQUESTS_AT_ONCE)) {
+          || faults.contains(SimulatorMode.DUPLICATE_REQUESTS_LATE)) {
         deliverDuplicate(request, latencyMs, session, responder);
       }
       return;
@@ -111,7 +111,7 @@ final class AcquirerSimulator implements AutoCloseable {
         callFaults.addRule(mode, request);
         faults.remove(SimulatorMode.DOWN);
       }
-      case DROP_RESPONSES, DROP_ALL_RESPONSES, DUPLICATE_REQUESTS, DUPLICATE_REQUESTS_AT_ONCE -> {
+      case DROP_RESPONSES, DROP_ALL_RESPONSES, DUPLICATE_REQUESTS, DUPLICATE_REQUESTS_LATE -> {
         faults.add(mode);
         faults.remove(SimulatorMode.DOWN);
       }
@@ -191,8 +191,8 @@ final class AcquirerSimulator implements AutoCloseable {
 
   /**
    * An ISO 8583 connection carries the responses to both copies, an HTTP stream only the first. The
-   * acquirer that deduplicates only completed approvals gets its copy after the original completes,
-   * except under {@link SimulatorMode#DUPLICATE_REQUESTS_AT_ONCE}, where it approves both.
+   * acquirer that deduplicates only completed approvals approves both, except under {@link
+   * SimulatorMode#DUPLICATE_REQUESTS_LATE}.
    */
   private void deliverDuplicate(
       Request request, int latencyMs, Session session, Responder responder) {
@@ -202,7 +202,7 @@ final class AcquirerSimulator implements AutoCloseable {
           case HTTP_JSON -> null;
         };
     if (model.deduplication == Deduplication.REPLAY_COMPLETED_APPROVAL
-        && !faults.contains(SimulatorMode.DUPLICATE_REQUESTS_AT_ONCE)) {
+        && !faults.contains(SimulatorMode.DUPLICATE_REQUESTS)) {
       session.scheduleTask(latencyMs + 1, () -> processOperation(request, session, copyResponder));
     } else {
       processOperation(request, session, copyResponder);

@@ -13,8 +13,8 @@ enum SimulatorMode {
   DROP_ALL_RESPONSES,
   /** Receives each authorization twice. */
   DUPLICATE_REQUESTS,
-  /** Like {@link #DUPLICATE_REQUESTS}, and no copy waits until its original has completed. */
-  DUPLICATE_REQUESTS_AT_ONCE,
+  /** Like {@link #DUPLICATE_REQUESTS}, but c gets the copy after its original has completed. */
+  DUPLICATE_REQUESTS_LATE,
   /** Refuses inquiries and reversals. */
   REJECT_RECOVERY,
   /** Refuses a share of the calls, which then have no effect. */

@@ -240,7 +240,7 @@ public final class FaultCommands {
   @Command(
       name = "acquirer",
       description =
-          "MODE: slow, drop-responses, duplicate-requests, duplicate-requests-at-once, reject,"
+          "MODE: slow, drop-responses, duplicate-requests, duplicate-requests-late, reject,"
               + " reject-recovery, server-error, partial-approval, down, normal.")
   void setAcquirerMode(
       @Parameters(paramLabel = "NAME") String name,

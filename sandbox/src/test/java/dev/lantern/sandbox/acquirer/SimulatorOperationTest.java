@@ -67,7 +67,7 @@ final class SimulatorOperationTest extends SharedFixtureTest {
   @ParameterizedTest
   @CsvSource({"a,1", "b,1", "c,1", "d,1", "e,2", "f,2"})
   void approvesDuplicateOnlyWithoutDeduplication(String acquirer, int expectedApprovalCount) {
-    fixture.setMode(acquirer, "duplicate-requests");
+    fixture.setMode(acquirer, "duplicate-requests-late");
     AcquirerOperation sale = createOperation();
 
     fixture.sendCall(acquirer, createSale(sale));
@@ -82,7 +82,7 @@ final class SimulatorOperationTest extends SharedFixtureTest {
 
   @Test
   void approvesACopyThatArrivesBeforeItsOriginalCompletes() {
-    fixture.setMode("c", "duplicate-requests-at-once");
+    fixture.setMode("c", "duplicate-requests");
     fixture.setLatency("c", 2_000);
     AcquirerOperation sale = createOperation();
 
