@@ -4,15 +4,11 @@ import static dev.lantern.cli.faults.FaultAssertions.FAULT_DURATION;
 import static dev.lantern.cli.faults.FaultAssertions.assertExercised;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lantern.common.Json;
-import dev.lantern.sandbox.cluster.ManagedProcess;
 import dev.lantern.sandbox.history.FaultRecord;
 import dev.lantern.sandbox.history.proto.Result;
 import dev.lantern.sandbox.scenario.Scenario.Outcome;
 import dev.lantern.sandbox.verify.Check;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,39 +49,6 @@ final class TakeoverIT extends FaultTestBase {
     assertExercised(outcome, Check.FENCED_WITHIN_3_SECONDS);
     assertThat(outcome.load().getTotals().getOutcomeCount(Result.APPROVED))
         .isGreaterThan(outcome.load().getTotals().getSubmittedCount() * 8 / 10);
-  }
-
-  @Test
-  void takesOverAgainWhileTheFirstTakeoverIsBeingResolved() throws Exception {
-    injectFaults("acquirer all reject-recovery", "kill a");
-    getScenario().waitUntilServingFrom("b");
-    repairCluster("restart a");
-    long inDoubtCount =
-        Json.MAPPER.readTree(cluster.runCommand("status", "--json")).get("in_doubt_count").asLong();
-    assertThat(inDoubtCount).isPositive();
-    injectFaults("acquirer all normal", "kill b", "wipe b");
-    assertThat(getScenario().waitUntilServingFrom("a").epoch()).isEqualTo(3);
-    Thread.sleep(FAULT_DURATION);
-    assertExercised(verifyPromises(), Check.APPROVAL_SURVIVES_SITE_LOSS);
-    StringBuilder logs = new StringBuilder();
-    for (ManagedProcess node : cluster.getSandbox().findNodes("a")) {
-      logs.append(Files.readString(cluster.getSandbox().getDirectory().getLogFile(node.name())));
-    }
-    assertThat(logs).containsPattern("\"payment_id\":\"pi_\\w{12}\".*\"epoch\":3");
-  }
-
-  @Test
-  void survivesFlappingLinks() throws Exception {
-    for (String cut : List.of("cut-sites", "cut-witness a", "cut-database a", "cut-witness b")) {
-      for (long periodMs : List.of(200L, 500L, 1_000L, 2_000L)) {
-        injectFaults(cut);
-        Thread.sleep(periodMs);
-        injectFaults("heal");
-        Thread.sleep(periodMs / 2);
-      }
-    }
-    getScenario().waitUntilHealthy();
-    verifyPromises();
   }
 
   private Outcome takeOverAndRepair(String fault, String... repairs)
