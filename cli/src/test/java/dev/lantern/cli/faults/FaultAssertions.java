@@ -4,6 +4,8 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.lantern.sandbox.history.FaultRecord;
 import dev.lantern.sandbox.history.HistoryReader;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 
 /** What merchants may see of a fault, beyond the promises that {@code lantern verify} checks. */
 final class FaultAssertions {
@@ -143,6 +146,21 @@ final class FaultAssertions {
     assertThat(outcome.verification().getResult(check).status())
         .as(outcome.verification().format())
         .isEqualTo(CheckResult.Status.PASS);
+  }
+
+  /**
+   * Aborts the test with {@code knownIssue} if {@code assertion} fails, as {@code @ExpectedToFail}
+   * does. Unlike that annotation, it hides no earlier failure of the test, and permits a run that
+   * misses the issue by chance.
+   */
+  static void expectFailure(String knownIssue, ThrowingCallable assertion) {
+    Throwable failure = catchThrowable(assertion);
+    if (failure instanceof AssertionError) {
+      String message = "Expected failure " + knownIssue + ": " + failure.getMessage();
+      System.out.println(message);
+      abort(message);
+    }
+    assertThat(failure).isNull();
   }
 
   static List<Exchange> readExchanges(Outcome outcome) throws IOException {

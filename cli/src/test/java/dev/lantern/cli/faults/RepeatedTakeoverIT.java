@@ -67,7 +67,17 @@ final class RepeatedTakeoverIT {
     System.out.println(outcome.load().format() + outcome.verification().format());
     outcome.requirePassed();
     assertThat(findVoidedApprovals(outcome)).as("approvals that were voided").isEmpty();
-    for (FaultRecord fault : faults.subList(0, TAKEOVER_COUNT_WITHIN_CAPS)) {
+    assertServedAfterEach(outcome, faults.subList(0, TAKEOVER_COUNT_WITHIN_CAPS));
+    FaultAssertions.expectFailure(
+        "5.3: payments in doubt fill the acquirers' caps",
+        () ->
+            assertServedAfterEach(
+                outcome, faults.subList(TAKEOVER_COUNT_WITHIN_CAPS, TAKEOVER_COUNT)));
+  }
+
+  private static void assertServedAfterEach(Outcome outcome, List<FaultRecord> faults)
+      throws IOException {
+    for (FaultRecord fault : faults) {
       Duration servedTime = MIN_FAULT_INTERVAL.minus(FaultAssertions.FAULT_DURATION);
       FaultAssertions.assertServedAgain(
           outcome, fault, fault.startedAtMs() + servedTime.toMillis());

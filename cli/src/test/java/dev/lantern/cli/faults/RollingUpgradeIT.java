@@ -115,11 +115,11 @@ class RollingUpgradeIT extends FaultTestBase {
     checkOldReleaseIsRefused("b-gateway-1");
     Thread.sleep(FaultAssertions.FAULT_DURATION);
     verifyRun(takeover);
-    cluster.runCommand("ledger", "check");
   }
 
   void verifyRun(Takeover takeover) throws IOException, InterruptedException {
     verifyPromises();
+    cluster.runCommand("ledger", "check");
   }
 
   /** Returns whether a gateway of {@code site} still ran the old release at {@code timeMs}. */

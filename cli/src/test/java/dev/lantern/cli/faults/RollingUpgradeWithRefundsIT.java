@@ -2,6 +2,7 @@ package dev.lantern.cli.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.sandbox.cluster.Launcher;
 import dev.lantern.sandbox.history.proto.Exchange;
 import dev.lantern.sandbox.history.proto.Operation;
 import dev.lantern.sandbox.history.proto.Result;
@@ -10,15 +11,17 @@ import dev.lantern.sandbox.scenario.Scenario.Outcome;
 import dev.lantern.sandbox.verify.Check;
 import dev.lantern.sandbox.verify.CheckResult;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
 /**
  * The same upgrade with captures, cancellations and refunds. Release 0.1.0 answers a pending
- * capture with {@code outcome: approved}, and fails a refund that a takeover interrupts. Exactly
- * those two violations are permitted: the first from a site with an old gateway, and the second for
- * a refund that was open during the takeover.
+ * capture with {@code outcome: approved}, and fails a refund that a takeover interrupts. From that
+ * release, exactly those two violations are an expected failure: the first from a site with an old
+ * gateway, and the second for a refund that was open during the takeover. From any other release
+ * they fail the test.
  */
 @EnabledIfSystemProperty(named = RollingUpgradeIT.OLD_LAUNCHER_PROPERTY, matches = ".+")
 final class RollingUpgradeWithRefundsIT extends RollingUpgradeIT {
@@ -62,5 +65,17 @@ final class RollingUpgradeWithRefundsIT extends RollingUpgradeIT {
           .as("%s", result)
           .isEqualTo(expectedCounts.getOrDefault(result.check(), 0L));
     }
+    cluster.runCommand("ledger", "check");
+    if (readOldVersion().equals("lantern 0.1.0")) {
+      FaultAssertions.expectFailure(
+          "2.2: release 0.1.0 shows a pending capture as approved, and fails a refund",
+          () -> assertThat(expectedCounts.values()).as("%s", expectedCounts).containsOnly(0L));
+    }
+    outcome.requirePassed();
+  }
+
+  private static String readOldVersion() {
+    List<String> command = List.of(System.getProperty(OLD_LAUNCHER_PROPERTY), "--version");
+    return Launcher.runProgram(command, Duration.ofMinutes(1)).requireSuccess().strip();
   }
 }
