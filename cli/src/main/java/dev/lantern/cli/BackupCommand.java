@@ -2,8 +2,8 @@ package dev.lantern.cli;
 
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.OperationException;
-import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.admin.AdminException;
+import dev.lantern.common.admin.ReloadingAdminClient;
 import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.NodeConfiguration;
@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -59,16 +60,13 @@ final class BackupCommand {
     }
     Archiver.Settings settings =
         new Archiver.Settings(Duration.ofHours(snapshotHours), (long) mibPerSecond << 20);
-    try (AdminClient witnesses = cluster.createAdminClient(Role.WITNESS);
+    try (ReloadingAdminClient witnesses = new ReloadingAdminClient(cluster::readConfiguration);
         Archiver archiver =
             new Archiver(
-                directory,
-                cluster::readConfiguration,
-                () -> witnesses.get(WitnessRoutes.CLUSTER_PATH, ClusterStatus.class),
-                settings)) {
+                directory, cluster::readConfiguration, () -> readStatus(witnesses), settings)) {
       List<Consumer<Duration>> reporters =
-          cluster.readConfiguration().getNodes(Role.WITNESS).stream()
-              .map(witness -> createAgeReporter(witnesses.withNodes(List.of(witness))))
+          IntStream.range(0, listWitnesses(witnesses).size())
+              .mapToObj(index -> createAgeReporter(witnesses, index))
               .toList();
       if (isOnce) {
         archiver.archiveOnce();
@@ -79,10 +77,25 @@ final class BackupCommand {
     }
   }
 
-  private static Consumer<Duration> createAgeReporter(AdminClient witness) {
+  private static ClusterStatus readStatus(ReloadingAdminClient client) {
+    client.reloadFiles(_ -> {});
+    return client
+        .withNodes(listWitnesses(client))
+        .get(WitnessRoutes.CLUSTER_PATH, ClusterStatus.class);
+  }
+
+  private static List<NodeConfiguration> listWitnesses(ReloadingAdminClient client) {
+    return client.getConfiguration().getNodes(Role.WITNESS);
+  }
+
+  private static Consumer<Duration> createAgeReporter(ReloadingAdminClient client, int index) {
     return age ->
-        witness.post(
-            WitnessRoutes.ARCHIVE_PATH, new WitnessRoutes.ArchiveReport(age.toMillis()), Map.class);
+        client
+            .withNodes(listWitnesses(client).stream().skip(index).limit(1).toList())
+            .post(
+                WitnessRoutes.ARCHIVE_PATH,
+                new WitnessRoutes.ArchiveReport(age.toMillis()),
+                Map.class);
   }
 
   private static void reportAgeOnce(List<Consumer<Duration>> reporters, Duration age) {

@@ -1,8 +1,8 @@
 package dev.lantern.store.backup;
 
 import dev.lantern.common.OperationException;
-import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.admin.AdminException;
+import dev.lantern.common.admin.ReloadingAdminClient;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.node.DataDirectoryLock;
@@ -51,10 +51,10 @@ public final class Archiver implements AutoCloseable {
     void run() throws IOException;
   }
 
-  private final Supplier<ClusterConfiguration> configurationReader;
+  private final Path directory;
   private final Supplier<ClusterStatus> statusReader;
   private final Settings settings;
-  private final AdminClient client;
+  private final ReloadingAdminClient client;
   private final DataDirectoryLock lock;
   private final List<ShardArchiveWriter> writers = new ArrayList<>();
   private final Secrets secrets;
@@ -62,7 +62,6 @@ public final class Archiver implements AutoCloseable {
   /** An archive of release 0.2.0 names no cluster, and is bound only after these shards match. */
   private final Set<Integer> uncomparedShards = new HashSet<>();
 
-  private volatile ClusterConfiguration configuration;
   private volatile ClusterStatus status;
   private volatile long statusNanos;
 
@@ -73,10 +72,11 @@ public final class Archiver implements AutoCloseable {
       Supplier<ClusterStatus> statusReader,
       Settings settings)
       throws IOException {
-    this.configurationReader = configurationReader;
+    this.directory = directory;
     this.statusReader = statusReader;
     this.settings = settings;
-    this.configuration = configurationReader.get();
+    this.client = new ReloadingAdminClient(configurationReader);
+    ClusterConfiguration configuration = client.getConfiguration();
     this.status = statusReader.get();
     this.statusNanos = System.nanoTime();
     this.lock =
@@ -92,7 +92,6 @@ public final class Archiver implements AutoCloseable {
     }
     // An older release would misread the commands that this archive can come to hold.
     lock.pinFormatVersion(FormatVersions.CURRENT);
-    this.client = new AdminClient(configuration);
     for (int shard = 0; shard <= configuration.paymentShardCount(); shard++) {
       writers.add(new ShardArchiveWriter(new ShardArchive(directory, shard)));
       if (!hasAuthority && writers.getLast().getLastIndex() > 0) {
@@ -171,13 +170,14 @@ public final class Archiver implements AutoCloseable {
   }
 
   private void refreshStatus() {
-    ClusterStatus newStatus = statusReader.get();
-    if (!newStatus.nodes().stream()
-        .allMatch(node -> configuration.findNode(node.name()).isPresent())) {
-      configuration = configurationReader.get();
-    }
-    status = newStatus;
+    client.reloadFiles(this::requireSameCluster);
+    status = statusReader.get();
     statusNanos = System.nanoTime();
+  }
+
+  private void requireSameCluster(ClusterConfiguration configuration) throws IOException {
+    DataDirectoryLock.requireShardCount(directory, configuration.paymentShardCount());
+    DataDirectoryLock.requireCluster(directory, new Secrets(configuration.secretsDirectory()));
   }
 
   /** The stores keep too little journal to wait until every snapshot is copied. */
@@ -299,7 +299,7 @@ public final class Archiver implements AutoCloseable {
 
   private List<NodeConfiguration> listStores(int shard, boolean isLeader) {
     ClusterStatus.Shard shardStatus = status.shards().get(shard);
-    return configuration.getNodes(Role.STORE).stream()
+    return client.getConfiguration().getNodes(Role.STORE).stream()
         .filter(store -> shardStatus.inSync().contains(store.name()))
         .filter(store -> store.name().equals(shardStatus.leader()) == isLeader)
         .toList();

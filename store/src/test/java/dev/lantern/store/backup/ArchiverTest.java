@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.common.Json;
+import dev.lantern.common.admin.AdminException;
 import dev.lantern.common.admin.AdminRequest;
 import dev.lantern.common.admin.AdminServer;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.node.DataDirectoryLock;
 import dev.lantern.common.security.Secrets;
+import dev.lantern.common.security.SecretsInitializer;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.LogPosition;
@@ -98,16 +100,60 @@ class ArchiverTest {
         .isTrue();
   }
 
+  @Test
+  void followsARotatedTokenWithoutARestart() throws Exception {
+    try (Archiver archiver = createArchiver()) {
+      Files.writeString(configuration.secretsDirectory().resolve("admin.token"), "n".repeat(64));
+      SecretsInitializer.createMissingSecrets(configuration);
+
+      archiveOnce(archiver);
+
+      assertThat(archiver.findAge()).isPresent();
+    }
+  }
+
+  @Test
+  void followsAStoreToANewAddressWithoutARestart() throws Exception {
+    try (Archiver archiver = createArchiver()) {
+      // The same authority, and a new certificate for another random address.
+      Files.delete(
+          new Secrets(configuration.secretsDirectory()).getNodeIdentity(STORE).certificateFile());
+      configuration = TestClusters.createCluster(directory);
+
+      archiveOnce(archiver);
+
+      assertThat(archiver.findAge()).isPresent();
+    }
+  }
+
+  @Test
+  void doesNotFollowItsConfigurationFileToAnotherCluster() throws Exception {
+    try (Archiver archiver = createArchiver()) {
+      configuration = TestClusters.createCluster(Files.createDirectory(directory.resolve("other")));
+
+      assertThatThrownBy(() -> archiveOnce(archiver)).isInstanceOf(AdminException.class);
+      assertThat(archiver.findAge()).isEmpty();
+    }
+  }
+
+  private Archiver createArchiver() throws IOException {
+    return new Archiver(
+        directory.resolve("archive"),
+        () -> configuration,
+        ArchiverTest::createStatus,
+        new Archiver.Settings(Duration.ofDays(1), 1 << 30));
+  }
+
   private void archiveOnce() throws Exception {
+    try (Archiver archiver = createArchiver()) {
+      archiveOnce(archiver);
+    }
+  }
+
+  private void archiveOnce(Archiver archiver) throws Exception {
     Secrets secrets = new Secrets(configuration.secretsDirectory());
     try (AdminServer store =
-            new AdminServer(secrets.getNodeIdentity(STORE), secrets.readAdminTokenHash());
-        Archiver archiver =
-            new Archiver(
-                directory.resolve("archive"),
-                () -> configuration,
-                ArchiverTest::createStatus,
-                new Archiver.Settings(Duration.ofDays(1), 1 << 30))) {
+        new AdminServer(secrets.getNodeIdentity(STORE), secrets.readAdminTokenHash())) {
       for (int shard = 0; shard < shards.size(); shard++) {
         String path = "/v1/backup/shards/" + shard;
         store.addStreamRoute("GET", path + "/entries", "x/y", shards.get(shard)::sendEntries);
