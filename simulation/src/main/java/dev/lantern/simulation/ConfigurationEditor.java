@@ -48,7 +48,7 @@ final class ConfigurationEditor {
     }
   }
 
-  private void applyProfiles(List<AcquirerProfile> profiles) {
+  void applyProfiles(List<AcquirerProfile> profiles) {
     cluster.addTrace(
         "Configuring " + profiles.stream().map(p -> p.name() + "=" + p.weight()).toList());
     cluster.getAcquirerLinks().setProfiles(profiles);

@@ -142,7 +142,7 @@ final class SimulatedCluster {
           });
     }
     if (purpose == Purpose.SETTLEMENT) {
-      machines.forEach(machine -> machine.setSettingsLoader(this::loadSettings));
+      enableSettings();
     }
     machines.forEach(Machine::start);
   }
@@ -268,6 +268,11 @@ final class SimulatedCluster {
   private void observeCall(GatewayMachine gateway, AcquirerCall call) {
     paymentChecker.checkSend(call, gateway.getLeaseEpoch());
     callObserver.accept(gateway, call);
+  }
+
+  /** Makes each node report its settings to the witnesses from its next start. */
+  void enableSettings() {
+    machines.forEach(machine -> machine.setSettingsLoader(this::loadSettings));
   }
 
   private Supplier<NodeSettings> loadSettings(Topology.Node node) {

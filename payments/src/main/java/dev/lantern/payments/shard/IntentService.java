@@ -230,7 +230,17 @@ final class IntentService {
   /** An operation that was already accepted is still attempted wherever that is possible. */
   private boolean isRetired(Operation request) {
     return !Attempts.hasParent(request)
-        && SettingsRules.isRetired(leadership.getClusterView(), request.getAcquirer());
+        && (SettingsRules.isRetired(leadership.getClusterView(), request.getAcquirer())
+            || wasRetiredBeforeRecovery(request.getAcquirer()));
+  }
+
+  /** Rebuilt witnesses list only the acquirers that the nodes have, or that the ledger needs. */
+  private boolean wasRetiredBeforeRecovery(String acquirer) {
+    ClusterView view = leadership.getClusterView();
+    return !settlement.isConfigured(acquirer)
+        && !view.getRecoveryHold()
+        && SettingsRules.isUnlisted(view, acquirer)
+        && !state.getSettlement().hasUnfinishedWork(acquirer);
   }
 
   private @Nullable Status findRefusal(BeginIntent begin, Operation admitted) {

@@ -39,6 +39,13 @@ public final class SettingsRules {
    * dropping it again, so the ledger must not come to depend on it.
    */
   public static boolean isBeingAdded(ClusterView view, String acquirer) {
+    return isUnlisted(view, acquirer);
+  }
+
+  /**
+   * Returns whether the witnesses have listed the cluster's acquirers, without {@code acquirer}.
+   */
+  public static boolean isUnlisted(ClusterView view, String acquirer) {
     return view.getSettings().getAcquirersCount() > 0 && findAcquirerIndex(view, acquirer) < 0;
   }
 
