@@ -157,6 +157,9 @@ final class Http2LimitsTest {
       frame = client.readFrame();
       streamId += 2;
     } while (frame.endsWith("HEADERS"));
+    assertThat(frame).isEqualTo(streamId - 2 + " RESET REFUSED_STREAM");
+    // That stream gets a second reset if the server reads its body after it has sent the first.
+    String lateBodyReset = streamId - 2 + " RESET STREAM_CLOSED";
 
     for (int count = 0;
         count <= Http2ConnectionBuilder.MAX_RESETS_PER_PERIOD / 1_024 + 1;
@@ -166,7 +169,9 @@ final class Http2LimitsTest {
       }
       client.sendFrames();
       for (int index = 0; index < 1_024; index++) {
-        assertThat(client.readFrame()).endsWith("RESET REFUSED_STREAM");
+        frame = client.readFrame();
+        assertThat(frame.equals(lateBodyReset) ? client.readFrame() : frame)
+            .isEqualTo(streamId - 2 * (1_024 - index) + " RESET REFUSED_STREAM");
       }
     }
   }
