@@ -9,6 +9,10 @@
   <artifactId>lantern-payments</artifactId>
   <description>Payment, resolution, ledger and settlement state machines</description>
 
+  <properties>
+    <test.parallel>true</test.parallel>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.lantern</groupId>

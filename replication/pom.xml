@@ -9,6 +9,10 @@
   <artifactId>lantern-replication</artifactId>
   <description>Journal, shard replication, witness consensus, epochs and leases</description>
 
+  <properties>
+    <test.parallel>true</test.parallel>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.lantern</groupId>

@@ -9,6 +9,10 @@
   <artifactId>lantern-simulation</artifactId>
   <description>Deterministic whole-cluster fault simulator</description>
 
+  <properties>
+    <test.parallel>true</test.parallel>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.lantern</groupId>
@@ -28,13 +32,6 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <argLine>${test.jvm.options} -XX:+UseParallelGC</argLine>
-          <systemPropertyVariables>
-            <!-- Each test has its own simulated world, which the machine's speed cannot affect. -->
-            <junit.jupiter.execution.parallel.enabled>true</junit.jupiter.execution.parallel.enabled>
-            <junit.jupiter.execution.parallel.mode.default>concurrent</junit.jupiter.execution.parallel.mode.default>
-            <junit.jupiter.execution.parallel.config.executor-service>worker_thread_pool</junit.jupiter.execution.parallel.config.executor-service>
-            <junit.jupiter.execution.parallel.config.dynamic.factor>0.25</junit.jupiter.execution.parallel.config.dynamic.factor>
-          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>
