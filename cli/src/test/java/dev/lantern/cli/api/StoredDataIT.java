@@ -30,6 +30,7 @@ import tools.jackson.databind.JsonNode;
  */
 final class StoredDataIT {
   private static final Path RELEASES = Path.of("src/test/releases");
+  private static final String RELEASE_WITHOUT_BACKUP = "26e7077.tar.gz";
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration CHECKPOINT_WAIT = Duration.ofSeconds(11);
   private static final String EXPECTED_FILE = "expected.json";
@@ -78,7 +79,9 @@ final class StoredDataIT {
         .post(PAYMENTS, SALE.replace("pm_card_visa", expected.paymentMethodId()))
         .requireSuccess();
     cluster.runCommand("ledger", "check");
-    cluster.runCommand("backup", "verify", cluster.getDirectory().resolve("archive").toString());
+    if (!release.endsWith(RELEASE_WITHOUT_BACKUP)) {
+      cluster.runCommand("backup", "verify", cluster.getDirectory().resolve("archive").toString());
+    }
   }
 
   @Test
