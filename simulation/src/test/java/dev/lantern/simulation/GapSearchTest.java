@@ -151,6 +151,27 @@ class GapSearchTest {
   }
 
   @Test
+  void acceptsACaptureWhileAnAcquirerIsAddedAfterTheSearch() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
+    Operation payment = fixture.createAuthorizations(3).getFirst();
+    searchGap(fixture);
+    releaseHold(fixture);
+    fixture.runFor(Duration.ofSeconds(2));
+    AcquirerProfile first = fixture.acquirer.getProfile();
+    fixture.cluster.restartStores(
+        List.of(
+            first,
+            new AcquirerProfile(
+                "y", 1, 2_000, 0, first.connection(), first.recovery(), first.settlement())));
+    fixture.runFor(Duration.ofSeconds(20));
+
+    RecoveryScenarios.submitFollowUps(fixture, OperationKind.CAPTURE, List.of(payment));
+    fixture.runFor(Duration.ofSeconds(6));
+
+    assertThat(fixture.results.getLast()).isInstanceOf(SubmissionResult.Completed.class);
+  }
+
+  @Test
   void adoptsASaleThatFollowsSeveralLostSkips() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
     sendUnrecordedSale(fixture, References.createReference(1, 5L << 32));

@@ -5,6 +5,7 @@ import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.operation.KeyEncodings;
+import dev.lantern.payments.settlement.proto.EndSearch;
 import dev.lantern.payments.settlement.proto.ExceptionResolution;
 import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.SearchReference;
@@ -12,6 +13,7 @@ import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.shard.ShardLeader;
 import dev.lantern.replication.cluster.ClusterFormat;
+import dev.lantern.replication.proto.ClusterView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +36,7 @@ final class DecisionService {
   private final List<ByteString> proposedKeys = new ArrayList<>();
 
   private int proposedAdoptionCount;
+  private boolean isSearchEndProposed;
   private Cancellable timer;
 
   DecisionService(Scheduler scheduler, ShardSettlement state, ShardLeader leader) {
@@ -86,7 +89,22 @@ final class DecisionService {
     }
   }
 
+  /** An acquirer that an operator adds during the hold can have lost transactions. */
+  private void recordSearchEnd() {
+    ClusterView view = leader.getLeadership().getClusterView();
+    if (!isSearchEndProposed
+        && ClusterFormat.hasFormat3(view)
+        && !view.getRecoveryHold()
+        && state.getSearchProgress().findUnrecordedEnd() instanceof EndSearch end) {
+      isSearchEndProposed = true;
+      leader.proposeCommand(
+          SettlementCommand.newBuilder().setEndSearch(end).build().toByteString(),
+          () -> isSearchEndProposed = false);
+    }
+  }
+
   private void resumeAdoptions(long firstReference) {
+    recordSearchEnd();
     if (proposedAdoptionCount > 0) {
       timer = scheduler.schedule(STEP_INTERVAL_NANOS, () -> resumeAdoptions(firstReference));
       return;

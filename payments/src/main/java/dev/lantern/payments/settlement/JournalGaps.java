@@ -28,8 +28,25 @@ public final class JournalGaps {
 
   private final List<GapRange> gaps;
 
+  /** Those that were configured when the last recovery's search ended. Empty until then. */
+  private List<String> searchedAcquirers;
+
   public JournalGaps(SettlementImage image) {
     this.gaps = new ArrayList<>(image.getGapsList());
+    this.searchedAcquirers = image.getSearchedAcquirersList();
+  }
+
+  List<String> getSearchedAcquirers() {
+    return searchedAcquirers;
+  }
+
+  void setSearchedAcquirers(List<String> acquirers) {
+    searchedAcquirers = acquirers;
+  }
+
+  /** Returns false for an acquirer that was added after the search, and so has nothing lost. */
+  boolean mayExtendGap(String acquirer) {
+    return searchedAcquirers.isEmpty() || searchedAcquirers.contains(acquirer);
   }
 
   List<GapRange> getGaps() {
@@ -37,6 +54,7 @@ public final class JournalGaps {
   }
 
   void addGap(long firstSequence) {
+    searchedAcquirers = List.of();
     gaps.add(
         GapRange.newBuilder()
             .setGapIndex(gaps.size())

@@ -96,6 +96,7 @@ public final class ShardSettlement implements SettlementState {
         SettlementImage.newBuilder()
             .addAllVoids(voids.getEntries())
             .addAllGaps(gaps.getGaps())
+            .addAllSearchedAcquirers(gaps.getSearchedAcquirers())
             .addAllOpenLostRefunds(exceptions.getLostRefunds().captureImage())
             .putAllOpenExceptionCounts(exceptions.getOpenCounts());
     batchesByAcquirer.values().forEach(batches -> image.addBatches(batches.captureState()));
@@ -118,6 +119,7 @@ public final class ShardSettlement implements SettlementState {
       case REFUND_ATTEMPT -> automaticRemedies.recordRefundAttempt(command.getRefundAttempt());
       case RESOLVE_EXCEPTION -> operatorRemedies.resolveException(command.getResolveException());
       case SEARCH_REFERENCE -> lostReferences.searchReference(command.getSearchReference());
+      case END_SEARCH -> gaps.setSearchedAcquirers(command.getEndSearch().getAcquirersList());
       case KIND_NOT_SET ->
           throw new IllegalStateException("The settlement command is from a newer format");
     }
@@ -226,22 +228,22 @@ public final class ShardSettlement implements SettlementState {
       return false;
     }
     return isHeld
-        || isSearching()
+        || getSearchProgress().isSearching()
         || !exceptions.loadUnrecordedTransactions().findExceptions(reference).isEmpty();
   }
 
   @Override
   public boolean maySearchResume(long paymentReference) {
-    Operation payment = isSearching() ? shard.findOperation(paymentReference) : null;
+    Operation payment =
+        getSearchProgress().isSearching() ? shard.findOperation(paymentReference) : null;
     return payment != null
         && profiles.isConfigured(payment.getAcquirer())
         && !new CutoffSchedule(profiles.getProfile(payment.getAcquirer())).hasList()
         && isKnownToLostHistory(paymentReference);
   }
 
-  private boolean isSearching() {
-    return !gaps.getGaps().isEmpty()
-        && profiles.profiles().stream().anyMatch(profile -> hasUnsearchedGap(profile.name()));
+  SearchProgress getSearchProgress() {
+    return new SearchProgress(this, gaps, profiles);
   }
 
   @Override
