@@ -18,14 +18,26 @@ That tester found two faults of these fixes. The retry of a recovered cancellati
 **Cost.** Format 3: the event id of an approved capture has 13 characters after its prefix. One more read for the refund of a captured authorization. Each term after a gap repeats the
 inquiries, one at a time for each shard and at the lowest priority, until those authorizations have expired.
 
+## A lost cancellation with a live duplicate
+
+That tester saw 2 and 4 of 30 lost cancellations still open 20 s after the hold, with duplicated requests. The inquiry named the duplicate, and counted as "not canceled".
+
+**Fix.** An inquiry that names another transaction decides nothing, and is repeated each minute. The leader voids the uncaptured duplicates that it lists, by the command of a reconciliation,
+which checks each in journal order. Only "reversed" cancels, as before. An ISO response does not say whether its transaction is captured, so there the search waits for the close to void it.
+
+**Test.** `AdoptionTest.cancelsOnlyTheAuthorizationThatALostHistoryHasVoided`, with duplicates, fails without the fix.
+
+**Rerun.** With duplicated requests, 42 of 45 lost cancellations read `canceled` 3 to 20 s after the hold, and all 45 a minute later. The 15 other authorizations were captured (one run).
+
+**Cost.** While a duplicate is live, the inquiries from that authorization on are repeated each minute, at the lowest priority.
+
 ## Open
 
-- That tester saw 2 and 4 of 30 lost cancellations still open 20 s after the hold, with duplicated requests. By reading, a live duplicate makes the inquiry answer "approved". Comparing ids is not enough:
-  the lost history may have held that duplicate and voided the ledger's approval as the stray, and the merchant's authorization would then be canceled.
+- A lost cancellation with a live duplicate at an ISO acquirer is found only after a close has voided the duplicate; see below.
 - A refund that a void by reference found settled has no transaction id, so no report line is matched with it, and it is not moved. That is by reading.
 - An adopted capture has a new balance transaction id.
 
-## No fix exists
+## What no restore can recover
 
 After both sites are lost, Lantern has the archive and the acquirers' lines: kind, reference, transaction id, amount and currency. Each row has two histories that agree in both.
 
@@ -39,5 +51,13 @@ After both sites are lost, Lantern has the archive and the acquirers' lines: kin
 | The failure of a payment that was open in the archive, if its void was not yet sent | The merchant saw it fail, or succeed. The acquirer has a live approval in both, and an inquiry adopts it. |
 | The authorized amount of a partly captured payment | Two amounts, and the same capture. |
 
-Only a synchronous archive would keep these, and then the archiver's loss would stop payments. `AdoptionTest` has expected failures for the authorized amount and the first response. The other rows have no test.
+Only a synchronous archive would keep these, and then the archiver's loss would stop payments. `AdoptionTest` has expected failures for the authorized amount and the first response, and
+`MerchantRegistryTest` for a revocation. The other rows have no test.
+
+A model-run check, by reading, confirmed that a restore cannot tell these histories apart. It found three holes in the claim that no fix exists:
+
+- *Revocations and new merchants* are not on the path of a payment. Their commands could take effect at once, and report success only when the archive has them. That needs a running archiver, and was not built.
+- *A cancellation* could be answered with 202 until its void is confirmed. That changes the API, and was not built.
+- *The first response.* A retry repeats the metadata and the card, so those two histories differ in it. The conclusion stands, because the creation time is lost, and a changed request cannot be recognized.
+
 The archive's identity is in [its own entry](bug-4.4-foreign-archive.md).

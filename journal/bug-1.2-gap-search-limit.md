@@ -21,3 +21,12 @@ records, also one that was skipped, so that every approval that a merchant holds
 **Rerun.** On real processes the search for a recorded id was refused. A search that finds an approval ran only in the simulator.
 
 **Cost.** Format 3: a command, a request and an option. 128 inquiries for each id.
+
+## Check of the argument
+
+A model-run check, by reading, found that it holds for references that are already issued, and for a reference that the acquirer refuses. It does not hold for future ones, which Lantern chooses:
+
+- A skip is one of 2^31 counts only because `GapRecorder` draws it. A skip to a sequence number that follows from the recovery's time would leave few candidates. It would rely on the clock to keep references distinct.
+- A leader could bound the run, by sending nothing to an acquirer without a list after 128 references that no acquirer has confirmed. That needs a way to continue when no other acquirer can take the request.
+
+Neither was built.

@@ -8,7 +8,7 @@
 payment, its shard refuses every new payment of the same kind, amount and currency with 503. A retry has the same key, and so the same shard. The line of a captured
 payment has only the captured amount, so it stops every authorization of at least that amount.
 
-**No fix exists for two cases.**
+**Two cases remain.**
 
 - *Adopted without its key.* The retry and a new order of the same price are the same request but for a key that the ledger has never seen. Keys never expire, so refusing both would be permanent.
 - *The hold is released before the search has found the payment.* Any request can then be the retry, and only refusing all of them is safe. That is the hold, which the operator has ended.
@@ -19,3 +19,6 @@ payment has only the captured amount, so it stops every authorization of at leas
 **Rerun.** After the release the retry got 503, and after the adoption `request_already_succeeded`.
 
 **Cost.** Availability: until the operator has decided the gap, other merchants' payments of those prices get 503 too.
+
+**Check of the argument.** A model-run check, by reading, confirmed that no fix exists for the first case. The second is a choice: nothing makes `release-hold` wait for the search,
+and a shard could answer 503 to every payment until its gap is searched. One acquirer's outage would then stop all payments after a restore. That was not built.

@@ -39,9 +39,21 @@ a directory of 0.2.0 and higher terms; once that was erased, the cluster was hea
 **Cost:** A journal record of format 3, and 10 bytes in each replication message. After a restore, a directory from before it
 must be moved aside, as the manual already said.
 
-**What remains:** A cluster that was upgraded or rebuilt accepts a journal without an id. Nothing that 0.2.0 stored names a cluster,
-and such a cluster has legitimate journals without one: those of a retired site, of a node that stopped as the upgrade ended, and
-of a restore. Refusing them would halt nodes that may hold the only copy. The test that is expected to fail is
-`refusesAJournalWithoutAnIdOnceAnUpgradedClusterHasOne`.
-A tester also found by reading that the id is lost with a corrupt journal, so such a directory's intact shard files are accepted.
-`admitsNoCheckpointOfAnEarlierClusterWhoseJournalIsLost` shows that in the simulator, and is expected to fail.
+## Journals without an id, and corrupt journals
+
+An upgraded or rebuilt cluster accepted every journal without an id, because it has legitimate ones. A corrupt journal lost its id, and the shard files beside it were accepted.
+
+**Fix:** When such a cluster gets its id, the view lists its stores and log replicas. Once one reports the id, the view records that disk. Any other journal with entries and no id is refused,
+unless its disk is in an in-sync set, or it was empty when its process started. A store also keeps the id in the name of a file in `shards/`, and gives it back to an empty journal.
+For the witnesses see [their entry](bug-rebuilt-witness-state.md).
+
+**Tests:** `SurvivorAdoptionTest.refusesAnotherJournalWithoutAnIdOnceItsNodeHasReportedTheId` and `ClusterIdMarkerTest` fail without the fixes. They replace two expected failures: one set a field of the view that no longer exists,
+and the other ran in the simulator, which has no directory of shard files. `admitsTheJournalWithoutAnIdOfANodeThatWasDownWhenTheIdWasAssigned` guards against a lockout.
+
+**Rerun:** In a cluster that was upgraded from 0.2.0, a store halted with another cluster's directory of 0.2.0, and with one of this release whose journal was corrupt. It ran with a copy of its own directory
+from before the upgrade. Without the fix, the first kept running, and the second halted for another reason (one run each).
+
+**Cost:** About 25 bytes for each such node in every view, and one empty file. A store that was removed from the configuration before the id was assigned must come back with an empty directory.
+
+**What remains:** Nothing that 0.2.0 stored names a cluster. So its directory is accepted at a node that has not yet reported the id: during the upgrade or the rebuild, or when a node that was down throughout first returns.
+It is also accepted if its journal is corrupt. `refusesAnotherClustersJournalWithoutAnIdAtANodeThatWasDownWhenTheIdWasAssigned` is expected to fail.

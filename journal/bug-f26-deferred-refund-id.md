@@ -11,13 +11,17 @@ covers stored exceptions. On real processes, the `missing_from_report` of a defe
 currency. The manual now says to match such a line by its amount, and `adopt --refund` restores the merchant's id, and with it the event ids.
 `object_id` is still the attempt's, so the original script, which matches by id alone, would still void the refunds.
 
-**The rest is open, and no fix was built.** There are two cases.
+**The rest is open.** There are two cases.
 
 - *An earlier attempt was voided.* The next needs another reference, or a repeated void would reverse it (P8). A reference that encodes its parent does not fit: of the 49 bits
   of a sequence number, skips can use 42.
-- *No earlier attempt reached the acquirer,* as in the original script. The attempt could use the parent's reference, so this is not impossible. By reading, about 15 places
-  find an operation, a batch or a void by a line's reference, and each would need the alias. A late response that missed it would void a refund that succeeded. After a restore
-  the ledger would also have to treat a pending refund's own reference as possibly lost. That was judged too likely to cause wrong money without a fault campaign.
+- *No earlier attempt reached the acquirer,* as in the original script. The attempt could use the parent's reference, so this is not impossible. That was tried, and failed.
+
+**The attempt.** Such an attempt was sent under the parent's reference, and lines, verdicts and voids were mapped to it. The acquirer then had the merchant's id. The simulator's rule
+that no refund reference is sent twice failed in 10 of the first 187 seeds with a restore, a backlog, operators' remedies, random errors and gateway faults. In the one that was traced, the refund was pending in the archive, the lost history
+had sent it, and `resubmit` sent it again under the same reference. The restored ledger cannot know that the reference is unused. By reading, the search at an acquirer without a list
+does not ask about a reference from before the gap, so such a refund can be paid twice, and a delayed void of the lost attempt would reverse the new one. A further attempt would need to search every pending refund's
+reference, and to give it up after a gap. The code was not kept.
 
 **Tests.** `AdoptionTest.adoptsAnAttemptOfALostRefundUnderTheMerchantsId`. `sendsADeferredRefundUnderTheReferenceThatItsMerchantHolds` is expected to fail.
 

@@ -15,8 +15,11 @@ would now also replace the state of a working group, so the command is refused w
 **Rerun:** The tester's script passes: 4 of 4 returns kept the rebuilt state, and site b approved 2.6 s after the kill. The command
 was refused beside running witnesses.
 
-**Cost:** The command needs `ca.crt`, and waits 5 s for each witness whose machine does not answer. It cannot tell a frozen or
+**Cost:** The command needs `ca.crt`, and waits 5 s for each witness whose machine does not answer. It cannot tell an
 unreachable witness from a stopped one.
+
+**Frozen witnesses:** On real processes the command was accepted beside two witnesses under SIGSTOP. A witness now also counts as running if its admin port keeps a connection open for 1 s.
+`AdminServerTest.listsANodeThatAcceptsConnectionsAndDoesNotRespond` fails without that. With it, the command was refused beside them, and accepted once they were stopped.
 
 ## The fix let a trial restore's state replace the cluster's
 
@@ -25,13 +28,16 @@ replaced the running group's, and every store and log replica halted, with its d
 
 **Cause:** A rebuilt state now has a far higher term, and witnesses did not compare cluster ids.
 
-**Fix:** A starting witness discards its record if a peer that has completed its own recovery has another cluster id. That equals
-the loss of its disk. Peers that are still recovering do not count, because after a restore the one that differs can be the newest.
-If two or three witnesses start together, the foreign state can therefore still win. The stores then halt, and name `rebuild-witnesses`.
+**Fix:** A starting witness whose peer has another cluster's record takes the id of a peer that has completed its own recovery, or else the id with which two of the three started. It discards its own
+record if that is the other one, which equals the loss of its disk, and otherwise ignores the peer's. Without such an id the terms decide. A record of 0.2.0 is another cluster's if it would replace one with an id.
 
-**Test:** `OperatorCommandsTest.replacesAnotherClustersStateOnAWitnessThatJoinsTheRunningGroup`. It was not run without the fix.
-`replacesAnotherClustersStateWhenAllWitnessesStartTogether` is expected to fail.
+The first version counted only recovered peers, so the foreign state still won if two or three witnesses started together.
 
-**Rerun:** The tester's script passes: after 4 of 4 starts the cluster kept its state, and no node halted.
+**Test:** `OperatorCommandsTest.replacesAnotherClustersStateOnOneOfTheStartingWitnesses`. Five of its six cases fail with the first version.
 
-**Cost:** One optional field. The foreign state file is overwritten.
+**Rerun:** The tester's script passes: after 4 of 4 starts the cluster kept its state, and no node halted. When all three started together, the first version took the trial's epoch and 5 nodes halted.
+Now the cluster kept its state in 2 of 2 starts.
+
+**Cost:** Two optional fields. The foreign state file is overwritten. If two witnesses return together with disks from before a restore, they now outvote the third. The stores then halt with their data intact, and name `rebuild-witnesses`.
+
+**What remains:** A trial's state wins if two witnesses have it, if a second witness starts with an empty disk while the third starts too, or if the trial ended before its cluster had an id. The last is the same as a real rebuild.
