@@ -301,6 +301,28 @@ class DeferredOperationTest {
     assertThat(fixture.readExceptions()).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"DOWN", "REJECT_RECOVERY"})
+  void declinesACaptureWhoseDeclineWasLostAndWhoseRepetitionIsADuplicate(Mode mode) {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    List<Operation> authorizations = fixture.createAuthorizations(10);
+    fixture.acquirer.declineCaptures();
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    submitFollowUps(fixture, OperationKind.CAPTURE, authorizations);
+    fixture.runFor(Duration.ofSeconds(3));
+    fixture.acquirer.setMode(mode);
+    fixture.runFor(Duration.ofSeconds(mode == Mode.DOWN ? 15 : 60));
+    fixture.acquirer.setMode(Mode.NORMAL);
+    fixture.runFor(Duration.ofMinutes(1));
+    fixture.closeBatch();
+
+    fixture.checkSettlement();
+    assertThat(fixture.cluster.getPaymentChecker().getFinalOperations())
+        .filteredOn(operation -> operation.getKind() == OperationKind.CAPTURE)
+        .hasSameSizeAs(authorizations)
+        .allMatch(capture -> capture.getOutcome() == Outcome.DECLINED);
+  }
+
   private static List<Operation> createSales(SettlementFixture fixture) {
     fixture.startPayments(60);
     fixture.runFor(Duration.ofSeconds(3));

@@ -148,6 +148,7 @@ public final class Resolver {
 
     private @Nullable Runnable onRefusalConfirmed;
     private boolean isResubmitting;
+    private boolean hasDuplicate;
     private boolean isProposed;
 
     private Resolution(OpenOperation operation) {
@@ -216,11 +217,7 @@ public final class Resolver {
       } else if (status == Status.REJECTED && wasResubmitted && context.hasFormat2()) {
         proposeResult(result);
       } else if (status == Status.DUPLICATE && wasResubmitted) {
-        proposeResult(
-            AcquirerResult.newBuilder()
-                .setStatus(Status.APPROVED)
-                .setTransactionId(intent.getOriginalTransactionId())
-                .build());
+        handleDuplicate();
       } else if (status == Status.NOT_FOUND || status == Status.PROCESSING) {
         handleMissingOutcome(status);
       } else if (status == Status.REVERSED && !isCapture()) {
@@ -250,6 +247,19 @@ public final class Resolver {
       return usedIds.isEmpty() || usedIds.contains(result.getTransactionId())
           ? result
           : result.toBuilder().setTransactionId(usedIds.getFirst()).clearApprovalCode().build();
+    }
+
+    /**
+     * An acquirer can also refuse the reference of a capture that it declined. If the next inquiry
+     * decides nothing, the second refusal defers the capture, in doubt and with an exception.
+     */
+    private void handleDuplicate() {
+      if (hasDuplicate && context.hasFormat2()) {
+        proposeResult(AcquirerResult.newBuilder().setStatus(Status.REJECTED).build());
+      } else {
+        submitCall(hasDuplicate ? BACKOFF.getDelayNanos(failureCount++) : 0);
+        hasDuplicate = true;
+      }
     }
 
     private void endResubmission() {
