@@ -10,6 +10,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The clocks of every location are ahead of a host's, which must not defeat its age limit. */
 class HostClockTest {
@@ -49,6 +50,23 @@ class HostClockTest {
         .allSatisfy(sent ->
             assertThat(sent.call().getAuthorize().getOperation().getCreatedAtMs())
                 .isBetween(sent.timeMs() - 1_000, sent.timeMs()));
+  }
+
+  @ExpectedToFail("1.1: requests carry the host's time only some seconds after the error starts")
+  @Test
+  void postdatesNoRequestWhenAClockErrorStarts() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
+    fixture.setAllClockErrors(CLOCK_ERROR_MS);
+
+    // The nodes hold a step back for 30 s. These payments span 50 s.
+    for (int index = 0; index < 200; index++) {
+      fixture.startPayments(1);
+    }
+
+    assertThat(fixture.getSentCalls(AUTHORIZE))
+        .allSatisfy(sent ->
+            assertThat(sent.call().getAuthorize().getOperation().getCreatedAtMs())
+                .isLessThan(sent.timeMs() + 3_000));
   }
 
   private static SettlementFixture createFixture(AcquirerContract contract) {

@@ -80,7 +80,6 @@ class HostCloseTest {
     assertThat(countSettledStrays(fixture)).isZero();
   }
 
-  @ExpectedToFail("1.1: only the list shows a copy whose response was lost")
   @Test
   void settlesNoDuplicateAtAHostThatRefusesItsList() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1, Duration.ofMinutes(6));

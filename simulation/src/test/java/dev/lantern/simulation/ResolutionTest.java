@@ -29,13 +29,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In-doubt payments and the void queue, in simulated time. */
 class ResolutionTest {
   @Test
-  @ExpectedToFail(
-      "1.9: nothing reveals the copy of an approved request at an acquirer without a list")
   void voidsTheCopyOfAnApprovedRequestAtAnAcquirerWithoutAList() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.C, 1);
     Operation payment = fixture.createAuthorizations(3).getFirst();

@@ -50,6 +50,7 @@ final class BatchCoordinator {
   void start() {
     clock.start(() -> {
       sweep.start();
+      new InquirySweep(session, gapSearch).start();
       inspectOldestBatch();
     });
   }

@@ -85,6 +85,14 @@ final class GapSearch {
     shards.readStatuses(this::searchGaps);
   }
 
+  /** Starts no inquiry within {@code delayNanos}, in which other inquiries use the rate limit. */
+  void postponeInquiries(long delayNanos) {
+    long earliestNanos = session.getNowNanos() + delayNanos;
+    if (earliestNanos - nextInquiryNanos > 0) {
+      nextInquiryNanos = earliestNanos;
+    }
+  }
+
   /**
    * Returns how long an acquirer can still hide the lost history's last transactions. A gap can
    * appear in any session, since adopting survivors need not change the epoch.

@@ -30,6 +30,7 @@ public final class AcquirerSession {
   private final AcquirerProfile profile;
   private final long epoch;
   private boolean isClosed;
+  private boolean isListRefused;
 
   public AcquirerSession(GatewayPorts ports, AcquirerProfile profile, long epoch) {
     this.ports = ports;
@@ -59,6 +60,11 @@ public final class AcquirerSession {
 
   public long getWallClockMillis() {
     return ports.scheduler().getWallClockMillis();
+  }
+
+  /** Returns whether the latest list call that was sent has failed. */
+  public boolean isListRefused() {
+    return isListRefused;
   }
 
   long getRoundTripNanos() {
@@ -122,7 +128,16 @@ public final class AcquirerSession {
   void callAcquirerOnce(AcquirerCall call, Consumer<AcquirerResult> onResult) {
     ports
         .acquirerPort()
-        .send(call, () -> !isClosed && ports.lease().isValid(epoch), guardCallback(onResult));
+        .send(
+            call,
+            () -> !isClosed && ports.lease().isValid(epoch),
+            guardCallback(result -> {
+              if (call.hasListTransactions()
+                  && result.getStatus() != AcquirerResult.Status.NOT_SENT) {
+                isListRefused = result.getStatus() != AcquirerResult.Status.OK;
+              }
+              onResult.accept(result);
+            }));
   }
 
   private void repeatCall(

@@ -45,6 +45,7 @@ import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.SettledBatches;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.settlement.proto.StartInquiryRound;
 import dev.lantern.payments.settlement.proto.Verdict;
 import dev.lantern.payments.settlement.proto.Verdicts;
 import dev.lantern.payments.shard.OpenOperation;
@@ -76,6 +77,7 @@ final class SettlementService implements SettlementLeader {
   private final Scheduler scheduler;
   private final DeferredOperationSender deferredSender;
   private final DecisionService decisions;
+  private final DuplicateInquiries duplicateInquiries;
 
   private final HostClocks hostClocks;
   private final Map<String, DrainMargin> drainMargins = new HashMap<>();
@@ -97,6 +99,8 @@ final class SettlementService implements SettlementLeader {
     this.scheduler = scheduler;
     this.hostClocks = new HostClocks(scheduler);
     this.decisions = new DecisionService(scheduler, state, leader);
+    this.duplicateInquiries =
+        new DuplicateInquiries(context, state, command -> handleCommand(command, _ -> {}));
     this.deferredSender =
         new DeferredOperationSender(
             context,
@@ -113,6 +117,7 @@ final class SettlementService implements SettlementLeader {
     registerBulkHandler(FindKnownSequences.getDefaultInstance(), this::handleSequenceSearch);
     registerBulkHandler(CheckTransactions.getDefaultInstance(), this::handleCheck);
     registerBulkHandler(ReadBatchPage.getDefaultInstance(), this::handlePageRead);
+    registerBulkHandler(StartInquiryRound.getDefaultInstance(), duplicateInquiries::handleRound);
     leadership.registerConfirmedRead(GetBatchStatus.getDefaultInstance(), this::readStatus);
     leadership.registerConfirmedRead(
         ListSettledBatches.getDefaultInstance(), this::readSettledBatches);
@@ -217,6 +222,7 @@ final class SettlementService implements SettlementLeader {
     voidSender.stop();
     deferredSender.stop();
     decisions.stop();
+    duplicateInquiries.stop();
   }
 
   private <M extends Message> void registerBulkHandler(
