@@ -172,7 +172,7 @@ class FinalReportTest {
     assertThat(batch.getLedgerTotalsList()).isNotEmpty().isEqualTo(batch.getReportedTotalsList());
   }
 
-  private static SettledBatch readBatch(SettlementFixture fixture, long batchId) {
+  static SettledBatch readBatch(SettlementFixture fixture, long batchId) {
     var request =
         ListSettledBatches.newBuilder()
             .setAcquirer(ACQUIRER_NAME)

@@ -6,10 +6,13 @@ import static dev.lantern.simulation.FinalReportTest.assertThatTotalsAgree;
 import static dev.lantern.simulation.LostHistoryTest.rejectCalls;
 import static dev.lantern.simulation.SettlementScenarios.closeUnrecordedBatch;
 import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
-import static dev.lantern.simulation.SettlementScenarios.readBalance;
+import static dev.lantern.simulation.SettlementScenarios.findUnsettled;
 import static dev.lantern.simulation.SettlementScenarios.resolveException;
+import static dev.lantern.simulation.SettlementScenarios.restartGateways;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
@@ -63,9 +66,7 @@ class IncompleteReportTest {
 
     approveEmptyReport(fixture);
 
-    assertThat(findOpenExceptions(fixture))
-        .isNotEmpty()
-        .allMatch(exception -> exception.getKey().getKind() == ExceptionKind.MISSING_FROM_REPORT);
+    assertThatEveryLineAwaitsTheOperator(fixture);
   }
 
   @Test
@@ -76,8 +77,56 @@ class IncompleteReportTest {
 
     approveEmptyReport(fixture);
 
-    assertThat(fixture.readExceptions()).hasSize(1);
-    assertThat(readBalance(fixture).getPending()).isZero();
+    assertThatEveryLineAwaitsTheOperator(fixture);
+  }
+
+  @Test
+  void resubmitsNoLineOfARecoveredBatchThatNoStatusConfirms() {
+    SettlementFixture fixture = createFixture();
+    new LostHistory(fixture).sendSale();
+    closeUnrecordedBatch(fixture, 1, true);
+    fixture.acquirer.getRefusals().emptyReportPages(Integer.MAX_VALUE);
+    fixture.setCallListener(call -> {
+      if (call.hasListSettled()) {
+        fixture.acquirer.getRefusals().forceStatus(INQUIRE_BATCH, Status.UNKNOWN);
+      }
+    });
+
+    fixture.startClose();
+    awaitFirstBatch(fixture);
+
+    assertThatEveryLineAwaitsTheOperator(fixture);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsNoBatchAsRecoveredWhoseOwnCloseLostItsResponse(boolean isLineRejected) {
+    SettlementFixture fixture = createFixture();
+    long lineId = findUnsettled(fixture).getFirst().getId();
+    if (isLineRejected) {
+      fixture.acquirer.getRefusals().rejectLine(lineId);
+    } else {
+      fixture.acquirer.getRefusals().ignoreLine(lineId);
+    }
+    fixture.startClose();
+    assertThat(
+            fixture.world.runUntil(
+                () -> findUnsettled(fixture).size() == 1, Duration.ofMinutes(2).toNanos()))
+        .isTrue();
+
+    restartGateways(fixture);
+    awaitFirstBatch(fixture);
+
+    assertThat(FinalReportTest.readBatch(fixture, 1).getIsRecovered()).isFalse();
+    assertThat(fixture.readExceptions())
+        .filteredOn(exception -> exception.getRemedy() == Remedy.RESUBMITTED)
+        .hasSize(isLineRejected ? 1 : 0);
+  }
+
+  private static void assertThatEveryLineAwaitsTheOperator(SettlementFixture fixture) {
+    assertThat(findOpenExceptions(fixture))
+        .hasSameSizeAs(RecoveryScenarios.findApprovals(fixture, OperationKind.SALE))
+        .allMatch(exception -> exception.getKey().getKind() == ExceptionKind.MISSING_FROM_REPORT);
   }
 
   private static void approveEmptyReport(SettlementFixture fixture) {
@@ -87,6 +136,10 @@ class IncompleteReportTest {
     SettlementException missing = findOpenExceptions(fixture).getFirst();
     assertThat(missing.getKey().getKind()).isEqualTo(ExceptionKind.REPORT_MISSING);
     assertThat(resolveException(fixture, missing, Action.MARK_APPROVED)).isEmpty();
+    awaitFirstBatch(fixture);
+  }
+
+  private static void awaitFirstBatch(SettlementFixture fixture) {
     fixture.waitUntil(
         "batch 1 settles", () -> fixture.readProgress().getBatchId() > 1, Duration.ofSeconds(30));
   }

@@ -521,13 +521,18 @@ final class BatchSubmission {
   }
 
   /**
-   * A terminal-capture batch has exactly the uploaded lines. A host's can also have strays, and it
-   * can lack lines if this ledger's own close lost its response.
+   * A terminal-capture batch has exactly the uploaded lines, and a host's can also have strays.
+   * Either can lack lines if this ledger's own close lost its response.
    */
   private boolean coversBatch(List<BatchTotal> acquirerTotals, BatchProgress progress) {
     List<BatchTotal> ledgerTotals = progress.getTotals();
     if (!schedule.isHostCapture()) {
-      return Set.copyOf(acquirerTotals).equals(Set.copyOf(ledgerTotals));
+      BatchState home = progress.getStatus(Transactions.HOME_SHARD).getState();
+      Set<BatchTotal> closedTotals = Set.copyOf(acquirerTotals);
+      return closedTotals.equals(Set.copyOf(ledgerTotals))
+          || (home.hasPartialClose()
+              && closedTotals.equals(Set.copyOf(home.getPartialClose().getTotalsList())))
+          || (mayHaveCloseInFlight() && !progress.hasGap() && !progress.isHeld());
     }
     return hasUnknownClose
         || (isResumed && !progress.hasGap())

@@ -7,6 +7,7 @@ import dev.lantern.payments.settlement.RunningTotals;
 import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.VerdictRules;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
+import dev.lantern.payments.settlement.proto.RecordDifferences;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.Verdict;
 import java.util.ArrayList;
@@ -53,6 +54,8 @@ final class DifferenceSearch {
   /** The report's other lines that match no line of the batch, by transaction id. */
   private final Map<Long, AcquirerTransaction> unexpectedLinesById = new HashMap<>();
 
+  private final RecordDifferences options;
+
   /** Ends the search, if a read has other totals than the first. */
   private final Runnable onReportChanged;
 
@@ -64,7 +67,10 @@ final class DifferenceSearch {
       ReportReader report,
       List<BatchTotal> reportedTotals,
       Set<Long> omittedIds,
+      boolean isReportUnconfirmed,
       Runnable onReportChanged) {
+    this.options =
+        RecordDifferences.newBuilder().setIsReportUnconfirmed(isReportUnconfirmed).build();
     this.onReportChanged = onReportChanged;
     this.reportedTotals = reportedTotals;
     this.omittedIds = omittedIds;
@@ -222,11 +228,11 @@ final class DifferenceSearch {
     }
     shards.recordDifferences(
         exceptions.stream().filter(exception -> !isOmitted(exception)).toList(),
-        /* resubmitsMissingLines= */ false,
+        options,
         () ->
             shards.recordDifferences(
                 exceptions.stream().filter(this::isOmitted).toList(),
-                /* resubmitsMissingLines= */ true,
+                options.toBuilder().setResubmitsMissingLines(true).build(),
                 onEnd));
   }
 

@@ -41,6 +41,7 @@ final class FinalMatch {
   private final ReportVerifier verifier;
   private final Map<String, Long> feesByCurrency = new TreeMap<>();
   private RunningTotals reportedTotals = new RunningTotals();
+  private boolean isReportConfirmed;
 
   /** A lower bound of the differences, for a report that is abandoned after a read. */
   private int differingShardCount;
@@ -89,17 +90,15 @@ final class FinalMatch {
     });
   }
 
-  /**
-   * An incomplete report of a recovered batch is never matched, as that resubmits what it lacks.
-   */
   private void verifyRead(BatchProgress progress, Set<Integer> differingShards) {
     differingShardCount = differingShards.size();
-    Runnable matchReport = () -> handleDifferences(progress, differingShards);
     verifier.verifyRead(
         RunningTotals.countTransactions(reportedTotals.toList()),
-        matchReport,
-        this::start,
-        progress.isRecovered() ? this::abandonReport : matchReport);
+        isConfirmed -> {
+          isReportConfirmed = isConfirmed;
+          handleDifferences(progress, differingShards);
+        },
+        this::start);
   }
 
   private void abandonReport() {
@@ -163,6 +162,7 @@ final class FinalMatch {
             report,
             reportedTotals.toList(),
             findOmittedIds(progress),
+            !isReportConfirmed && progress.hasFormat3(),
             () -> verifier.rejectRead(this::start, this::abandonReport))
         .handleDifferences(
             differingShardSizes,

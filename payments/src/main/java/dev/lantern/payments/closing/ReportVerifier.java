@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Decides whether a read of a final report was complete (S4). A line that a read lacks would lose
@@ -39,8 +40,11 @@ final class ReportVerifier {
     this.reportBatchIds = report.getBatchIds();
   }
 
-  /** Runs {@code onComplete}, or else continues as {@link #rejectRead}. */
-  void verifyRead(long lineCount, Runnable onComplete, Runnable repeatRead, Runnable onApproved) {
+  /**
+   * Tells {@code onAccepted} whether the batch status confirms the read, or runs {@code repeatRead}
+   * after a delay. The absence of a line from an unconfirmed read proves nothing.
+   */
+  void verifyRead(long lineCount, Consumer<Boolean> onAccepted, Runnable repeatRead) {
     boolean isRepeatedCount = lineCount == previousLineCount;
     previousLineCount = lineCount;
     boolean[] isAnswered = {true};
@@ -61,9 +65,9 @@ final class ReportVerifier {
         () -> {
           long minLineCount = closedLineCountsByBatchId.values().stream().reduce(0L, Long::sum);
           if (lineCount >= minLineCount && (isAnswered[0] || isRepeatedCount)) {
-            onComplete.run();
+            onAccepted.accept(isAnswered[0]);
           } else {
-            rejectRead(repeatRead, onApproved);
+            rejectRead(repeatRead, () -> onAccepted.accept(false));
           }
         });
   }

@@ -138,19 +138,20 @@ final class ShardRequests {
         .build();
   }
 
-  /** Has each exception's shard raise it and start its remedy. It needs the current format. */
+  /**
+   * Has each exception's shard raise it and start its remedy. It needs the current format.
+   *
+   * @param options the flags of each shard's command
+   */
   void recordDifferences(
-      List<SettlementException> exceptions, boolean resubmitsMissingLines, Runnable onCommitted) {
+      List<SettlementException> exceptions, RecordDifferences options, Runnable onCommitted) {
     int refundLimit = Math.max(1, MAX_AUTOMATIC_REFUND_COUNT / session.getShardCount());
     Map<Integer, RecordDifferences.Builder> commands = new TreeMap<>();
     for (SettlementException exception : exceptions) {
       commands
           .computeIfAbsent(
               getShard(exception.getTransaction()),
-              shard ->
-                  RecordDifferences.newBuilder()
-                      .setRefundLimit(refundLimit)
-                      .setResubmitsMissingLines(resubmitsMissingLines))
+              shard -> options.toBuilder().setRefundLimit(refundLimit))
           .addExceptions(exception);
     }
     ConcurrentSteps.runAll(
@@ -169,7 +170,7 @@ final class ShardRequests {
         lines.stream()
             .map(line -> createException(ExceptionKind.UNRECORDED_TRANSACTION, 0, line))
             .toList(),
-        /* resubmitsMissingLines= */ false,
+        RecordDifferences.getDefaultInstance(),
         onCommitted);
   }
 

@@ -131,6 +131,7 @@ final class SkippedBatches {
   private void readCompleteReport(
       ReportReader report, ReportVerifier verifier, Runnable onComplete, Runnable onApproved) {
     long[] lineCount = {0};
+    Runnable repeatRead = () -> readCompleteReport(report, verifier, onComplete, onApproved);
     report.readPages(
         (page, onHandled) -> {
           lineCount[0] += page.size();
@@ -139,9 +140,14 @@ final class SkippedBatches {
         () ->
             verifier.verifyRead(
                 lineCount[0],
-                onComplete,
-                () -> readCompleteReport(report, verifier, onComplete, onApproved),
-                onApproved));
+                isConfirmed -> {
+                  if (isConfirmed) {
+                    onComplete.run();
+                  } else {
+                    verifier.rejectRead(repeatRead, onApproved);
+                  }
+                },
+                repeatRead));
   }
 
   /** Without its report, every line that the ledger submitted under the id counts as settled. */

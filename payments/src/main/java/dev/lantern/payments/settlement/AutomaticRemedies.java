@@ -39,7 +39,11 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
           || existing.getBatchId() < exception.getBatchId()
           || lacksRefund(existing)) {
         // A line that is always rejected would delay every close, so it is resubmitted only once.
-        boolean mayResubmit = command.getResubmitsMissingLines() && existing == null;
+        boolean mayResubmit =
+            (batches.isRecovered() && !command.getIsReportUnconfirmed())
+                || (command.getResubmitsMissingLines()
+                    && existing == null
+                    && !batches.hasSettledEarlier(exception.getTransaction()));
         Remedy remedy = startRemedy(exception, batches, command.getRefundLimit(), mayResubmit);
         boolean isClosed = FINAL_REMEDIES.contains(remedy);
         exceptions.raiseException(exception.toBuilder().setRemedy(remedy).setIsClosed(isClosed));
@@ -116,9 +120,7 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
             && closeCounterpart(exception, ExceptionKind.MISSING_FROM_REPORT))) {
       return Remedy.SETTLED_IN_OTHER_BATCH;
     }
-    if (isMissing
-        && (batches.isRecovered()
-            || (mayResubmit && !batches.hasSettledEarlier(exception.getTransaction())))) {
+    if (isMissing && mayResubmit) {
       batches.resubmitLine(exception.getTransaction(), exception.getBatchId());
       return Remedy.RESUBMITTED;
     }
