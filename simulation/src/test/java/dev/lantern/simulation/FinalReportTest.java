@@ -15,6 +15,7 @@ import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
@@ -29,6 +30,7 @@ import dev.lantern.payments.settlement.proto.SettledBatch;
 import dev.lantern.payments.settlement.proto.SettledBatches;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.replication.proto.ViewUpdate;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import java.time.Duration;
 import java.util.List;
@@ -36,6 +38,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A final report that is missing, and the ledger totals beside one that differs. */
 class FinalReportTest {
@@ -130,7 +133,27 @@ class FinalReportTest {
 
   @Test
   void countsASaleThatIsAdoptedIntoASettledBatch() {
+    assertThatAnAdoptedSaleIsCounted(new SettlementFixture(AcquirerContract.D, 1));
+  }
+
+  @ExpectedToFail("F18: format 2 stores no correction of a settled batch's totals")
+  @Test
+  void countsASaleThatFormat2AdoptedIntoASettledBatch() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
+    fixture.world.setMessageRewriter(message ->
+        message instanceof ViewUpdate update
+            ? update.toBuilder()
+                .setView(update.getView().toBuilder().setFormatVersion(FormatVersions.FORMAT_2))
+                .build()
+            : message);
+    // Each of these publishes a view.
+    LostHistoryTest.setHold(fixture);
+    LostHistoryTest.releaseHold(fixture);
+
+    assertThatAnAdoptedSaleIsCounted(fixture);
+  }
+
+  private static void assertThatAnAdoptedSaleIsCounted(SettlementFixture fixture) {
     sendUnrecordedSale(fixture, References.createReference(2, 500));
     fixture.runFor(Duration.ofSeconds(10));
     fixture.closeBatch();

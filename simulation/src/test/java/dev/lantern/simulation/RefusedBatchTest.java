@@ -352,6 +352,23 @@ class RefusedBatchTest {
     assertEverythingSettled(fixture);
   }
 
+  @ExpectedToFail("1.7: the next batch's own lines wait with those of the unfenced id")
+  @Test
+  void settlesLaterLinesWhileASkippedIdCannotBeFenced() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    fixture.acquirer.getRefusals().refuseBatch(1);
+    sendPayments(fixture);
+    List<ModelTransaction> skippedLines = findUnsettled(fixture);
+    SettlementException refusal = awaitRefusal(fixture);
+    sendPayments(fixture);
+    rejectUploadsOfFirstBatch(fixture);
+
+    assertThat(resolveException(fixture, refusal, Action.RESUBMIT)).isEmpty();
+    fixture.runFor(Duration.ofMinutes(2));
+
+    assertThat(findUnsettled(fixture)).isEqualTo(skippedLines);
+  }
+
   @Test
   void settlesAfterFourRefusedBatchIds() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
