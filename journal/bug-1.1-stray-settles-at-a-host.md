@@ -19,6 +19,7 @@ They store it in each intent, so that either site can still rebuild a reversal. 
 | --- | --- |
 | (b) The host refuses a void for one margin, in a close on command | Fixed. The close waits for the void, the cutoff or an operator. |
 | (c) The host refuses its list, and Lantern closes | Fixed in the same way. |
+| (c) The host refuses its list until its cutoff | Fixed by the [sweep of inquiries](bug-1.9-duplicate-not-voided.md#the-sweep), as far as the inquiry limit reaches before the cutoff. |
 | (e) Clocks are ahead at two locations | Fixed, except for requests of the first seconds after the error starts or a shard's leader changes, and while the host answers no batch call. Those fall under (d). |
 
 ## Cases without a fix
@@ -29,16 +30,29 @@ Three facts of a host's contract apply to each. It settles every live sale at it
   it as approved or to keep it pending. It fails only if no inquiry showed an approval, so "approved" would be false in the run in which the request never arrived, which looks the same.
   "Pending" is limited to 10 minutes, and the cutoff can be a day away.
 - **(c) It refuses its list until its cutoff.** A copy whose response was lost looks the same as no copy. A void by reference would also end the approved original, and a void by id needs the id.
-  That leaves one inquiry for each sale. `e` gets 12% of the payments and allows 50 inquiries a second, so that is impossible above 417 payments a second in total. Below that rate it is possible, and was not built.
+  That leaves one inquiry for each sale. `e` gets 12% of the payments and allows 50 inquiries a second, so that is impossible above 417 payments a second in total. The sweep starts 10 minutes back and takes 90% of the limit, so a refusal that starts in the drain margin lowers that rate.
   Since the list is now [read during the day](bug-5.9-close-misses-cutoff.md), only the copies of the time in which it is refused are affected.
 - **(d) It has no age limit.** The network can deliver a request after Lantern's last call before the cutoff, whenever that is. An earlier void matched nothing and blocks nothing, and no later call precedes the cutoff.
 
 The refund and the exception remain for these.
 
+## Check of those proofs
+
+A model-run review that had not written them tried to refute (a) and (d) against the code and the simulators. Both hold only under assumptions that they do not state.
+
+- **(a) ignores the list.** If the host refuses inquiries and voids but serves its list, the two runs do not look the same: the list shows the approval. The resolver does not read it, so the sale fails and settles.
+  `RefusedInquiryTest.failsNoSaleThatTheListShowsAsApproved` shows that for 4 of 5 sales, and is expected to fail. Deciding from the list is a fix that was not tried.
+- **Both assume that Lantern sends a sale.** The hosts also take an authorization and a separate capture, deduplicate captures, and never settle an authorization alone. Sent that way, a copy or a late request
+  would only hold funds. It would still not be voided in time, and every payment would cost a second call and a capture that can be in doubt. It was not tried.
+
+For a sale, the argument about a duplicate in (a) and the whole of (d) hold.
+
 ## Tests
 
 `HostCloseTest.settlesNoDuplicateByACloseOnCommandWhileACallIsRefused`, `endsACloseOnCommandAtTheCutoffIfAVoidStaysRefused` and `HostClockTest` cover the fixes. `HostClockTest` was not run without its fix.
-`HostCloseTest.settlesNoDuplicateAtAHostThatRefusesEveryVoid`, `settlesNoDuplicateAtAHostThatRefusesItsList` and `StuckOperationTest.settlesNoFailedSaleAtAHostWithoutAnAgeLimit` are expected to fail.
+`HostCloseTest.settlesNoDuplicateAtAHostThatRefusesItsList` was expected to fail before the sweep.
+`HostCloseTest.settlesNoDuplicateAtAHostThatRefusesEveryVoid`, `InquirySweepTest.settlesNoDuplicateAtAHostWithoutAListThatTakesOneInquiryASecond`,
+`StuckOperationTest.settlesNoFailedSaleAtAHostWithoutAnAgeLimit` and `HostClockTest.postdatesNoRequestWhenAClockErrorStarts` are expected to fail.
 `StuckCloseTest.refundsOnlyTheDuplicateWhoseVoidIsRefusedAfterACloseOnCommand` required the early close. It now requires that none is sent until the operator's command, and then the same refund.
 
 On real processes, `e` held 7 copies while it refused voids, and then 6 while it refused its list. Each close on command raised `voids_overdue` without an amount, sent no close, and settled no duplicate once the calls were accepted.

@@ -32,8 +32,13 @@ The trigger is a skipped id for which a close was sent, and under which the acqu
 refused, which is why the id was skipped. So no call prevents a delayed close, and none tells a run with one in flight from a run without. A definite response does not either, since the network can copy a request.
 Uploading the lines under another id charges twice in the first run, and never uploading them fails to settle them in both. Only the acquirer's staff can tell, which is what `mark-approved` states.
 
-**The next batch's other lines could settle meanwhile.** That is not built. The held lines would have to move from batch to batch with a durable record of their id, and a part's content would depend on
-when the operator's command arrives. `RefusedBatchTest.settlesWithoutACommandAfterASkippedIdWhoseFenceIsRejected` is expected to fail.
+A model-run review that had not written this proof found that it needs a narrower trigger: the acquirer must also keep refusing the close. Lantern never repeats the close of a skipped id, so it waits even
+if that would now be accepted. It also does not store that a fence was accepted at the skip, and waits if the repeated fence is refused. Neither fix was tried. While both calls are refused, the proof holds.
+
+**The next batch's other lines could settle meanwhile.** An attempt left the unfenced id's lines out of the upload, and in the simulator the other lines did settle. It was not kept, because it failed
+`uploadsPastAnUnfencedBatchIdOnlyOnTheOperatorsCommand`: no `batch_refused` was raised. By the code, each held line then needs its own `resubmit`, and the id is never fenced or checked again, so
+that command can charge twice. The held lines would have to move from batch to batch with a durable record of their id, and a part's content would depend on
+when the operator's command arrives. `RefusedBatchTest.settlesWithoutACommandAfterASkippedIdWhoseFenceIsRejected` and `settlesLaterLinesWhileASkippedIdCannotBeFenced` are expected to fail.
 
 **`hasGap()` stays true after a recovery,** which a model-run review questioned. Each use errs to the safe side: more status calls, more empty parts after a mismatch, a fence for an id without a known close, and
 stray refunds that wait for an operator if a host's resumed close lacks lines. The search must also keep running, since a gap can grow later. It was left as it is.

@@ -43,3 +43,6 @@ No better fix exists. Take one history in which the network loses the first requ
 ignores its limit. Every inquiry, list, void and close has the same answer in both until the request arrives, which can be
 just before a cutoff. Lantern therefore repeats the refund in both, and pays twice in the second, or in neither, and leaves the first
 unpaid. `max_request_age_ms` is that choice, and only the operator can know which is true of the host.
+
+A model-run review that had not written this proof checked it, and found no hole. Neither host lets an early reversal block the original, or limits refunds by their sum.
+Repeating the first reference would not help either: `e` pays every copy, and `d` rejects one for only 120 s.

@@ -29,6 +29,21 @@ one minute of reversals, 9,000 for `c`. `queuesAboutAMinuteOfVoidsForRejectedPay
 and those of other acquirers count too. Beyond that many rejections in a day or two, or during such a backlog, copies
 are again not voided.
 
+## The sweep
+
+An inquiry lists every approval under a reference, and a reversal can name one of them by its id. So each shard leader now inquires once about every decided payment,
+when it is older than a minute or the age limit, plus the call timeout and the visibility lag. It proposes the void of each other approval, which the journal checks again as it does for a listed stray.
+
+The gateway with the acquirer's duty starts a round every 2 s: always at an acquirer without a list, with half of the inquiry limit, and at a host while its list call fails, with 90%.
+The inquiries go through the paced sender at the lowest priority. No round starts during a recovery hold or the search of a gap, which paces its own inquiries.
+
+`ResolutionTest.voidsTheCopyOfAnApprovedRequestAtAnAcquirerWithoutAList` was expected to fail before. `InquirySweepTest` covers a takeover, refused inquiries, the priority and a hold.
+
+On real processes, with a takeover before the inquiries, 190 of 190 copies at `c` stayed live without the sweep, and 0 of 196 with it. No approval was voided, and no call was rate-limited.
+
+It costs `c` up to 50 inquiries a second for good, and each leader a scan of at most 2,048 records in a round. The position is not stored: a new leader starts 10 minutes back,
+so it repeats inquiries, and skips any older backlog. Refunds are not covered.
+
 ## Still open
 
 A history with an unanswered copy and one without differ only at the acquirer, so finding the copy takes a call about each payment.
@@ -37,11 +52,12 @@ By the profiles, `c` gets 20% of the traffic, and allows 100 inquiries and 150 r
 | Case | What the limits leave |
 | --- | --- |
 | The copy's response arrives, or the payment was in doubt or rejected | Voided today |
-| The original was approved | One inquiry each, since a reversal by reference would also hit the original. That covers 500 payments a second in all, and 4% of the peak of 12,000. An hour at the peak needs a day's inquiries |
-| The original was declined | One reversal each. 5% of the peak is 120 a second, 80% of the limit, before any watch |
+| The original was approved | One inquiry each, since a reversal by reference would also hit the original. The limit allows 500 payments a second in all, of which the sweep covers 250, against a peak of 12,000. An hour at the peak needs a day's inquiries |
+| The original was declined | The same inquiry, or one reversal each. 5% of the peak is 120 a second, 80% of the reversal limit |
 | It was answered with 429 or 401 | The same, at an acquirer that is refusing calls |
 | The copy arrives after that call | Nothing: no number of calls covers an unbounded delay at an acquirer without an age limit |
 
-No fix therefore exists at the peak, or for a late copy. At 10 million payments a day, a durable sweep of every payment would find the
-punctual copies with 23% of the inquiry limit. That is a new mechanism, and it was neither built nor tried.
-`voidsTheCopyOfAnApprovedRequestAtAnAcquirerWithoutAList` is expected to fail.
+No fix therefore exists at the peak, or for a late copy. `InquirySweepTest.voidsACopyThatArrivesAfterTheInquiry` is expected to fail.
+
+A model-run review that had not written this proof checked it against the simulator's calls, and found no hole. The final report lists only what was uploaded, an inquiry names one
+reference, and a reversal by a guessed id is limited too. It assumes the configured weights: an operator can give such an acquirer no more payments than the sweep covers.

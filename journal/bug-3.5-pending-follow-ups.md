@@ -11,4 +11,8 @@ A model-run review recorded this. The brief limits payments in doubt to 10 minut
 
 A terminal-capture acquirer settles only what a batch lists, so there a follow-up in doubt could be failed without a wrong charge. That would turn an outage into refunds that merchants must repeat, against the same promise.
 
+**Check.** A model-run review that had not written these proofs found the one for an acquirer that is down sound, and a hole in the one for a refused inquiry and void. It holds only if the list is
+refused too, or there is none. A list shows a refund that was executed, and at a host with an age limit it also proves, after the lag, that one was not. The resolver does not read it.
+That fix was not tried. `RefusedInquiryTest.decidesARefundThatTheListShowsWithinTenMinutes` is expected to fail.
+
 **Test.** `StuckOperationTest.decidesARefundInDoubtWithinTenMinutesWhileItsHostIsDown` is expected to fail.

@@ -20,3 +20,8 @@ In the script's rerun, `ledger_net_amount`, the merchants' sum and the balance w
 ## Cost
 
 The corrections need format 3, and summaries that were already wrong stay so. `batches` and `report` ask every shard, not only the first.
+
+## Still open
+
+A line that format 2 adopted has no correction. `FinalReportTest.countsASaleThatFormat2AdoptedIntoASettledBatch` is expected to fail. No fix was tried: the totals
+could be derived only by a scan of the batch, as `report --by merchant` does.

@@ -1,6 +1,6 @@
 # An incomplete read of a final report charged twice
 
-A model-run tester left this as a lead. It was then shown on real processes, with a proxy that dropped every other line from one read of `b`'s report.
+A model-run tester left this as a lead, and another showed the wrong fees on real processes. The first two rows below were measured with a proxy that dropped every other line from one read of `b`'s report.
 
 | The incomplete read was | Result |
 | --- | --- |
@@ -17,15 +17,18 @@ A read that ended without an error counted as the whole report. A second read wa
 `ReportVerifier` requires at least the line count of the acquirer's batch status. While the status call fails, it requires the count of the previous read.
 A second read with other totals restarts the match. After a minute of rejected reads it raises `report_missing`.
 
-`mark-approved` then matches the report as it is. In a recovered batch or a skipped id that would submit the missing lines again, so there they count as settled.
+`mark-approved` then matches the report as it is. Only a read that the status confirms lets a recovered batch resubmit a line (format 3); otherwise the line stays an open `missing_from_report`.
+A skipped id's report needs that confirmation too, or `mark-approved`, after which all its lines count as settled.
 
 ## Tests
 
 `IncompleteReportTest` and `RefusedBatchTest.settlesOnceIfTheReportOfADelayedCloseIsIncomplete` fail without the fix.
+
+In the rerun on real processes the batch had the totals of all 26 charges, and 0 of the skipped id's 24 settled twice. The tester's script found the right fees and payout.
 
 ## Cost and limits
 
 Each match makes one more status call, and reads the report twice if that fails. An acquirer whose status counts a line that its report never lists
 now delays its later closes until `mark-approved`. Before, it raised only `missing_from_report`.
 
-A report that stays equally incomplete while the status call fails looks like that of a smaller batch, and is still believed.
+A report that stays equally incomplete while the status call fails looks like that of a smaller batch. Its fees are posted, and a stray that it lacks is not found.

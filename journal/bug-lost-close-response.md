@@ -16,6 +16,16 @@ A host's closed batch counts as submitted if this submission's own close had no 
 
 It was not run on real processes.
 
+## The same at a terminal-capture acquirer
+
+A model-run tester showed it on real processes. The acquirer rejected one line, the response to the close was a 504, and the report lacked another line that had settled.
+The close's totals were not the ledger's, so the batch counted as recovered, and that line was resubmitted and charged twice.
+
+The batch now counts as submitted if it has the totals of the recorded partial close, or if a close of this ledger may have been in flight and the ledger has no gap.
+A recovered batch also [resubmits nothing from an unconfirmed report](bug-incomplete-report-read.md).
+`IncompleteReportTest.countsNoBatchAsRecoveredWhoseOwnCloseLostItsResponse` fails without the fix.
+In the rerun of the tester's script, with a `mark-approved` for the incomplete report added, the line settled once.
+
 ## Cost
 
-None.
+After a lost response, a line that the acquirer did not count waits for `resubmit`, as it does otherwise.
