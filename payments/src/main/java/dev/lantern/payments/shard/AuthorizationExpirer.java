@@ -67,9 +67,13 @@ final class AuthorizationExpirer {
 
   private void expireAuthorizations(long firstSequence) {
     boolean canWrite = !leadership.isAtCapacity() && !leadership.getClusterView().getRecoveryHold();
+    // Until the witnesses have sent a time, this store's own clock is the only source.
+    boolean isTimeConfirmed = scheduler.getWallClock().hasReference();
     long maxCreatedAtMs = readEarliestClockMs() - LIFETIME_MS;
     List<Long> sequences =
-        canWrite ? findSequences(firstSequence, maxCreatedAtMs, BATCH_SIZE) : List.of();
+        canWrite && isTimeConfirmed
+            ? findSequences(firstSequence, maxCreatedAtMs, BATCH_SIZE)
+            : List.of();
     for (long sequence : sequences) {
       long reference = References.createReference(state.getShard(), sequence);
       proposeCancel(state.getOperations().getOperation(reference));

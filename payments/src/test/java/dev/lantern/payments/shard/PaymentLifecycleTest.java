@@ -24,6 +24,7 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.Rejection;
+import dev.lantern.testkit.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -344,6 +345,16 @@ final class PaymentLifecycleTest {
   }
 
   @Test
+  void authorizationDoesNotExpireByAnUnconfirmedClock() {
+    cluster.completeOperation(createPayment(OperationKind.AUTHORIZATION, "pay", 50));
+
+    cluster.getProcess("a-store").setWallClockErrorMillis(TimeUnit.DAYS.toMillis(8));
+    cluster.runForSeconds(61);
+
+    assertThat(getStatus()).isEqualTo(PaymentStatus.REQUIRES_CAPTURE);
+  }
+
+  @Test
   void adoptedAuthorizationExpiresInTheSameTerm() {
     long reference = References.createReference(1, 2);
     TestSettlement settlement = cluster.getShardOf(reference).getSettlement();
@@ -417,7 +428,12 @@ final class PaymentLifecycleTest {
   }
 
   private void advanceLeaderClock(long offsetMs) {
-    cluster.getProcess("a-store").setWallClockErrorMillis(offsetMs);
+    SimulatedProcess leader = cluster.getProcess("a-store");
+    leader.setWallClockErrorMillis(offsetMs);
+    // This cluster has no witnesses to confirm the time.
+    leader
+        .getWallClock()
+        .setReference(leader.getWallClock().getSystemMillis(), leader.getMonotonicNanos());
     cluster.runForSeconds(61);
   }
 

@@ -5,6 +5,7 @@ import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.common.runtime.WallClock;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.NodeReportResponse;
@@ -110,11 +111,14 @@ public final class WitnessLink {
 
   private void adoptAgreedTime(NodeReportResponse response) {
     long roundTripNanos = scheduler.getMonotonicNanos() - response.getSentNanos();
-    if (response.getAgreedTimeMillis() != 0 && roundTripNanos <= MAX_CLOCK_ROUND_TRIP_NANOS) {
-      scheduler
-          .getWallClock()
-          .setReference(
-              response.getAgreedTimeMillis(), response.getSentNanos() + roundTripNanos / 2);
+    WallClock clock = scheduler.getWallClock();
+    // A node's own continuation is as good as that of a witness, which may have been suspended.
+    long timeMillis =
+        response.getAgreedTimeMillis() != 0 || clock.hasReference()
+            ? response.getAgreedTimeMillis()
+            : response.getContinuedTimeMillis();
+    if (timeMillis != 0 && roundTripNanos <= MAX_CLOCK_ROUND_TRIP_NANOS) {
+      clock.setReference(timeMillis, response.getSentNanos() + roundTripNanos / 2);
     }
   }
 

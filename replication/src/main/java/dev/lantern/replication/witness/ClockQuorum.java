@@ -71,6 +71,12 @@ final class ClockQuorum {
     return agreedOffsetMillis.isEmpty() ? 0 : getMonotonicMillis() + agreedOffsetMillis.getAsLong();
   }
 
+  /** Returns this witness's continuation of the last agreed time, or 0 if there has been none. */
+  long getContinuedMillis() {
+    WallClock clock = scheduler.getWallClock();
+    return clock.hasReference() ? clock.getMillis() : 0;
+  }
+
   private void recordReading(String node, long systemMillis) {
     long nowMillis = getMonotonicMillis();
     readingsByNode.put(

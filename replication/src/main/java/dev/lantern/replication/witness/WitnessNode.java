@@ -252,7 +252,11 @@ public final class WitnessNode {
     if (!isRelayed && state.hasView()) {
       NodeReportResponse response = grantor.respondToReport(report, state.getView());
       network.send(
-          source, response.toBuilder().setAgreedTimeMillis(clocks.getAgreedMillis()).build());
+          source,
+          response.toBuilder()
+              .setAgreedTimeMillis(clocks.getAgreedMillis())
+              .setContinuedTimeMillis(clocks.getContinuedMillis())
+              .build());
       publisher.repairNode(report);
       relayReport(report);
     }

@@ -36,6 +36,21 @@ final class ClockQuorumTest {
   }
 
   @Test
+  void passesTheLastAgreedTimeToANodeThatRestartsWhileNoTwoLocationsAgree() {
+    restartAStoreWithoutAgreement(List.of());
+
+    checkClocksFor("a-", 1_000);
+  }
+
+  @Test
+  @ExpectedToFail("1.15: the last agreed time is lost when every witness has restarted")
+  void keepsTheLastAgreedTimeAcrossRestartsOfAllWitnesses() {
+    restartAStoreWithoutAgreement(cluster.findNodes("witness-"));
+
+    checkClocksFor("a-", 1_000);
+  }
+
+  @Test
   void correctsANodeThatStartsWithAWrongClockBeforeItLeads() {
     cluster.killNodes("a-store-1");
     cluster.runFor(2_000);
@@ -93,6 +108,22 @@ final class ClockQuorumTest {
     setClockErrors("", Duration.ZERO);
 
     checkClocksFor("", 40_000);
+  }
+
+  private void restartAStoreWithoutAgreement(List<String> restartedWitnesses) {
+    cluster.killNodes("b-");
+    setClockErrors("a-", Duration.ofDays(8));
+    // Outlasts the time for which the nodes hide a step.
+    cluster.runFor(40_000);
+    for (String witness : restartedWitnesses) {
+      cluster.killNodes(witness);
+      cluster.startNodes(witness);
+      cluster.runFor(5_000);
+    }
+    cluster.killNodes("a-store-1");
+    cluster.startNodes("a-store-1");
+    setClockErrors("a-store-1", Duration.ofDays(8));
+    cluster.runFor(500);
   }
 
   private void setClockErrors(String prefix, Duration error) {
