@@ -41,3 +41,4 @@ Now the cluster kept its state in 2 of 2 starts.
 **Cost:** Two optional fields. The foreign state file is overwritten. If two witnesses return together with disks from before a restore, they now outvote the third. The stores then halt with their data intact, and name `rebuild-witnesses`.
 
 **What remains:** A trial's state wins if two witnesses have it, if a second witness starts with an empty disk while the third starts too, or if the trial ended before its cluster had an id. The last is the same as a real rebuild.
+`replacesAnotherClustersStateWhileASecondWitnessHasLostItsDisk` is expected to fail.

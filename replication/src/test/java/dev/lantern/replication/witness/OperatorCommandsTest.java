@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OperatorCommandsTest {
   private final WitnessCluster cluster = WitnessCluster.startCluster(4);
@@ -244,6 +245,19 @@ class OperatorCommandsTest {
   })
   void replacesAnotherClustersStateOnOneOfTheStartingWitnesses(
       String witnessPrefixes, boolean hasClusterId) {
+    assertForeignStateIsReplaced(witnessPrefixes, hasClusterId);
+  }
+
+  @Test
+  @ExpectedToFail("F10: without two witnesses of one cluster, the highest term decides")
+  void replacesAnotherClustersStateWhileASecondWitnessHasLostItsDisk() {
+    cluster.killNodes("witness-");
+    cluster.getWitnessDisk("witness-2").erase();
+
+    assertForeignStateIsReplaced("witness-", true);
+  }
+
+  private void assertForeignStateIsReplaced(String witnessPrefixes, boolean hasClusterId) {
     long clusterId = cluster.getView().getClusterId();
     WitnessRecord.Builder foreign = WitnessRecord.newBuilder().setPromisedTerm(1_000_000);
     foreign
