@@ -11,5 +11,4 @@ The leader decides that, because replicas can have different configurations.
 
 **Rerun.** After a restore with acquirer `d` down and `c` searched, a capture at `c` got 503. It succeeded once `d` was searched.
 
-**Cost.** Availability: one acquirer that is down after a recovery also delays these requests at an acquirer without a list. By reading, so does an
-acquirer that is added after a gap, until its own search has ended.
+**Cost.** Availability: one acquirer that is down after a recovery also delays these requests at an acquirer without a list. [Adding an acquirer](bug-added-acquirer-reopens-gap.md) did so too.

@@ -14,6 +14,7 @@ one gateway.
 **Test.** `WebhookDeliveryTest.retryThatAFormerGatewayStoresLateIsSent` and `positionFromALostHistorySkipsNoEvent`,
 which failed with the checks turned off.
 
-**Rerun.** All events of 2,161 payments were acknowledged. For H3 see the rerun of [H4](bug-h4-missed-recovery-hold.md). It cannot show whether the paused gateway had a poll open.
+**Rerun.** All events of 2,161 payments were acknowledged. For H3, a cluster of 12 shards adopted stale survivors while its gateway kept polling.
+Release 0.2.0 then had not delivered 30 of 72 new events after 40 s, and this one delivered all (one run each).
 
 **Cost.** One new optional field in a poll. A late command can cause a repeated delivery, as before.
