@@ -6,6 +6,7 @@ import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the merchant of an Authorization header. No error quotes the key. */
@@ -13,11 +14,19 @@ final class Authenticator {
   private static final String BEARER_PREFIX = "Bearer ";
   private static final String BASIC_PREFIX = "Basic ";
 
+  /** A 401 reads as "not charged", and another gateway may have accepted a newer key. */
+  private static final long MAX_AGE_TO_REFUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private Authenticator() {}
 
-  static Merchant authenticateMerchant(
-      MerchantDirectory directory, @Nullable String authorization) {
+  /** Returns null for a key that {@code directory} refuses, if that copy is too old to decide. */
+  static @Nullable Merchant authenticateMerchant(
+      MerchantDirectory directory, @Nullable String authorization, long nowNanos) {
+    boolean isStale = directory.getAgeNanos(nowNanos) > MAX_AGE_TO_REFUSE_NANOS;
     Merchant merchant = directory.findByApiKey(parseApiKey(authorization));
+    if (isStale && (merchant == null || merchant.isDisabled())) {
+      return null;
+    }
     if (merchant == null) {
       throw createError("Invalid API key provided.");
     }

@@ -24,6 +24,7 @@ import java.util.function.Consumer;
  * order, so that a refused request costs as little as possible.
  */
 public final class MerchantApi {
+  private final Scheduler scheduler;
   private final MerchantDirectory merchants;
   private final AdmissionController admission;
   private final int paymentShardCount;
@@ -38,6 +39,7 @@ public final class MerchantApi {
       OperationSubmitter submitter,
       PaymentQueries queries,
       AdmissionController admission) {
+    this.scheduler = scheduler;
     this.merchants = settings.merchants();
     this.admission = admission;
     this.paymentShardCount = settings.paymentShardCount();
@@ -74,6 +76,11 @@ public final class MerchantApi {
     return merchants.isLoaded();
   }
 
+  /** Returns the time since the copy of the merchants was last synchronized. */
+  public long getMerchantsAgeNanos() {
+    return merchants.getAgeNanos(scheduler.getMonotonicNanos());
+  }
+
   /** Reports that a request was refused because the merchants are not loaded. */
   public void recordEarlyRequest() {
     admission.getRateLimiter().expectBacklog();
@@ -85,7 +92,13 @@ public final class MerchantApi {
     Merchant merchant;
     Router.Match route;
     try {
-      merchant = Authenticator.authenticateMerchant(merchants, head.authorization());
+      merchant =
+          Authenticator.authenticateMerchant(
+              merchants, head.authorization(), scheduler.getMonotonicNanos());
+      if (merchant == null) {
+        responder.accept(RefusalReason.SHARD_TIMEOUT.createResponse());
+        return;
+      }
       route = router.findRoute(head.method(), head.getPath());
     } catch (ApiException e) {
       responder.accept(e.getError().createResponse());

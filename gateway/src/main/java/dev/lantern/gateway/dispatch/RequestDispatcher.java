@@ -66,6 +66,12 @@ public final class RequestDispatcher implements MerchantHandler {
    */
   private static final long OUTGOING_CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** The time within which a revocation of an API key is effective. */
+  private static final long MAX_MERCHANTS_AGE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Bounds a new site's wait for newer merchants: payments do not depend on the system shard. */
+  private static final long MERCHANTS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final Scheduler scheduler;
   private final Lease lease;
   private final MerchantApi api;
@@ -77,6 +83,7 @@ public final class RequestDispatcher implements MerchantHandler {
   private final SequenceMap<ServedRequest> servedRequests = new SequenceMap<>();
   private GatewayMode mode = GatewayMode.STANDBY;
   private long forwardingEndNanos;
+  private long merchantsDeadlineNanos;
   private long nextConnectionCloseNanos;
   private boolean hasMisdirectedConnections;
   private int unansweredCount;
@@ -101,6 +108,7 @@ public final class RequestDispatcher implements MerchantHandler {
     this.arrivalClock = new ArrivalClock(scheduler);
     this.forwardingEndNanos = scheduler.getMonotonicNanos();
     this.nextConnectionCloseNanos = forwardingEndNanos;
+    this.merchantsDeadlineNanos = forwardingEndNanos;
     forwarder.receiveRequests(
         () -> api.isLoaded() && !host.isStopping(),
         (request, responder) -> acceptRequest(request, responder, true, mode));
@@ -119,6 +127,9 @@ public final class RequestDispatcher implements MerchantHandler {
     }
     if (newMode == GatewayMode.OUTGOING) {
       nextConnectionCloseNanos = scheduler.getMonotonicNanos() + OUTGOING_CLOSE_DELAY_NANOS;
+    }
+    if (newMode == GatewayMode.SERVING && mode != newMode && hasStaleMerchants()) {
+      merchantsDeadlineNanos = scheduler.getMonotonicNanos() + MERCHANTS_TIMEOUT_NANOS;
     }
     mode = newMode;
     hasMisdirectedConnections = isOtherSitePreferred();
@@ -198,7 +209,14 @@ public final class RequestDispatcher implements MerchantHandler {
   }
 
   private boolean canServe(long epoch) {
-    return mode == GatewayMode.SERVING && epoch != Lease.NO_EPOCH && api.isLoaded();
+    return mode == GatewayMode.SERVING
+        && epoch != Lease.NO_EPOCH
+        && api.isLoaded()
+        && (scheduler.getMonotonicNanos() - merchantsDeadlineNanos >= 0 || !hasStaleMerchants());
+  }
+
+  private boolean hasStaleMerchants() {
+    return api.getMerchantsAgeNanos() > MAX_MERCHANTS_AGE_NANOS;
   }
 
   /** Counts {@code request} as unanswered until the returned responder runs. */

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.FindOperationResponse;
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ReusedKeyTest {
   private static final String PAYMENT_ID =
@@ -75,6 +77,28 @@ final class ReusedKeyTest {
     storeLastSubmission();
 
     assertThat(sendPost("/v1/refunds", "payment_intent=ID")).contains("charge_already_refunded");
+  }
+
+  @Test
+  @ExpectedToFail("A39: a 400 of the gateway's own validation fences no earlier request")
+  void requestThatArrivedBeforeAnInvalidOneWithItsKeyTakesNoEffect() {
+    gateway.startServing(1);
+    MerchantRequest delayedRequest =
+        new MerchantRequest(
+            new MerchantRequest.Head(
+                "POST",
+                "/v1/payment_intents/" + PAYMENT_ID + "/cancel",
+                "Bearer " + SimulatedGateway.API_KEY,
+                "key",
+                null,
+                null),
+            new byte[0]);
+    delayedRequest.setEarliestArrivalNanos(gateway.process.getMonotonicNanos());
+    sendPost("/v1/payment_intents/ID/cancel", "cancellation_reason=unknown");
+
+    gateway.dispatcher.handleEdgeRequest(delayedRequest, _ -> {});
+
+    assertThat(gateway.submissions).isEmpty();
   }
 
   private void storeLastSubmission() {

@@ -7,6 +7,7 @@ import dev.lantern.payments.merchants.proto.MerchantRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class MerchantDirectory {
   private volatile Table table = new Table();
   private @Nullable Table loadingTable = new Table();
   private volatile boolean isLoaded;
+  private volatile OptionalLong synchronizedNanos = OptionalLong.empty();
 
   /**
    * Returns whether the first complete copy has arrived. Until then every lookup fails, which must
@@ -26,6 +28,16 @@ public final class MerchantDirectory {
    */
   public boolean isLoaded() {
     return isLoaded;
+  }
+
+  /** Records that the copy had every change of the system shard at {@code nowNanos}. */
+  public void recordSynchronization(long nowNanos) {
+    synchronizedNanos = OptionalLong.of(nowNanos);
+  }
+
+  /** Returns the time since the last synchronization, or 0 before the first. */
+  public long getAgeNanos(long nowNanos) {
+    return nowNanos - synchronizedNanos.orElse(nowNanos);
   }
 
   /** Returns the owner of {@code apiKey}, disabled or not; null for an unknown or revoked key. */

@@ -47,6 +47,9 @@ public final class MerchantSynchronizer {
 
   private void handleChanges(MerchantChanges changes) {
     directory.applyChanges(changes);
+    if (!changes.getHasMore()) {
+      directory.recordSynchronization(scheduler.getMonotonicNanos());
+    }
     cursor = changes.getCursor();
     scheduler.schedule(changes.getHasMore() ? 0 : POLL_PERIOD_NANOS, this::requestChanges);
   }
