@@ -43,6 +43,26 @@ isolated, or that loses its lease, still gives up at 4 s. A grant is about 20 by
 **Left.** The payment still fails, without a charge, after a stall of over 20 s, or of over 4 s if its shard changes leader or its
 acquirer begins to drain. `retryAfterAStallLongerThanTheGrantTimeoutIsApproved` is expected to fail.
 
-**Open: late grants can exceed an acquirer's streams.** Another model-run tester sent 400 payments/s on one loop to one acquirer with 100 streams a connection, and stalled every journal for 12 s, twice.
-The second stall gave a final 402 to 2,101 and 1,735 of 6,000 payments in two runs, and to none with a limit of 10,000 streams. By reading, the payments that gave up their slots are all sent at once, and the
-connector drops a call after 2 s in its queue. No earlier build was compared, no fix was attempted, and there is no test.
+## Regression: late grants exceeded an acquirer's streams
+
+**Found.** Another model-run tester sent 400 payments/s on one loop to one acquirer with 100 streams a connection, and stalled every journal for 12 s, twice.
+The second stall gave a final 402 to 2,101 and 1,735 of 6,000 payments in two runs, and to none with a limit of 10,000 streams.
+
+**Cause.** Every 4 s of a stall, another set of payments freed its slots. All were sent at once, and the connector dropped a call after 2 s in its queue.
+
+**Fix.** `OverduePayments` counts them. A new payment for a shard that has any is routed only if it fits in the streams together with them. Otherwise it gets
+no intent, and a 503. Other shards' payments ignore the count, so the first regression does not return. An authorization also waits for a stream until its send deadline.
+
+**Test.** `AuthorizationTest.backlogOfAStalledShardFitsInTheStreamsOfItsAcquirer`, `HttpConnectorTest.countsOverduePaymentsAgainstItsStreams` and
+`keepsASaleQueuedUntilTheSendDeadline` fail without the fix. `backlogOfAStalledShardTakesNoStreamFromOtherShards` guards the other shards.
+
+**On real processes.** The same load, with both sites' disks hung twice for about 12 s; one run of each build, and no retry by the client:
+
+| Build | Stall | 200 | 402 | 429 or 503 |
+| --- | --- | --- | --- | --- |
+| Before | First | 2,562 | 0 | 3,438 |
+| Before | Second | 4,902 | 985 | 113 |
+| After | First | 2,086 | 0 | 3,914 |
+| After | Second | 3,126 | 0 | 2,874 |
+
+**Cost.** More retryable refusals during a stall at an acquirer with a stream limit. Shards that stall one after another can each add 4 s of their payments to the backlog.

@@ -14,5 +14,22 @@ it counted as a late result. Such a refusal is now ignored, and `reportsNoRefusa
 
 **Cost.** A declined ISO capture is answered after the call timeout, 3 s with the simulators' profiles. A true decline on another connection leaves it in doubt.
 
-**Left.** The decline still decides if the other copy's approval is lost or later than that, if that approval of a deferred attempt arrives on another connection, or if a proxy duplicates an HTTP capture and returns only the decline.
-`FinalRefusalTest.approvesACaptureWhoseCopyWasDeclinedLongBeforeItsApprovalArrives` is expected to fail.
+## A decline that is the only timely response
+
+**Cause.** The decline still decided if the other copy's approval was lost or late, or if a proxy duplicated an HTTP capture and returned only the decline.
+An inquiry's decline also decided at once, although the approval of the copy can become visible later.
+
+**Fix.** In the leader, a capture's decline or eighth rejection now puts it in doubt. An inquiry decides it, and a decline counts only after the visibility
+bound of the last send. The objection above does not hold: if the capture was sent once, "not found" after that bound confirms the refusal.
+The refusal is kept only in the leader's memory. Losing it leads to a resubmission under the same reference, which charges nothing twice.
+
+Refunds and cancellations need no change. The approval of a refund's copy is a stray, which is voided or never uploaded, and a declined reversal is repeated.
+
+**Test.** `FinalRefusalTest.approvesACaptureWhoseCopyWasDeclinedLongBeforeItsApprovalArrives` and the three cases of
+`DeferredOperationTest.approvesACaptureWhoseOnlyResponseIsTheRefusalOfItsCopy` fail without the fix. `declinesACaptureOnceAnInquiryHasShownNoApprovalOfIt` covers a true decline.
+
+**On real processes.** A proxy forwarded 20 captures to host `d` and answered "declined". All 20 got 402 before the fix, and 200 after it.
+Ten captures that it declined without forwarding got 402 after 8.4 s, against 0.4 s.
+
+**Cost.** A declined capture is pending for about 7 s plus the visibility lag, and uses up to nine inquiries. If inquiries fail or the leader changes
+meanwhile, at an acquirer whose inquiries show no declined capture, it waits for an operator with `capture_unresolved`.

@@ -42,3 +42,8 @@ that. The tester's script then had 400 approvals and 109 connections.
 The same tester saw, by reading, that they stay open for 60 s, and block every call where connections are limited too. They
 are now reset when the pool has no other room, which gives up their late responses.
 `freesTheStreamsOfTimedOutCallsAtAConnectionLimit` fails without that. It was not run on a cluster.
+
+## Still open
+
+An authorization now waits for a stream for 4 s, its whole send deadline; see [2.7](bug-2.7-late-intents.md). After that it fails, since a later send would break the bound on which resolution relies.
+A refused stream still fails its payment, and no fix was attempted. `HttpConnectorTest.writesACallAgainAfterItsStreamWasRefused` is expected to fail.

@@ -13,5 +13,22 @@
 
 **Cost.** An invalid capture, cancellation or refund with a key takes a confirmed read, and gets 503 while that shard is down or held.
 
-**Left.** A model-run tester of the fix found that the other error still comes first for a body that does not parse, for `/confirm`, and when the payment's shard rejects
-a request whose key is in another shard. No money moves. It was found too late to change every rejection safely. `unparsableRequestGetsAnIdempotencyErrorIfItsKeyIsUsed` is expected to fail.
+## The other errors
+
+**Found.** A model-run tester of the fix saw the other error first for a body that does not parse, for `/confirm`, and when the payment's shard rejected a request whose key is in another shard.
+
+**Fix.** All three now read the key's shard before they answer. During a recovery hold, an unknown key leaves the error as it was.
+
+**Test.** Seven further cases of `ReusedKeyTest` fail without the fix.
+
+**On real processes.** Of 12 used keys for each of the three, 0, 0 and 4 got `idempotency_error` before the fix, and all after it. Unused keys kept their errors.
+
+**Cost.** Each such error takes one more confirmed read, and becomes a 503 while the key's shard is down.
+
+## Open: the gateway's own 400 fences nothing
+
+A valid refund waited in a paused gateway, while an invalid one with its key got 400 from another gateway. The first was then paid, in 3 of 3 runs on real processes.
+It takes two different requests under one key, or, by reading, a card that expires between two attempts.
+
+No fix was attempted. It needs the fence of a rejected key for every kind of operation, in the key's shard, and so a journal entry for each invalid request.
+`requestThatArrivedBeforeAnInvalidOneWithItsKeyTakesNoEffect` is expected to fail.
