@@ -73,6 +73,32 @@ class FinalReportTest {
   }
 
   @Test
+  void reportsALineThatTheCloseLeftOutIfTheReportIsAbandoned() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    Runnable deliverReports = rejectCalls(fixture, LIST_SETTLED);
+    fixture.startPayments(20);
+    fixture.runFor(Duration.ofSeconds(3));
+    fixture.acquirer.getRefusals().rejectLine(findUnsettled(fixture).getFirst().getId());
+    fixture.startClose();
+    fixture.runFor(Duration.ofMinutes(2));
+
+    SettlementException missingReport = findOpenExceptions(fixture).getFirst();
+    assertThat(resolveException(fixture, missingReport, Action.MARK_APPROVED)).isEmpty();
+    fixture.waitUntil("the batch settles", fixture::isCloseFinished, Duration.ofSeconds(20));
+
+    List<SettlementException> exceptions = findOpenExceptions(fixture);
+    assertThat(exceptions)
+        .extracting(exception -> exception.getKey().getKind())
+        .containsExactly(ExceptionKind.MISSING_FROM_REPORT);
+    deliverReports.run();
+    fixture.acquirer.getRefusals().clear();
+    assertThat(resolveException(fixture, exceptions.getFirst(), Action.RESUBMIT)).isEmpty();
+    fixture.closeBatch();
+    fixture.checkSettlement();
+    assertBalanceIsSettled(fixture);
+  }
+
+  @Test
   void reportsAFinalReportThatFailsWhenItIsReadAgain() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.A, 1);
     fixture.startPayments(20);

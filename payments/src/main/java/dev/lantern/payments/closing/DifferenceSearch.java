@@ -80,6 +80,21 @@ final class DifferenceSearch {
     this.batchId = batchId;
   }
 
+  /**
+   * Raises MISSING_FROM_REPORT for the lines with {@code transactionIds}, and resubmits none. It
+   * reads no report.
+   */
+  static void reportMissingLines(
+      AcquirerSession session, long batchId, Set<Long> transactionIds, Runnable onEnd) {
+    DifferenceSearch search =
+        new DifferenceSearch(
+            session, batchId, ReportReader.ofSkippedBatch(), List.of(), Set.of(), true, () -> {});
+    search.scanLedger(
+        transactionIds.isEmpty() ? Set.of() : new TreeSet<>(search.shards.getShards()),
+        line -> transactionIds.contains(line.getTransactionId()),
+        onEnd);
+  }
+
   /** Searches the shards in {@code lineCountsByShard}, and reports the number of differences. */
   void handleDifferences(Map<Integer, Long> lineCountsByShard, LongConsumer onEnd) {
     if (lineCountsByShard.isEmpty()) {

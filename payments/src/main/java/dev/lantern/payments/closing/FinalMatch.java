@@ -101,8 +101,22 @@ final class FinalMatch {
         this::start);
   }
 
+  /** The lines that the close left out have not settled, whatever the report would have shown. */
   private void abandonReport() {
-    finishAfterRemedies(differingShardCount);
+    shards.readStatus(
+        Transactions.HOME_SHARD,
+        status -> {
+          BatchState state = status.getState();
+          Set<Long> omittedIds =
+              state.getBatchId() == batchId
+                  ? Set.copyOf(state.getPartialClose().getOmittedTransactionIdsList())
+                  : Set.of();
+          DifferenceSearch.reportMissingLines(
+              session,
+              batchId,
+              omittedIds,
+              () -> finishAfterRemedies(Math.max(differingShardCount, omittedIds.size())));
+        });
   }
 
   /** Settles with the summary of an earlier coordinator, if a shard holds one. */
