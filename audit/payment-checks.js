@@ -73,12 +73,12 @@ export const countApprovedKeys = (payment, kind) =>
   new Set(getExchanges(payment, kind).flatMap((e) => (e.status === 200 ? [e.key] : []))).size;
 
 /**
- * The retry of a capture that an operator adopted is refused, with the payment's current state.
+ * The retry of a capture that an operator adopted is refused with a code that means success.
  * @param {Payment} payment
  */
 const hasAdoptedCapture = (payment) =>
   Boolean(payment.isInGap) &&
-  getExchanges(payment, "capture").some((e) => e.objectStatus === "succeeded");
+  getExchanges(payment, "capture").some((e) => e.error?.endsWith("/request_already_succeeded"));
 
 /** @param {Payment} payment */
 export const isCharged = (payment) =>
