@@ -137,7 +137,8 @@ final class SettlementReport {
         ReadBatchPage.newBuilder()
             .setAcquirer(batch.getAcquirer())
             .setBatchId(batch.getBatchId())
-            .setWithOwners(true);
+            .setWithOwners(true)
+            .setAllowsPartialPage(true);
     for (int shard = 1; shard <= reader.getShardCount(); shard++) {
       do {
         BatchPage page = reader.callShard(shard, request.build(), BatchPage.getDefaultInstance());

@@ -261,25 +261,37 @@ final class ShardRequests {
    */
   void scanBatch(
       int shard, long batchId, BiConsumer<BatchPage, Runnable> pageHandler, Runnable onEnd) {
-    readPage(shard, createPageRequest(batchId), pageHandler, onEnd);
+    readPage(shard, createPageRequest(batchId), BatchPage.getDefaultInstance(), pageHandler, onEnd);
   }
 
   /** As {@link #scanBatch}, for the lines that a settled batch held when it was submitted. */
   void scanSubmittedLines(
       int shard, long batchId, BiConsumer<BatchPage, Runnable> pageHandler, Runnable onEnd) {
-    readPage(shard, createPageRequest(batchId).setWithRemovedLines(true), pageHandler, onEnd);
+    readPage(
+        shard,
+        createPageRequest(batchId).setWithRemovedLines(true),
+        BatchPage.getDefaultInstance(),
+        pageHandler,
+        onEnd);
   }
 
   private ReadBatchPage.Builder createPageRequest(long batchId) {
     return ReadBatchPage.newBuilder()
         .setAcquirer(acquirer)
         .setBatchId(batchId)
-        .setFollowingPageCount(PAGES_PER_REQUEST - 1);
+        .setFollowingPageCount(PAGES_PER_REQUEST - 1)
+        .setAllowsPartialPage(true);
   }
 
+  /**
+   * Passes on only whole pages, because their boundaries decide a batch's parts (S2).
+   *
+   * @param partialPage what earlier responses returned of the page at the request's cursor
+   */
   private void readPage(
       int shard,
       ReadBatchPage.Builder request,
+      BatchPage partialPage,
       BiConsumer<BatchPage, Runnable> pageHandler,
       Runnable onEnd) {
     session.callShard(
@@ -288,15 +300,23 @@ final class ShardRequests {
         BatchPage.getDefaultInstance(),
         response -> {
           List<BatchPage> pages = new ArrayList<>(response.getFollowingPagesList());
-          pages.addFirst(response);
+          pages.addFirst(
+              partialPage.toBuilder()
+                  .clearNextCursor()
+                  .clearIsPartial()
+                  .mergeFrom(response)
+                  .clearFollowingPages()
+                  .build());
           request.setCursor(pages.getLast().getNextCursor());
+          BatchPage nextPartialPage =
+              pages.getLast().getIsPartial() ? pages.removeLast() : BatchPage.getDefaultInstance();
           ConcurrentSteps.runLimited(
               pages,
               1,
               pageHandler,
               request.getCursor() == 0
                   ? onEnd
-                  : () -> readPage(shard, request, pageHandler, onEnd));
+                  : () -> readPage(shard, request, nextPartialPage, pageHandler, onEnd));
         });
   }
 

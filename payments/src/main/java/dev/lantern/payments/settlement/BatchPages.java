@@ -29,6 +29,12 @@ final class BatchPages {
   /** The sequence numbers that one page covers. It bounds the time that a page holds the loop. */
   private static final int PAGE_SEQUENCE_COUNT = 512;
 
+  /** After reading this much, a page becomes partial if its request allows that. */
+  private static final long MAX_SCANNED_BYTES = 1 << 20;
+
+  /** The storage reads this many records at once, so a partial page ends at a multiple of it. */
+  private static final int BLOCK_SEQUENCE_COUNT = 32;
+
   /** Marks a cursor among the added lines. It is above every sequence number. */
   private static final long ADJUSTMENT_CURSOR = 1L << 62;
 
@@ -95,6 +101,7 @@ final class BatchPages {
     long pageIndex = startSequence / PAGE_SEQUENCE_COUNT;
     BatchPage.Builder page = BatchPage.newBuilder();
     ByteString acquirerBytes = ByteString.copyFromUtf8(acquirer);
+    long[] scannedBytes = {0};
     storage.scanRecords(
         startSequence,
         (sequence, record) -> {
@@ -107,6 +114,15 @@ final class BatchPages {
           }
           if (Records.readAcquirer(record).equals(acquirerBytes)) {
             addApproval(page, Records.parseOperation(record), request, hasRemovals);
+          }
+          scannedBytes[0] += record.length;
+          long nextSequence = sequence + 1;
+          if (request.getAllowsPartialPage()
+              && scannedBytes[0] >= MAX_SCANNED_BYTES
+              && nextSequence % BLOCK_SEQUENCE_COUNT == 0
+              && nextSequence % PAGE_SEQUENCE_COUNT != 0) {
+            page.setNextCursor(nextSequence).setIsPartial(true);
+            return false;
           }
           return true;
         });

@@ -413,7 +413,9 @@ final class SettlementService implements SettlementLeader {
       return;
     }
     pages.add(page);
-    if (page.getNextCursor() != 0 && pages.size() <= request.getFollowingPageCount()) {
+    if (page.getNextCursor() != 0
+        && !page.getIsPartial()
+        && pages.size() <= request.getFollowingPageCount()) {
       ReadBatchPage nextRequest = request.toBuilder().setCursor(page.getNextCursor()).build();
       leader.submitBulkRead(() -> readPages(nextRequest, pages, responder));
     } else {
