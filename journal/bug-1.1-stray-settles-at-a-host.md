@@ -57,6 +57,7 @@ For a sale, the argument about a duplicate in (a) and the whole of (d) hold.
 
 On real processes, `e` held 7 copies while it refused voids, and then 6 while it refused its list. Each close on command raised `voids_overdue` without an amount, sent no close, and settled no duplicate once the calls were accepted.
 With both sites' clocks an hour ahead, 0 of 10 requests that arrived after the close settled, and 60 of 60 timely payments succeeded. That script was not run without the fix.
+With a proxy that copied each sale and dropped the copy's response, `e` refused its list until its cutoff. It settled 118 of 118 copies without the sweep, and 0 of 108 with it.
 
 ## Cost
 

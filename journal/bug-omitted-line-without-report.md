@@ -14,6 +14,7 @@ Abandoning a report raises `missing_from_report` for each of those lines. They w
 ## Test
 
 `FinalReportTest.reportsALineThatTheCloseLeftOutIfTheReportIsAbandoned` fails without the fix.
+In the rerun of the tester's script, the sale had an open exception and its funds were pending.
 
 ## Cost
 
