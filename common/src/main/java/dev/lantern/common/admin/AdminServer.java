@@ -21,6 +21,7 @@ import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +51,8 @@ public final class AdminServer implements AutoCloseable {
 
   /** Frees the slot of a client that falls silent. The largest body needs 4 Mbit/s. */
   private static final int REQUEST_TIMEOUT_SECONDS = 300;
+
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
 
   static {
     // The JDK's server has no other way to set this, and reads it once.
@@ -142,9 +145,18 @@ public final class AdminServer implements AutoCloseable {
     server.start();
   }
 
+  /** Stops listening. A connection whose client does not read stays open until the process ends. */
   @Override
   public void close() {
-    server.stop(0);
+    // The JDK flushes each connection, and so waits for a handler that is blocked in a write.
+    Thread stopper = Thread.ofPlatform().daemon().name("admin-stop").start(() -> server.stop(0));
+    try {
+      if (!stopper.join(STOP_TIMEOUT)) {
+        LOG.warn("Abandoning an admin response that its client does not read");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private Map<String, Object> answerPing() {

@@ -32,8 +32,10 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -309,6 +311,28 @@ class AdminServerTest {
     }
 
     assertThat(getPingStatus("GET", "Bearer " + token)).isEqualTo(200);
+  }
+
+  @Test
+  void stopsWhileAClientDoesNotReadItsResponse() throws IOException {
+    AtomicLong writeCount = new AtomicLong();
+    AdminServer server = runtime.getAdminServer();
+    server.addStreamRoute(
+        "GET",
+        "/v1/endless",
+        "text/plain",
+        (_, body) -> {
+          while (true) {
+            body.write(new byte[64 * 1024]);
+            writeCount.incrementAndGet();
+          }
+        });
+
+    try (InputStream _ = client.openStream("GET", "/v1/endless", null)) {
+      await().pollInterval(Duration.ofMillis(500)).until(() -> writeCount.getAndSet(0) == 0);
+
+      assertThat(CompletableFuture.runAsync(server::close)).succeedsWithin(Duration.ofSeconds(20));
+    }
   }
 
   @Test
