@@ -147,3 +147,23 @@ fair queue, and the witness's cheaper tick.
 - Five merchants that each take their whole share of the deferred operations, one after another, still fill the 16 MiB.
 - Behind a proxy that hides the merchants' addresses, a process accepts 97% of its connection limit. Its idle timeout then
   falls only to 36 s, not 10 s.
+
+## Tests that changed after cbadb31b
+
+A model that wrote none of these changes read their differences, up to 06aa8299. It ran none of them.
+
+| Change | Verdict |
+| --- | --- |
+| F10, witnesses that start together (71ec81fb) | Stricter: the same assertions in six cases, which include both earlier ones |
+| F10, a journal without an id (71ec81fb) | Stricter in method: a store must halt, where one predicate was evaluated. The old case also covered a node that never reported the id, and that stays an expected failure |
+| F10, a checkpoint whose journal is lost (71ec81fb) | **Less strict.** The old test required a halt at the start. `ClusterIdMarkerTest` calls the marker directly, so no test fails if `ReplicaProcess` stops calling it. One run on real processes showed the halt |
+| A second reset in `Http2LimitsTest` (7cedd344) | Justified: it skips only `STREAM_CLOSED` for the setup's last stream. Each refusal must now also name the right stream |
+| Settled strays (a71fe5e9) | Stricter: one excuse is gone, and dropping later faults can only lengthen the fault-free period. The delayed close no longer requires an approval as such, but requires exactly the host's approvals of 100 sales |
+| Five cases moved to `CombinedFaultIT` (b24731b1) | The same text and base class. Their 30 s and 3 s limits now apply beside other clusters, so they are no looser, but can fail on a busy machine |
+| The manual tests (bf89e164) | Stricter: three more takeovers are checked, and only 0.1.0 may show 2.2. `expectFailure` does not fail when the issue is absent, so it will not announce a fix |
+| `duplicate-requests` (9f1ed55f) | Stricter for every user of the mode. The easier order keeps its test |
+| The audit (5ffb1694) | Stricter, with a mutation for each narrowed excuse. One exception: a failed edge is excused until its restart ends, which is longer than before if that takes over 30 s |
+| A recovered batch with an empty report (5a0d6a0e) | **A changed expectation,** justified: every line now awaits the operator, where the batch was booked. It still forbids a resubmission, and now counts the lines |
+| F1 in `FinalRefusalTest` (e99f44cd) | The stub now withholds the inquiry, so this case shows only that the shard waits for it. `DeferredOperationTest` adds the real resolver, in both outcomes |
+| A39 (f48ed51a), 1.1 and 1.9 (81967d1c) | The expected failures pass with their inputs and assertions unchanged |
+| d9f76103, cfb9e91f, e4a1eb33, a3e28233, 2cbe1a4a, 1cca5f48, a7737382, 6438a464 | New cases and moved helpers. The longer wait in `AdoptionTest` and the skipped `backup verify` apply only to new cases |
