@@ -213,6 +213,23 @@ class SurvivorAdoptionTest {
   }
 
   @Test
+  void givesAnEmptyJournalNoClusterIdUntilTheWitnessHasALeader() {
+    stopPayments();
+    List<Machine> stoppedWitnesses = findNodes(WITNESSES).subList(0, 2);
+    stoppedWitnesses.forEach(Machine::kill);
+    wipeNodes("b-store-1");
+    runFor(2);
+    ReplicaMachine store = (ReplicaMachine) findNodes("b-store-1").getFirst();
+    store.start();
+    runFor(2);
+    assertThat(store.createReport().getCluster().getClusterId()).isZero();
+
+    startAllNodes();
+
+    assertThat(store.createReport().getCluster().getClusterId()).isNotZero();
+  }
+
+  @Test
   void discardsTheInterruptedImportOfAStoreThatBecomesLeader() {
     stopPayments();
     killNodes("a-store", "b-store");

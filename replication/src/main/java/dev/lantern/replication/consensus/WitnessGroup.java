@@ -62,6 +62,7 @@ public final class WitnessGroup {
   private int electionTickCount;
   private long committedRevisionInTerm;
   private long deliveredRevision;
+  private long deliveredTerm;
 
   /**
    * {@code onCommit} receives committed states in increasing revision order, with gaps. A stopped
@@ -101,6 +102,11 @@ public final class WitnessGroup {
 
   public boolean isLeader() {
     return phase == Phase.LEADER;
+  }
+
+  /** Returns whether the last delivered state is from a leader that is still in contact. */
+  public boolean hasCurrentState() {
+    return leader != null && deliveredTerm == acceptor.getTerm();
   }
 
   /** Describes why this witness knows no leader. */
@@ -277,6 +283,7 @@ public final class WitnessGroup {
     if (committedRevision > deliveredRevision
         && committedRevision == acceptor.getAcceptedRevision()) {
       deliveredRevision = committedRevision;
+      deliveredTerm = acceptor.getTerm();
       onCommit.accept(acceptor.getRecord().getAccepted().getState());
     }
   }

@@ -244,7 +244,7 @@ public final class WitnessNode {
     if (NodeHealth.isForeign(report, state.getView())) {
       health.getNode(report.getNode()).recordForeignReport();
       // The view makes the node halt with the cause.
-      publisher.repairNode(report);
+      repairNode(report);
       return;
     }
     health.recordReport(report);
@@ -257,8 +257,22 @@ public final class WitnessNode {
               .setAgreedTimeMillis(clocks.getAgreedMillis())
               .setContinuedTimeMillis(clocks.getContinuedMillis())
               .build());
-      publisher.repairNode(report);
+      repairNode(report);
       relayReport(report);
+    }
+  }
+
+  /**
+   * A witness that was cut off during a restore still has the previous cluster's id. Its view would
+   * halt a restored journal, and bind an empty one to that cluster.
+   */
+  private void repairNode(NodeReport report) {
+    boolean lacksClusterId =
+        report.hasStore()
+            && report.getStore().getCluster().getClusterId() == 0
+            && state.getView().getClusterId() != 0;
+    if (!lacksClusterId || group.hasCurrentState()) {
+      publisher.repairNode(report);
     }
   }
 
