@@ -18,3 +18,5 @@ The other tests of expiry in that class have no witnesses, and now set the confi
 
 **Left.** If every witness has restarted too, nobody passes the time on, and a restarted store dates payments by its own clock. Nothing expires then.
 `keepsTheLastAgreedTimeAcrossRestartsOfAllWitnesses` is expected to fail. Passing the time among the witnesses was not tried, and would not survive their common restart.
+
+**Check of the changed test.** A model that did not write it read `PaymentLifecycleTest.advanceLeaderClock`. It now confirms the time as a witness would. No assertion, offset or wait changed, and a new test covers the unconfirmed clock.

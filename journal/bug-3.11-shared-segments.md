@@ -34,3 +34,5 @@ Without the fix they held 158 and 160 MiB after 12,471 payments, and had never s
 
 **Cost.** Each such segment is read once and its remaining entries are written again. The journal still grows by about 64 KiB for each 32 MiB, and a restart reads the holes too,
 so its time grows as before. A file system without sparse files gains nothing.
+
+**Check of the changed test.** A model that did not write it read `SharedSegmentsTest`. The bound is still 8 of 12 segments, now in allocated bytes, and every segment has a retained entry. The setting for spare segments fell from 1 to 0, which is one segment of slack. It is otherwise stricter, and needs a file system with sparse files.

@@ -18,3 +18,5 @@ The 813 resets at peak were still not reproduced.
 An edge with a limit of 1,200 kept all of 1,180 idle connections for 45 s, where 78 closed before the fix. Then 400 payments on new connections were approved, and 381 old connections closed.
 
 **Cost.** One more read of the socket before an HTTP/2 timeout or close. A set of each loop's idle connections. The limit can be exceeded by a sixteenth until the loops have evicted.
+
+**Check of the changed test.** A model that did not write it read the change to `MerchantListenerTest`. The old test required the faulty close. The new one keeps its 15 s for a connection to become evictable, allows Awaitility's 10 s for the eviction, and requires an exact count. It is as strict for the new behavior.
