@@ -61,5 +61,5 @@ With a proxy that copied each sale and dropped the copy's response, `e` refused 
 
 ## Cost
 
-A host that refuses a void or its list can drain for up to a day, unless an operator forces the close. While clocks differ, each host costs one call and one request to each shard every 2 s, and each intent 8 bytes (format 3).
+A host that refuses a void or its list can drain for up to a day, unless an operator forces the close. While clocks differ, each host costs one request to each shard every 2 s, and each intent 8 bytes (format 3).
 If the host's own clock is then corrected by more than its age limit, it declines payments until the next reading.

@@ -41,13 +41,14 @@ final class BatchCoordinator {
     this.schedule = new CutoffSchedule(session.getProfile());
     this.refunds = new StrayRefunds(session);
     this.gapSearch = new GapSearch(session);
-    this.clockRelay = new HostClockRelay(session, clock);
-    this.sweep = new StraySweep(session, clock, clockRelay::relayTimeIfAhead);
+    this.clockRelay = new HostClockRelay(session);
+    this.sweep = new StraySweep(session, clock);
     this.unconfirmedCloses = new UnconfirmedCloses(session);
   }
 
   /** Runs until the session is closed. */
   void start() {
+    clockRelay.start();
     clock.start(() -> {
       sweep.start();
       new InquirySweep(session, gapSearch).start();

@@ -7,24 +7,23 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Tells the shard leaders a host's time while the cluster's is ahead of it, so that requests carry
- * a time on which the host's age limit works (S3). It sends nothing while the clocks agree.
+ * a time on which the host's age limit works (S3). The leaders get nothing while the clocks agree.
  */
 final class HostClockRelay {
   /** Covers the delay of a reading, and a host whose clock counts whole seconds. */
   private static final long TOLERANCE_MS = 3_000;
 
+  private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   /** A reading that took longer is too inaccurate to pass on. */
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final AcquirerSession session;
-  private final AcquirerClock clock;
   private long journalTimeMs;
-  private boolean isReading;
   private boolean wasAhead;
 
-  HostClockRelay(AcquirerSession session, AcquirerClock clock) {
+  HostClockRelay(AcquirerSession session) {
     this.session = session;
-    this.clock = clock;
   }
 
   /** The journal's time stays ahead after the clocks have been corrected. */
@@ -32,27 +31,29 @@ final class HostClockRelay {
     journalTimeMs = status.getJournalTimeMs();
   }
 
-  /** Each call takes a new reading, because the host's clock may be the one that is corrected. */
-  void relayTimeIfAhead() {
-    if (isReading
-        || session.getProfile().maxRequestAgeMs() == 0
-        || !(wasAhead || isAhead(clock.getNowMs()))) {
-      return;
+  /** Runs until the session is closed. */
+  void start() {
+    if (session.getProfile().maxRequestAgeMs() > 0) {
+      readTime();
     }
-    isReading = true;
+  }
+
+  /** Does not use the {@link AcquirerClock}, which hides a step of the host's clock for minutes. */
+  private void readTime() {
     long startNanos = session.getNowNanos();
     AcquirerProbe.awaitAnswer(
         session,
         result -> {
-          isReading = false;
           long hostTimeMs = result.getAcquirerTimeMs();
-          if (hostTimeMs != 0 && session.getNowNanos() - startNanos < TIMEOUT_NANOS) {
+          long elapsedNanos = session.getNowNanos() - startNanos;
+          if (hostTimeMs != 0 && elapsedNanos < TIMEOUT_NANOS) {
             // The first reading after a correction replaces the leaders' estimates.
             if (wasAhead || isAhead(hostTimeMs)) {
               sendTime(hostTimeMs);
             }
             wasAhead = isAhead(hostTimeMs);
           }
+          session.schedule(Math.max(0, PERIOD_NANOS - elapsedNanos), this::readTime);
         });
   }
 

@@ -24,14 +24,11 @@ final class StraySweep {
   private final AcquirerClock clock;
   private final CutoffSchedule schedule;
   private final DuplicateScan duplicateScan;
-  private final Runnable onTick;
 
   /** The cutoff in whose margin the current close has started a pass over a complete list, or 0. */
   private long reconciledCutoffMs;
 
-  /** {@code onTick} runs every 2 s, except during a pass. */
-  StraySweep(AcquirerSession session, AcquirerClock clock, Runnable onTick) {
-    this.onTick = onTick;
+  StraySweep(AcquirerSession session, AcquirerClock clock) {
     this.session = session;
     this.shards = new ShardRequests(session);
     this.clock = clock;
@@ -61,7 +58,6 @@ final class StraySweep {
     session.schedule(
         PERIOD_NANOS,
         () -> {
-          onTick.run();
           long nowMs = clock.getNowMs();
           long cutoffMs = schedule.getNextCutoffMs(nowMs);
           if (schedule.isInDrainMargin(cutoffMs, nowMs) && cutoffMs != reconciledCutoffMs) {
