@@ -24,8 +24,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -61,6 +63,11 @@ public final class Archiver implements AutoCloseable {
 
   /** An archive of release 0.2.0 names no cluster, and is bound only after these shards match. */
   private final Set<Integer> uncomparedShards = new HashSet<>();
+
+  /**
+   * The shards whose last read of entries succeeded, which shows that they continue the archive.
+   */
+  private final Set<Integer> matchingShards = ConcurrentHashMap.newKeySet();
 
   private volatile ClusterStatus status;
   private volatile long statusNanos;
@@ -139,8 +146,8 @@ public final class Archiver implements AutoCloseable {
    */
   public void archiveContinuously(List<Consumer<Duration>> ageReporters)
       throws InterruptedException {
-    CompletionService<Void> tasks =
-        new ExecutorCompletionService<>(Executors.newVirtualThreadPerTaskExecutor());
+    ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+    CompletionService<Void> tasks = new ExecutorCompletionService<>(executor);
     tasks.submit(() -> repeatStep("read the cluster status", this::refreshStatus));
     for (ShardArchiveWriter writer : writers) {
       tasks.submit(
@@ -156,6 +163,8 @@ public final class Archiver implements AutoCloseable {
     } catch (ExecutionException e) {
       throw new OperationException(
           "Archiving stopped", Objects.requireNonNullElse(e.getCause(), e));
+    } finally {
+      executor.shutdownNow();
     }
   }
 
@@ -251,7 +260,11 @@ public final class Archiver implements AutoCloseable {
       boolean isServing = status.shards().get(writer.getShard()).state().equals("serving");
       try (InputStream source = openStream(listStores(writer.getShard(), true), path)) {
         progress = writer.appendEntries(source, isServing);
+      } catch (IOException | RuntimeException e) {
+        matchingShards.remove(writer.getShard());
+        throw e;
       }
+      matchingShards.add(writer.getShard());
     }
     recordComparison(writer.getShard());
     // The leader in an old status may be deposed, and would look up to date too.
@@ -285,7 +298,8 @@ public final class Archiver implements AutoCloseable {
   }
 
   private void copySnapshotIfDue(ShardArchiveWriter writer) throws IOException {
-    if (!writer.needsSnapshot(settings.snapshotInterval())) {
+    if (!matchingShards.contains(writer.getShard())
+        || !writer.needsSnapshot(settings.snapshotInterval())) {
       return;
     }
     int shard = writer.getShard();

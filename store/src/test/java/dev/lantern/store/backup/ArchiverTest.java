@@ -27,6 +27,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +43,7 @@ class ArchiverTest {
   @TempDir private Path directory;
   private ClusterConfiguration configuration;
   private final List<ModelShard> shards = Arrays.asList(new ModelShard(), new ModelShard());
+  private Duration snapshotInterval = Duration.ofDays(1);
   private volatile Duration retention = Duration.ofSeconds(10);
 
   @BeforeEach
@@ -136,12 +140,37 @@ class ArchiverTest {
     }
   }
 
+  @Test
+  void takesNoSnapshotOfAClusterThatDoesNotContinueTheArchive() throws Exception {
+    archiveOnce();
+    ModelShard otherShard = new ModelShard();
+    shards.set(1, otherShard);
+    shards.set(0, otherShard);
+    snapshotInterval = Duration.ZERO;
+
+    try (Archiver archiver = createArchiver();
+        var _ = startStore();
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      var task =
+          executor.submit(() -> {
+            archiver.archiveContinuously(List.of());
+            return true;
+          });
+      // Three rounds of both shards, a second apart.
+      boolean hasRead = otherShard.reads.tryAcquire(6, 1, TimeUnit.MINUTES);
+      task.cancel(true);
+      assertThat(hasRead).isTrue();
+    }
+
+    assertThat(otherShard.hasSnapshotRequest).isFalse();
+  }
+
   private Archiver createArchiver() throws IOException {
     return new Archiver(
         directory.resolve("archive"),
         () -> configuration,
         ArchiverTest::createStatus,
-        new Archiver.Settings(Duration.ofDays(1), 1 << 30));
+        new Archiver.Settings(snapshotInterval, 1 << 30));
   }
 
   private void archiveOnce() throws Exception {
@@ -151,17 +180,22 @@ class ArchiverTest {
   }
 
   private void archiveOnce(Archiver archiver) throws Exception {
-    Secrets secrets = new Secrets(configuration.secretsDirectory());
-    try (AdminServer store =
-        new AdminServer(secrets.getNodeIdentity(STORE), secrets.readAdminTokenHash())) {
-      for (int shard = 0; shard < shards.size(); shard++) {
-        String path = "/v1/backup/shards/" + shard;
-        store.addStreamRoute("GET", path + "/entries", "x/y", shards.get(shard)::sendEntries);
-        store.addStreamRoute("GET", path + "/snapshot", "x/y", shards.get(shard)::sendSnapshot);
-      }
-      store.start(configuration.getNode(STORE).admin().listen());
+    try (var _ = startStore()) {
       archiver.archiveOnce();
     }
+  }
+
+  private AdminServer startStore() throws IOException {
+    Secrets secrets = new Secrets(configuration.secretsDirectory());
+    AdminServer store =
+        new AdminServer(secrets.getNodeIdentity(STORE), secrets.readAdminTokenHash());
+    for (int shard = 0; shard < shards.size(); shard++) {
+      String path = "/v1/backup/shards/" + shard;
+      store.addStreamRoute("GET", path + "/entries", "x/y", shards.get(shard)::sendEntries);
+      store.addStreamRoute("GET", path + "/snapshot", "x/y", shards.get(shard)::sendSnapshot);
+    }
+    store.start(configuration.getNode(STORE).admin().listen());
+    return store;
   }
 
   private static ClusterStatus createStatus() {
@@ -180,6 +214,8 @@ class ArchiverTest {
   }
 
   private final class ModelShard {
+    private final Semaphore reads = new Semaphore(0);
+    private volatile boolean hasSnapshotRequest;
     private long startIndex;
     private long commitIndex;
     private CompletableFuture<Boolean> entriesRead = new CompletableFuture<>();
@@ -194,10 +230,12 @@ class ArchiverTest {
       }
       BackupRecord.newBuilder().setEntries(range).build().writeDelimitedTo(body);
       entriesRead.complete(true);
+      reads.release();
     }
 
     /** Trims the new entries once they have been read, or after {@code retention}. */
     void sendSnapshot(AdminRequest unusedRequest, OutputStream body) throws IOException {
+      hasSnapshotRequest = true;
       CompletableFuture<Boolean> isRead = new CompletableFuture<>();
       BackupRecord.Builder record = BackupRecord.newBuilder();
       synchronized (this) {
