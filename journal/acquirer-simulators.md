@@ -65,5 +65,5 @@ should shorten the pauses, at the price of our own flow control.
 Acquirer `c` deduplicates only completed approvals and has no report. A copy that arrives while the
 original is in flight is approved too, and no processor can learn of it, short of one inquiry for each
 payment. It never settles, because `c` uses terminal capture. The simulator keeps that behaviour, and a
-test shows it, but `duplicate-requests` delivers the copy to `c` only after the original has completed.
-The fault is therefore easier at `c` than a real network could be. docs/acquirers.md states the limit.
+test shows it. At first `duplicate-requests` delivered the copy to `c` only after the original had completed,
+which [hid the case](bug-6.8-easy-duplicates.md).

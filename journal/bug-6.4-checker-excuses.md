@@ -27,7 +27,7 @@ The excuses for a gap and for the time before an upgrade ends remain.
 ## Tests
 
 `PlantedBugTest` passes. Settlement seeds 0 to 3,599 and replication seeds 0 to 399 passed with the stricter checker and [the shorter limits](bug-6.5-schedule-limits.md).
-Without the excuses for a later fault and a postdated request, settlement seeds 0 to 2,399 passed, and so did 600 with `cluster_faults,outage`. `FaultHistoryTest` covers the first.
+Without the excuses for a later fault and a postdated request, settlement seeds 0 to 2,399 passed, and so did 600 with `cluster_faults,outage` and 1,200 with `cluster_faults`. `FaultHistoryTest` covers the first.
 
 ## Cost
 

@@ -1,7 +1,11 @@
-# The sandbox hid the duplicates that `c` approves
+# 6.8: the sandbox hid the duplicates that `c` approves
 
-A model-run review found that `duplicate-requests` delivers `c`'s copy only after the original has completed, when `c` deduplicates it. That hides [1.9](bug-1.9-duplicate-not-voided.md).
+A model-run review found that `duplicate-requests` delivered `c`'s copy only after the original had completed, when `c` deduplicates it. That hid [1.9](bug-1.9-duplicate-not-voided.md).
 
-**Fix.** The mode `duplicate-requests-at-once` delivers both at once, and `c` approves both. `duplicate-requests` is unchanged, because scenarios that use it would fail for as long as 1.9 is open.
+**Fix.** That mode now delivers both at once, and `c` approves both. The earlier order is `duplicate-requests-late`. No checker has an excuse for these copies.
 
-**Test.** `SimulatorOperationTest.approvesACopyThatArrivesBeforeItsOriginalCompletes`. The mode was not run under a whole cluster.
+**Test.** `SimulatorOperationTest.approvesACopyThatArrivesBeforeItsOriginalCompletes` fails with the earlier order.
+
+**On real processes.** After 12 s of that mode at `c` and 30 payments/s, and a close, `lantern verify` reported 65 open copies, and no other violation. That build had no search for such copies.
+
+**Cost.** A soak or an audit that duplicates requests to `c` fails while a copy stays open. The soak in `bin/test` draws no such fault.

@@ -14,3 +14,5 @@ release 0.2.0. Settlement reports read pieces too. By reading, `ledger export` a
 **Cost.** One round trip within the site for each 1 to 3 MiB of such records. A close still reads all of them, once for each terminal-capture acquirer.
 
 **Not covered.** The check of an acquirer's list reads the record of each listed line in one request. That was not run with large payments.
+
+**On real processes.** In the tester's script, on a busy machine, the close ended after 42 s. It had not ended after 90 s.

@@ -36,3 +36,16 @@ kept 32 cores about 70 to 90% busy, and two gaps were 3.1 s. The suite therefore
 
 `BackupIT` also failed once, while five more clusters started beside it. Stalled stores lost their shards during the recovery hold, and a refund that the
 operator had ordered was never sent. By reading, each new leader records another gap, which withholds pending refunds. That is safe, and the manual now says so.
+
+## Shortening the suite
+
+With [three isolated classes](bug-6.1-takeover-test.md), CI took 45 minutes. No limit, wait, load or seed was changed to shorten it.
+
+| Change | Why it is safe | Measured on a shared machine, once |
+| --- | --- | --- |
+| Five cases moved to `CombinedFaultIT`, which is not isolated | They have only the limits of `lantern verify`, like every other fault test | They passed beside other clusters |
+| The tests of `replication` and `payments` run in parallel | They use simulated time and no mutable static state, and no other module runs meanwhile | The modules took 45 and 39 s, against 147 and 96 s at another load |
+| `simulation` runs a test for every two cores, not four | The same | Not measured |
+
+The longest chain of the unit tests is `common`, `replication`, `payments`, `acquirer`, `gateway` and `simulation`. The tests of `common` and `gateway` wait on real timers
+and sockets, so they stay sequential.

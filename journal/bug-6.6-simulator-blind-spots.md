@@ -1,0 +1,13 @@
+# 6.6: the simulator's campaigns and blind spots
+
+**Found by** a model-run review of a7cef10. **Open.**
+
+| Point | Done | What remains |
+| --- | --- | --- |
+| One new failing seed in 100,000 to 300,000 | The last one, 1720840, [is fixed](bug-3.1-capture-without-exception.md). The checker [excuses less](bug-6.4-checker-excuses.md) | The runs with it total a few thousand seeds, which cannot show that this rate has fallen. No commit has run a million settlement schedules, and none since 0.1.0 a million replication schedules |
+| A refund of the remainder is drawn once in about 5,000 | A temporary build asked for the remainder in a quarter of its captures and refunds. Seeds 0 to 599 of `both` passed, and so did 400 with `restore,operator_remedies,outage` | The committed workload is unchanged, since another draw changes what every recorded seed does |
+| Ticks at half their rate, and one minute of each day | Not tried | Work that runs only during the day needs directed tests |
+| Every node of an upgrade runs today's code | Not tried | `bin/test-upgrade` and the audit run the old release, by hand |
+| No HTTP, TLS, connectors, RocksDB, merchant registry, webhooks or clock drift | Not tried | Tests on real processes cover all but the drift |
+
+**Test.** None can show missing coverage. **Cost.** None.
