@@ -39,6 +39,9 @@ The inquiries go through the paced sender at the lowest priority. No round start
 
 `ResolutionTest.voidsTheCopyOfAnApprovedRequestAtAnAcquirerWithoutAList` was expected to fail before. `InquirySweepTest` covers a takeover, refused inquiries, the priority and a hold.
 
+A model-run tester saw, by reading, that the first version stopped for good once its backlog held only payments whose inquiries always fail. Each round now takes at least one further payment,
+whose answer lets those be dropped after 10 failures. `continuesPastPaymentsWhoseInquiriesAlwaysFail` fails without that.
+
 On real processes, with a takeover before the inquiries, 190 of 190 copies at `c` stayed live without the sweep, and 0 of 196 with it. No approval was voided, and no call was rate-limited.
 
 It costs `c` up to 50 inquiries a second for good, and each leader a scan of at most 2,048 records in a round. The position is not stored: a new leader starts 10 minutes back,

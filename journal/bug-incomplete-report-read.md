@@ -20,6 +20,9 @@ A second read with other totals restarts the match. After a minute of rejected r
 `mark-approved` then matches the report as it is. Only a read that the status confirms lets a recovered batch resubmit a line (format 3); otherwise the line stays an open `missing_from_report`.
 A skipped id's report needs that confirmation too, or `mark-approved`, after which all its lines count as settled.
 
+The first version took a status of `not_found` for a count of 0, which confirmed any read. A model-run tester made 11 of 20 lines settle twice with a status that lagged
+behind the close. Such a status now counts as a failed call.
+
 ## Tests
 
 `IncompleteReportTest` and `RefusedBatchTest.settlesOnceIfTheReportOfADelayedCloseIsIncomplete` fail without the fix.

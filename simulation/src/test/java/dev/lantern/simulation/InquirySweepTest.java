@@ -12,11 +12,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lantern.common.config.AcquirerProfile.Recovery;
 import dev.lantern.common.config.AcquirerProfile.ReversalKey;
 import dev.lantern.common.runtime.Location;
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import dev.lantern.simulation.machine.Machine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -51,6 +55,36 @@ class InquirySweepTest {
 
     acceptInquiries.run();
     fixture.runFor(Duration.ofSeconds(10));
+
+    assertThat(fixture.acquirer.getTransaction(copyId).isLive()).isFalse();
+  }
+
+  @Test
+  void continuesPastPaymentsWhoseInquiriesAlwaysFail() {
+    SettlementFixture fixture = createSlowFixture(AcquirerContract.C, 10, Duration.ofHours(12));
+    fixture.startPayments(60);
+    fixture.runFor(Duration.ofSeconds(3));
+    Set<Long> refusedReferences =
+        fixture.getSentCalls(AcquirerCall.KindCase.AUTHORIZE).stream()
+            .map(sent -> sent.call().getAuthorize().getOperation().getReference())
+            .collect(Collectors.toSet());
+    Operation payment =
+        fixture.createAuthorizations(30).stream()
+            .filter(approval -> !refusedReferences.contains(approval.getReference()))
+            .findFirst()
+            .orElseThrow();
+    long copyId = sendUnrecordedSale(fixture, payment.getReference());
+    // A fault covers a whole kind of call, so it is set anew as each call is sent.
+    List<Runnable> faultRemovers = new ArrayList<>();
+    fixture.setCallListener(call -> {
+      faultRemovers.forEach(Runnable::run);
+      faultRemovers.clear();
+      if (refusedReferences.contains(call.getInquire().getReference())) {
+        faultRemovers.add(rejectCalls(fixture, INQUIRE));
+      }
+    });
+
+    fixture.runFor(Duration.ofMinutes(8));
 
     assertThat(fixture.acquirer.getTransaction(copyId).isLive()).isFalse();
   }

@@ -325,13 +325,23 @@ class RefusedBatchTest {
     assertEverythingSettled(fixture);
   }
 
-  @Test
-  void settlesOnceIfTheReportOfADelayedCloseIsIncomplete() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void settlesOnceIfTheReportOfADelayedCloseIsIncomplete(boolean isStatusLate) {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
     Runnable acceptUploads = deliverCloseOfSkippedBatch(fixture);
     fixture.acquirer.getRefusals().emptyReportPages(4);
+    Runnable updateStatus =
+        isStatusLate
+            ? fixture
+                .acquirer
+                .getRefusals()
+                .forceStatus(AcquirerCall.KindCase.INQUIRE_BATCH, Status.NOT_FOUND)
+            : () -> {};
 
     acceptUploads.run();
+    fixture.runFor(Duration.ofSeconds(20));
+    updateStatus.run();
 
     awaitBatch(fixture, 3);
     assertEverythingSettled(fixture);

@@ -33,8 +33,11 @@ final class DuplicateInquiries {
   /** The delay of a copy that the inquiry covers, at an acquirer without an age limit. */
   private static final long DEFAULT_COPY_DELAY_MS = TimeUnit.MINUTES.toMillis(1);
 
-  /** Bounds the memory, in rounds. */
+  /** Beyond a backlog of this many rounds, a round takes only one further payment. */
   private static final int MAX_BACKLOG_ROUND_COUNT = 3;
+
+  /** Bounds the memory. Those further payments tell an outage from inquiries that always fail. */
+  private static final int MAX_EXCESS_COUNT = 10_000;
 
   private static final int MAX_FAILURE_COUNT = 10;
   private static final Set<Status> ANSWER_STATUSES =
@@ -107,8 +110,15 @@ final class DuplicateInquiries {
       lastRoundMs = getNowMs();
       int maxCount = request.getMaxCount();
       int freeCount = MAX_BACKLOG_ROUND_COUNT * maxCount - queue.size() - openCount;
-      for (Operation payment : cursor.readPayments(freeCount, lastRoundMs - minAgeMs)) {
-        queue.add(new QueuedPayment(payment, 0, answerCount));
+      int readCount = freeCount > -MAX_EXCESS_COUNT ? Math.max(1, freeCount) : 0;
+      for (Operation payment : cursor.readPayments(readCount, lastRoundMs - minAgeMs)) {
+        Operation inquiryFields =
+            Operation.newBuilder()
+                .setAcquirer(acquirer)
+                .setReference(payment.getReference())
+                .setCreatedAtMs(payment.getCreatedAtMs())
+                .build();
+        queue.add(new QueuedPayment(inquiryFields, 0, answerCount));
       }
       long durationNanos = TimeUnit.MILLISECONDS.toNanos(request.getDurationMs());
       for (int index = 0; index < maxCount && !queue.isEmpty(); index++) {
