@@ -47,7 +47,7 @@ An upgraded or rebuilt cluster accepted every journal without an id, because it 
 unless its disk is in an in-sync set, or it was empty when its process started. A store also keeps the id in the name of a file in `shards/`, and gives it back to an empty journal.
 For the witnesses see [their entry](bug-rebuilt-witness-state.md).
 
-**Tests:** `SurvivorAdoptionTest.refusesAnotherJournalWithoutAnIdOnceItsNodeHasReportedTheId` and `ClusterIdMarkerTest` fail without the fixes. They replace two expected failures: one set a field of the view that no longer exists,
+**Tests:** `SurvivorAdoptionTest.refusesAnotherJournalWithoutAnIdOnceItsNodeHasReportedTheId`, `ClusterIdMarkerTest` and `ForeignShardFilesTest` fail without the fixes. They replace two expected failures: one set a field of the view that no longer exists,
 and the other ran in the simulator, which has no directory of shard files. `admitsTheJournalWithoutAnIdOfANodeThatWasDownWhenTheIdWasAssigned` guards against a lockout.
 
 **Rerun:** In a cluster that was upgraded from 0.2.0, a store halted with another cluster's directory of 0.2.0, and with one of this release whose journal was corrupt. It ran with a copy of its own directory

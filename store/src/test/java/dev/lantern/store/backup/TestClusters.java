@@ -16,13 +16,13 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The configuration and the secrets of a cluster with one payment shard. */
-final class TestClusters {
-  static final String STORE = "store-0";
+public final class TestClusters {
+  public static final String STORE = "store-0";
 
   private TestClusters() {}
 
   /** The nodes share a random loopback address, so that ports never collide. */
-  static ClusterConfiguration createCluster(Path directory) throws IOException {
+  public static ClusterConfiguration createCluster(Path directory) throws IOException {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     String host = "127.250.%d.%d".formatted(random.nextInt(256), random.nextInt(1, 255));
     List<Role> roles =
