@@ -11,4 +11,6 @@ and a restore had 40 of 60 archived approvals and 20 foreign payments.
 
 **Test.** `ArchiverTest.takesNoSnapshotOfAClusterThatDoesNotContinueTheArchive` fails without the fix.
 
+**On real processes.** In the tester's script the restore had all 60 approvals, and no foreign payment.
+
 **Cost.** No snapshot of a shard starts while its leader cannot be read. Against a cluster that is behind, the archiver still only retries, and the archive's age grows.
