@@ -302,11 +302,11 @@ class DeferredOperationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DOWN", "REJECT_RECOVERY"})
-  void declinesACaptureWhoseDeclineWasLostAndWhoseRepetitionIsADuplicate(Mode mode) {
+  @CsvSource({"DOWN,DUPLICATE", "REJECT_RECOVERY,DUPLICATE", "REJECT_RECOVERY,REJECTED"})
+  void declinesACaptureWhoseDeclineWasLostAndWhoseRepetitionIsRefused(Mode mode, Status status) {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
     List<Operation> authorizations = fixture.createAuthorizations(10);
-    fixture.acquirer.declineCaptures();
+    fixture.acquirer.declineCaptures(status);
     fixture.acquirer.setMode(Mode.DROP_RESPONSES);
     submitFollowUps(fixture, OperationKind.CAPTURE, authorizations);
     fixture.runFor(Duration.ofSeconds(3));

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** In-doubt payments and the void queue, in simulated time. */
 class ResolutionTest {
@@ -175,7 +176,7 @@ class ResolutionTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DOWN", "DROP_RESPONSES"})
+  @EnumSource(names = "DOWN")
   void resubmitsCapturesWhileInquiriesAreRefused(Mode modeAtSubmission) {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.E, 1);
     List<Operation> authorizations = fixture.createAuthorizations(10);
@@ -197,6 +198,38 @@ class ResolutionTest {
         .hasSize(2 * authorizations.size());
     fixture.closeBatch();
     fixture.checkSettlement();
+  }
+
+  @Test
+  @ExpectedToFail("3.5: a duplicate does not tell whether the first capture was approved")
+  void approvesUnansweredCapturesWhileInquiriesAreRefused() {
+    resubmitsCapturesWhileInquiriesAreRefused(Mode.DROP_RESPONSES);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"B", "E"})
+  void approvesUnansweredCapturesOnceWhenInquiriesReturn(AcquirerContract contract) {
+    SettlementFixture fixture = new SettlementFixture(contract, 1);
+    List<Operation> authorizations = fixture.createAuthorizations(10);
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    RecoveryScenarios.submitFollowUps(fixture, OperationKind.CAPTURE, authorizations);
+    fixture.runFor(Duration.ofSeconds(3));
+    fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
+    fixture.runFor(Duration.ofMinutes(1));
+    assertThat(fixture.readExceptions()).hasSameSizeAs(authorizations);
+
+    fixture.acquirer.setMode(Mode.NORMAL);
+    fixture.runFor(Duration.ofMinutes(1));
+
+    assertThat(fixture.readOutcomes())
+        .filteredOn(Outcome.APPROVED::equals)
+        .hasSize(2 * authorizations.size());
+    fixture.closeBatch();
+    fixture.checkSettlement();
+    assertThat(fixture.acquirer.getTransactions())
+        .filteredOn(ModelTransaction::isSettled)
+        .hasSameSizeAs(authorizations);
+    assertThat(fixture.readExceptions()).allMatch(exception -> exception.getIsClosed());
   }
 
   @Test

@@ -229,6 +229,10 @@ final class OutcomeService {
     if (!ClusterFormat.hasFormat2(leadership.getClusterView())) {
       return !isCapture && status == AcquirerResult.Status.NOT_SENT;
     }
+    if (isCapture && status == AcquirerResult.Status.REJECTED && hasParentInDoubt(intent)) {
+      // An acquirer can reject every repetition, so each one must lead to another inquiry.
+      return false;
+    }
     // A gateway cannot know what became of a capture in doubt, because resolution also sends it.
     return !(isCapture && mayBeResubmitted(intent));
   }
