@@ -7,8 +7,12 @@ It answered "duplicate" to each resubmission, as the requirements permit. All 27
 
 **Fix.** "Duplicate" leads to an inquiry. If that decides nothing, the second one defers the capture, in doubt and with `capture_unresolved`.
 
-**Test.** Both cases of `DeferredOperationTest.declinesACaptureWhoseDeclineWasLostAndWhoseRepetitionIsADuplicate` fail without the fix.
+**Test.** The two `DUPLICATE` cases of `DeferredOperationTest.declinesACaptureWhoseDeclineWasLostAndWhoseRepetitionIsRefused` fail without the fix.
 
 **On real processes.** In the tester's script, none of 28 declined captures succeeded.
 
 **Cost.** A capture whose approval was lost stays pending for as long as its acquirer refuses inquiries, unless a report or an operator decides it.
+
+**A changed test.** `ResolutionTest.resubmitsCapturesWhileInquiriesAreRefused` required approvals from "duplicate" alone in its `DROP_RESPONSES` case, and failed after the fix.
+That case is unchanged, and expected to fail, as `approvesUnansweredCapturesWhileInquiriesAreRefused`. `approvesUnansweredCapturesOnceWhenInquiriesReturn` checks that those
+captures raise exceptions, and then are approved and settle once. An acquirer's list could decide them sooner, which was not attempted.
