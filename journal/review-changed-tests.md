@@ -150,7 +150,7 @@ fair queue, and the witness's cheaper tick.
 
 ## Tests that changed after cbadb31b
 
-A model that wrote none of these changes read their differences, up to 06aa8299. It ran none of them.
+A model that wrote none of these changes read their differences, up to 06aa8299, and e4181a33. It ran none of them.
 
 | Change | Verdict |
 | --- | --- |
@@ -165,5 +165,6 @@ A model that wrote none of these changes read their differences, up to 06aa8299.
 | The audit (5ffb1694) | Stricter, with a mutation for each narrowed excuse. One exception: a failed edge is excused until its restart ends, which is longer than before if that takes over 30 s |
 | A recovered batch with an empty report (5a0d6a0e) | **A changed expectation,** justified: every line now awaits the operator, where the batch was booked. It still forbids a resubmission, and now counts the lines |
 | F1 in `FinalRefusalTest` (e99f44cd) | The stub now withholds the inquiry, so this case shows only that the shard waits for it. `DeferredOperationTest` adds the real resolver, in both outcomes |
+| Unanswered captures while inquiries are refused (e4181a33) | Follows the rule: the case is unchanged, and is now an expected failure. **The product does less than before,** since it no longer approves on a duplicate alone. A new case requires one settlement each once inquiries return |
 | A39 (f48ed51a), 1.1 and 1.9 (81967d1c) | The expected failures pass with their inputs and assertions unchanged |
 | d9f76103, cfb9e91f, e4a1eb33, a3e28233, 2cbe1a4a, 1cca5f48, a7737382, 6438a464 | New cases and moved helpers. The longer wait in `AdoptionTest` and the skipped `backup verify` apply only to new cases |
