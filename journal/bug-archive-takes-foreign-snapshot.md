@@ -13,4 +13,4 @@ and a restore had 40 of 60 archived approvals and 20 foreign payments.
 
 **On real processes.** In the tester's script the restore had all 60 approvals, and no foreign payment.
 
-**Cost.** No snapshot of a shard starts while its leader cannot be read. Against a cluster that is behind, the archiver still only retries, and the archive's age grows.
+**Cost.** No snapshot of a shard starts while its leader cannot be read. Against a cluster that is behind, the archiver still only retries, and the archive's age grows (K6). That has no expected-failure test.

@@ -15,3 +15,6 @@ than the archive. A snapshot in progress continues on its connection.
 **Cost.** The configuration file is parsed twice a second. Replacing the authority still needs a restart, which records the new one in the archive.
 
 **On real processes.** In the tester's script, one running archiver followed a new token and a store's new address, and its age stayed under 2 s. Replacing a witness was not run.
+
+**Still open, by reading.** An archiver that misses that restart keeps working while `ca.crt` holds both authorities. Once the old one is removed, it refuses every reread, and so follows no
+later token or address. `run`, `verify` and `restore` then refuse the archive until the old certificate is added again. This has no test.
