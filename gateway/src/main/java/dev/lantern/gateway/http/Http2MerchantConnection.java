@@ -159,7 +159,8 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
     }
     HttpLimits limits = group.getLimits();
     long idleNanos = nowNanos - lastActivityNanos - idleTimeoutNanos;
-    if (idleNanos > limits.sendTimeout().toNanos()) {
+    // An eviction shortens idleTimeoutNanos, so idleNanos can be large at the first close.
+    if (idleNanos > limits.sendTimeout().toNanos() && connection().goAwaySent()) {
       getContext().close();
     } else if (idleNanos > 0) {
       closeWhenIdle();

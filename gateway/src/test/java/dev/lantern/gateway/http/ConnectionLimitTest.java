@@ -91,6 +91,23 @@ final class ConnectionLimitTest {
   }
 
   @Test
+  void sendsGoAwayToAnEvictedConnectionHoweverLongItWasIdle() throws IOException {
+    Duration timeout = Duration.ofSeconds(1);
+    try (EchoServer server =
+            new EchoServer(
+                directory, 1, new HttpLimits(1, 1 << 20, timeout, timeout, LONG_TIMEOUT));
+        RawHttp2Client client = new RawHttp2Client(server.openSocket("h2"))) {
+      client.sendFrames();
+      IdleConnections idleConnections = server.groups.getFirst().getIdleConnections();
+      await().during(timeout.multipliedBy(2)).until(() -> idleConnections.getCount() == 1);
+
+      openSocket(server, "127.0.0.2");
+
+      assertThat(client.readFrame()).isEqualTo("0 GOAWAY NO_ERROR");
+    }
+  }
+
+  @Test
   @ExpectedToFail("5.8: at the connection limit, a new connection evicts an idle one")
   void servesANewConnectionAndEveryIdleOneAtTheLimit() throws IOException {
     try (EchoServer server = startServer(Duration.ofSeconds(1))) {
