@@ -1,0 +1,20 @@
+# The testers' scripts on the fixed code
+
+Model-run testers wrote 69 scripts for the bugs of a7cef10, each of which starts its own cluster. All ran once on cbadb31b, three at a time, on a machine that other
+clusters kept saturated. 64 passed. One pass of a script that depends on timing does not prove a fix, so each fix also has a deterministic test.
+
+| Script | Result |
+| --- | --- |
+| `deferred-refund-wrong-object-id` | Fails: [F26](bug-f26-deferred-refund-id.md) is open |
+| `known-1.8-refund-paid-twice` | Fails: its hosts ignore their configured age limit, the open case of [1.8](bug-1.8-refund-paid-twice.md) |
+| `adopt-survivors-stuck-on-tail` | Invalid, because the command is now refused. The adapted copy passed |
+| `acquirer-addition-rollback-outage` | Invalid, because a half-added acquirer gets no payment. The adapted copy passed |
+| `refund-races-acquirer-retirement` | Invalid, because it finds no window. The adapted copy passed |
+
+The adapted copies differ as follows. Nobody else has checked these versions.
+
+- **[F33](bug-f33-unreachable-tail.md).** The first `adopt-survivors` must be refused with the remedy and each log replica's name. The copy then stops, empties and restarts
+  the log replicas, repeats the command, and requires all 20 surviving approvals.
+- **[F47](bug-f47-half-added-acquirer.md).** Only the control requires an approval at the new acquirer. Every payment must get 200, and the first node must be refused exactly if there is one.
+- **[F9](bug-f09-refund-races-retirement.md).** After six attempts, once an accepted and a refused refund have delays within 60 ms of each other, the acquirer must have paid as many
+  refunds as were accepted. Refunds at 125 and 132 ms were accepted and paid, and those at 134 ms and later were refused.
