@@ -18,3 +18,8 @@ The adapted copies differ as follows. Nobody else has checked these versions.
 - **[F47](bug-f47-half-added-acquirer.md).** Only the control requires an approval at the new acquirer. Every payment must get 200, and the first node must be refused exactly if there is one.
 - **[F9](bug-f09-refund-races-retirement.md).** After six attempts, once an accepted and a refused refund have delays within 60 ms of each other, the acquirer must have paid as many
   refunds as were accepted. Refunds at 125 and 132 ms were accepted and paid, and those at 134 ms and later were refused.
+
+## Other runs
+
+`lantern dev cutoff --rate 12000` ran once on f04d036b, on an otherwise idle 32-core machine. `lantern verify` passed the 17 checks that the scenario exercises, on 5.3 million
+approvals and 138,000 settled refunds. The longest pending time was 327 s.
