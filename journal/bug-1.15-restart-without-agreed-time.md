@@ -20,3 +20,5 @@ The other tests of expiry in that class have no witnesses, and now set the confi
 `keepsTheLastAgreedTimeAcrossRestartsOfAllWitnesses` is expected to fail. Passing the time among the witnesses was not tried, and would not survive their common restart.
 
 **Check of the changed test.** A model that did not write it read `PaymentLifecycleTest.advanceLeaderClock`. It now confirms the time as a witness would. No assertion, offset or wait changed, and a new test covers the unconfirmed clock.
+
+A model-run tester of the fix confirmed it, and showed that the remainder is wider: with two witnesses restarted and the third paused, a restarted store dated payments 8 days ahead.

@@ -32,3 +32,5 @@ fails without it too. It was not run on real processes, where it takes a full ba
 **Failed attempt.** Every sender assumed that the other site is 60 ms farther away, the round trip between the sites. Sending to a near acquirer at 84% of its limit in place of 94% made a close void
 approved payments in `BatchCloseTest.meetsTheCutoffWithTenThousandPaymentsInDoubt`. That is worse than a few refused inquiries.
 Left to try: pass each site's round trips through the witnesses.
+
+**The lower cap does not hold at 200 ms on real processes,** because [the round trip is underestimated](bug-round-trip-underestimated.md).
