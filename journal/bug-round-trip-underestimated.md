@@ -8,3 +8,5 @@
 In one run with a full backlog and no control, 24 payments that the acquirer had approved were voided after 480 s, 18 of them without an inquiry. Nobody was charged.
 
 **Cause.** By reading, `EchoMonitor` credits the response to an old echo to a newer one, so the estimate falls to about 0. A connection that is opened under a steady load sends no echoes, and may have no estimate.
+
+**Left to try.** Match each response to its own echo, by the PING payload or the ISO trace number, and send echoes periodically.

@@ -23,3 +23,5 @@ The adapted copies differ as follows. Nobody else has checked these versions.
 
 `lantern dev cutoff --rate 12000` ran once on f04d036b, on an otherwise idle 32-core machine. `lantern verify` passed the 17 checks that the scenario exercises, on 5.3 million
 approvals and 138,000 settled refunds. The longest pending time was 327 s.
+
+The five scenarios of `audit/` each passed once on f04d036b.
