@@ -168,3 +168,10 @@ A model that wrote none of these changes read their differences, up to 06aa8299,
 | Unanswered captures while inquiries are refused (e4181a33) | Follows the rule: the case is unchanged, and is now an expected failure. **The product does less than before,** since it no longer approves on a duplicate alone. A new case requires one settlement each once inquiries return |
 | A39 (f48ed51a), 1.1 and 1.9 (81967d1c) | The expected failures pass with their inputs and assertions unchanged |
 | d9f76103, cfb9e91f, e4a1eb33, a3e28233, 2cbe1a4a, 1cca5f48, a7737382, 6438a464 | New cases and moved helpers. The longer wait in `AdoptionTest` and the skipped `backup verify` apply only to new cases |
+
+Another model that did not write them read two further changes of the audit.
+
+| Change | Verdict |
+| --- | --- |
+| An adopted capture (6d8c3d8a) | As strict. It is still limited to payments in the gap, and now needs the one code that docs/api.md gives for that retry, where any response with a succeeded payment counted before |
+| `wait-for-format 3` in place of 2 (5ffb1694) | Not a limit: the step waits for the end of the upgrade, whose format is now 3 |
