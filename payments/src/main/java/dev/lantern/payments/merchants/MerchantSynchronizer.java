@@ -36,19 +36,21 @@ public final class MerchantSynchronizer {
   }
 
   private void requestChanges() {
+    long requestNanos = scheduler.getMonotonicNanos();
     shardClient.call(
         Topology.SYSTEM_SHARD,
         ReadMerchantChanges.newBuilder().setAfter(cursor).build(),
         MerchantChanges.getDefaultInstance(),
         CALL_TIMEOUT_NANOS,
-        this::handleChanges,
+        changes -> handleChanges(changes, requestNanos),
         this::requestChanges);
   }
 
-  private void handleChanges(MerchantChanges changes) {
+  /** The response can have been in transit since {@code requestNanos}, which dates the copy. */
+  private void handleChanges(MerchantChanges changes, long requestNanos) {
     directory.applyChanges(changes);
     if (!changes.getHasMore()) {
-      directory.recordSynchronization(scheduler.getMonotonicNanos());
+      directory.recordSynchronization(requestNanos);
     }
     cursor = changes.getCursor();
     scheduler.schedule(changes.getHasMore() ? 0 : POLL_PERIOD_NANOS, this::requestChanges);
