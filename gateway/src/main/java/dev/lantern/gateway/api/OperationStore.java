@@ -157,36 +157,43 @@ final class OperationStore {
     findObject(call, id, FindOperation.newBuilder().setWithFollowUps(true), onFound);
   }
 
-  /**
-   * Finds the operation that used {@code key}; the response has no view if none did.
-   *
-   * @param isOriginalState asks for the state of the first response in place of the current one
-   */
-  void findByKey(
-      ApiCall call,
-      ByteString key,
-      boolean isOriginalState,
-      Consumer<FindOperationResponse> onResponse) {
-    findOperation(
-        call,
-        FindOperation.newBuilder().setIdempotencyKey(key).setAsEvent(isOriginalState),
-        onResponse);
+  /** Finds the operation that used {@code key}; the response has no view if none did. */
+  void findByKey(ApiCall call, ByteString key, Consumer<FindOperationResponse> onResponse) {
+    findOperation(call, FindOperation.newBuilder().setIdempotencyKey(key), onResponse);
   }
 
-  /** Finds the ledger's operation or claim with {@code key}, also during a recovery hold. */
-  void findKeyHolder(ApiCall call, ByteString key, Consumer<Optional<Operation>> onResult) {
+  /**
+   * Precedes a final error for a request with {@code key}. Finds the key's operation in the state
+   * of its first response. If there is none, no earlier request can create one (P9).
+   */
+  void findOrFenceKey(ApiCall call, ByteString key, Consumer<FindOperationResponse> onResponse) {
     queries.findOperation(
         FindOperation.newBuilder()
             .setMerchant(call.getMerchant().number())
             .setIdempotencyKey(key)
             .setAsEvent(true)
+            .setFencesKey(true)
             .build(),
-        call.guardCallback(response ->
+        call.guardCallback(response -> {
+          if (response.getIsFenceRefused()) {
+            call.respond(RefusalReason.JOURNAL_QUOTA.createResponse());
+          } else {
+            onResponse.accept(response);
+          }
+        }),
+        call::respondUnavailable);
+  }
+
+  /** As {@link #findOrFenceKey}, but a key that a restore may have lost counts as unused. */
+  void findKeyHolder(ApiCall call, ByteString key, Consumer<Optional<Operation>> onResult) {
+    findOrFenceKey(
+        call,
+        key,
+        response ->
             onResult.accept(
                 response.hasView()
                     ? Optional.of(response.getView().getOperation())
-                    : Optional.empty())),
-        call::respondUnavailable);
+                    : Optional.empty()));
   }
 
   void listOperations(ApiCall call, ListOperations.Builder query, Consumer<OperationPage> onPage) {

@@ -76,7 +76,6 @@ final class PaymentIntentEndpoints {
     store.findByKey(
         call,
         keys.next(),
-        false,
         found -> {
           Operation operation = found.getView().getOperation();
           if (found.hasView() && ObjectType.PAYMENT_INTENT.existsFor(operation)) {

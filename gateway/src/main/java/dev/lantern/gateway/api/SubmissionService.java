@@ -175,11 +175,14 @@ final class SubmissionService {
   /** Finds the operation that {@code call} repeats, or answers with an error if there is none. */
   private void findRepeatedOperation(
       ApiCall call, String key, ApiException refusal, Consumer<OperationView> onFound) {
-    store.findByKey(
+    store.findOrFenceKey(
         call,
         IdempotencyKeys.encodeKey(key),
-        true,
         response -> {
+          if (response.getMayBeLost()) {
+            call.respond(RefusalReason.RECOVERY_HOLD.createResponse());
+            return;
+          }
           if (!response.hasView()) {
             throw refusal;
           }
@@ -196,10 +199,9 @@ final class SubmissionService {
         Operations.hasAdoptedKey(holder) ? ApiError.KEY_ADOPTED : ApiError.KEY_REUSED);
   }
 
-  /** The shard of a payment rejects a follow-up without consulting the shard of its key. */
-  private static boolean mayHideKeyReuse(SubmissionResult result, OperationKind kind) {
+  /** These rejections neither read the key's shard nor fence another request with the key. */
+  private static boolean mayHideKeyReuse(SubmissionResult result) {
     return result instanceof SubmissionResult.Rejected(Rejection rejection)
-        && Operations.isFollowUp(kind)
         && rejection != Rejection.KEY_REUSED
         && rejection != Rejection.KEY_ADOPTED;
   }
@@ -258,7 +260,7 @@ final class SubmissionService {
             && isOverload(reason, kind)) {
           admission.getRateLimiter().recordFullAcquirers();
         }
-        if (mayHideKeyReuse(result, kind)) {
+        if (mayHideKeyReuse(result)) {
           respondAfterKeyCheck(result);
         } else {
           respondWithResult(submission, result);

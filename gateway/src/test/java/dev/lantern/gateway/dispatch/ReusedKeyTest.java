@@ -7,7 +7,6 @@ import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
-import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.FindOperationResponse;
@@ -18,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ReusedKeyTest {
   private static final String PAYMENT_ID =
@@ -48,6 +47,7 @@ final class ReusedKeyTest {
   void invalidRequestGetsAnIdempotencyErrorOnlyIfItsKeyIsUsed(String path, String form) {
     gateway.startServing(1);
     assertThat(sendPost(path, form)).contains("invalid_request_error");
+    assertThat(gateway.fencedKeys).containsExactly("key");
 
     gateway.sendPayment();
     world.runFor(TimeUnit.SECONDS.toNanos(2));
@@ -79,26 +79,15 @@ final class ReusedKeyTest {
     assertThat(sendPost("/v1/refunds", "payment_intent=ID")).contains("charge_already_refunded");
   }
 
-  @Test
-  @ExpectedToFail("A39: a 400 of the gateway's own validation fences no earlier request")
-  void requestThatArrivedBeforeAnInvalidOneWithItsKeyTakesNoEffect() {
+  @ParameterizedTest
+  @ValueSource(strings = {"amount=-1", "amount=%zz"})
+  void invalidRequestGetsARetryableErrorIfItsKeyCannotBeFenced(String form) {
+    gateway.findResponse = FindOperationResponse.newBuilder().setIsFenceRefused(true).build();
     gateway.startServing(1);
-    MerchantRequest delayedRequest =
-        new MerchantRequest(
-            new MerchantRequest.Head(
-                "POST",
-                "/v1/payment_intents/" + PAYMENT_ID + "/cancel",
-                "Bearer " + SimulatedGateway.API_KEY,
-                "key",
-                null,
-                null),
-            new byte[0]);
-    delayedRequest.setEarliestArrivalNanos(gateway.process.getMonotonicNanos());
-    sendPost("/v1/payment_intents/ID/cancel", "cancellation_reason=unknown");
 
-    gateway.dispatcher.handleEdgeRequest(delayedRequest, _ -> {});
+    sendPost("/v1/payment_intents", form);
 
-    assertThat(gateway.submissions).isEmpty();
+    assertThat(gateway.getStatuses()).containsExactly(503);
   }
 
   private void storeLastSubmission() {

@@ -65,6 +65,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   final RequestDispatcher dispatcher;
   final List<Operation> submissions = new ArrayList<>();
   final List<MerchantResponse> responses = new ArrayList<>();
+  final List<String> fencedKeys = new ArrayList<>();
   FindOperationResponse findResponse = FindOperationResponse.getDefaultInstance();
   final Map<ByteString, FindOperationResponse> responsesByKey = new HashMap<>();
   final Map<Long, FindOperationResponse> responsesByReference = new HashMap<>();
@@ -95,11 +96,15 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
     rpc.registerHandler(
         1,
         FindOperation.getDefaultInstance(),
-        (query, responder) ->
-            responder.accept(
-                responsesByReference.getOrDefault(
-                    query.getReference(),
-                    responsesByKey.getOrDefault(query.getIdempotencyKey(), findResponse))));
+        (query, responder) -> {
+          if (query.getFencesKey()) {
+            fencedKeys.add(query.getIdempotencyKey().toStringUtf8());
+          }
+          responder.accept(
+              responsesByReference.getOrDefault(
+                  query.getReference(),
+                  responsesByKey.getOrDefault(query.getIdempotencyKey(), findResponse)));
+        });
     rpc.registerHandler(
         1, ReadOperations.getDefaultInstance(), (_, responder) -> responder.accept(readResponse));
     shardClient = new ShardClient(process, rpc, topology);

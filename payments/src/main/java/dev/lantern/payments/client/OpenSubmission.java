@@ -361,6 +361,8 @@ final class OpenSubmission
     client.submitOperation(
         claim,
         AuthorizeCall.getDefaultInstance(),
+        client.scheduler.getMonotonicNanos() - arrivalNanos,
+        /* onIntent= */ () -> {},
         claimResult -> {
           if (claimResult instanceof SubmissionResult.Completed) {
             isKeyClaimed = true;

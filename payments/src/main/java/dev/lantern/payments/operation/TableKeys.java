@@ -28,7 +28,13 @@ public enum TableKeys {
   /** In the system shard, by merchant number and key hash. */
   WEBHOOK_EDIT(31),
   /** Empty, by the hash of an idempotency key whose request was rejected. */
-  REJECTED_KEY(20);
+  REJECTED_KEY(20),
+  /** A mark's number, by the hash of an unused idempotency key whose request was invalid. */
+  INVALID_KEY(21),
+  /** That hash, by the mark's slot in the ring buffer. */
+  INVALID_KEY_SLOT(22),
+  /** The number of the next mark, under 0. */
+  INVALID_KEY_COUNT(23);
 
   private final byte prefix;
 

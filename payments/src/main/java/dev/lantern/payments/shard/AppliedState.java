@@ -101,6 +101,7 @@ final class AppliedState implements ShardState {
       case AUDIT_ID -> auditor.startAudit(command.getAuditId(), journalIndex);
       case WEBHOOK_PROGRESS -> webhookOutbox.applyProgress(command.getWebhookProgress());
       case REJECTED_KEY_HASH -> RejectionFences.markRejected(storage, command.getRejectedKeyHash());
+      case INVALID_KEY_HASH -> new InvalidKeyMarks(storage).addMark(command.getInvalidKeyHash());
       case KIND_NOT_SET ->
           throw new IllegalStateException(
               "shard=" + shard + " index=" + journalIndex + " has a command of a newer format");

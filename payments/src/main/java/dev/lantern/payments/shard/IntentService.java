@@ -12,6 +12,7 @@ import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.BeginIntentResponse;
 import dev.lantern.payments.proto.BeginIntentResponse.Status;
+import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.GrantTiming;
 import dev.lantern.payments.proto.IntentCommand;
 import dev.lantern.payments.proto.Operation;
@@ -106,6 +107,36 @@ final class IntentService {
       waiters.add(task);
     }
     return waiters != null;
+  }
+
+  /**
+   * Runs {@code onFenced} once the key of {@code query} is used, or no request that has arrived by
+   * now can use it (P9). {@code onFenced} must confirm leadership before it reports an unused key.
+   */
+  void fenceKey(FindOperation query, Runnable onFenced, Runnable onRefused) {
+    reads.submitRead(query.getMerchant(), () -> serveFence(query, onFenced, onRefused));
+  }
+
+  private void serveFence(FindOperation query, Runnable onFenced, Runnable onRefused) {
+    long keyHash = new KeyHash().hashKey(query.getMerchant(), query.getIdempotencyKey());
+    KeySlot keySlot =
+        state.getOperations().probeKey(keyHash, query.getMerchant(), query.getIdempotencyKey());
+    if (keySlot.operation() != null) {
+      onFenced.run();
+      return;
+    }
+    if (deferWhileProposed(keySlot.slot(), () -> fenceKey(query, onFenced, onRefused))) {
+      return;
+    }
+    if (fences.hasRecentInvalidMark(keyHash)) {
+      fences.advanceFence(keyHash);
+      onFenced.run();
+    } else if (leadership.isAtCapacity() || !fences.tryReserveInvalidMark()) {
+      onRefused.run();
+    } else {
+      fences.advanceFence(keyHash);
+      proposeMark(keySlot.slot(), ShardCommand.newBuilder().setInvalidKeyHash(keyHash), onFenced);
+    }
   }
 
   /** {@code isConfirmed} says that a round has confirmed leadership since the request arrived. */
@@ -319,13 +350,21 @@ final class IntentService {
       responder.accept(createRefusal(Status.AT_CAPACITY));
       return;
     }
+    proposeMark(
+        slot,
+        ShardCommand.newBuilder().setRejectedKeyHash(begin.getKeyHash()),
+        () -> serveRequest(begin, responder, true));
+  }
+
+  /** Requests for {@code slot} wait until {@code mark} is applied. */
+  private void proposeMark(long slot, ShardCommand.Builder mark, Runnable onApplied) {
     List<Runnable> waiters = new ArrayList<>(0);
     waitersByProposedSlot.put(slot, waiters);
     proposer.proposeCommand(
-        ShardCommand.newBuilder().setRejectedKeyHash(begin.getKeyHash()),
+        mark,
         _ -> {
           waitersByProposedSlot.remove(slot);
-          serveRequest(begin, responder, true);
+          onApplied.run();
           waiters.forEach(Runnable::run);
         });
   }

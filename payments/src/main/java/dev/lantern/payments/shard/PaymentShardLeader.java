@@ -15,6 +15,7 @@ import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.DecisionSource;
 import dev.lantern.payments.proto.ExportOperations;
 import dev.lantern.payments.proto.FindOperation;
+import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.GetBalance;
 import dev.lantern.payments.proto.GetShardStatistics;
 import dev.lantern.payments.proto.ListOperations;
@@ -27,6 +28,7 @@ import dev.lantern.payments.proto.StartAudit;
 import dev.lantern.payments.proto.WatchOperation;
 import dev.lantern.payments.webhook.WebhookOutbox;
 import dev.lantern.payments.webhook.proto.PollWebhookWork;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.shard.Leadership;
 import java.util.List;
@@ -169,7 +171,9 @@ final class PaymentShardLeader implements ShardLeader {
   }
 
   private void registerQueries(QueryService queries) {
-    leadership.registerHandler(FindOperation.getDefaultInstance(), queries::handleFindOperation);
+    leadership.registerHandler(
+        FindOperation.getDefaultInstance(),
+        (query, responder) -> handleFindOperation(queries, query, responder));
     leadership.registerHandler(
         ReadEvents.getDefaultInstance(),
         (query, responder) -> responder.accept(queries.readEvents(query)));
@@ -181,6 +185,19 @@ final class PaymentShardLeader implements ShardLeader {
     leadership.registerConfirmedRead(
         GetShardStatistics.getDefaultInstance(), query -> inDoubtTracker.getStatistics());
     leadership.registerHandler(ExportOperations.getDefaultInstance(), this::handleExport);
+  }
+
+  private void handleFindOperation(
+      QueryService queries, FindOperation query, Consumer<Message> responder) {
+    if (query.getFencesKey() && ClusterFormat.hasFormat3(leadership.getClusterView())) {
+      intents.fenceKey(
+          query,
+          () -> queries.handleFindOperation(query, responder),
+          () ->
+              responder.accept(FindOperationResponse.newBuilder().setIsFenceRefused(true).build()));
+    } else {
+      queries.handleFindOperation(query, responder);
+    }
   }
 
   private void handleExport(ExportOperations query, Consumer<Message> responder) {

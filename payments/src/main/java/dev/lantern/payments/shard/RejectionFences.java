@@ -11,12 +11,13 @@ import dev.lantern.payments.proto.Rejection;
 import dev.lantern.payments.proto.RejectionFence;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a delayed capture, cancellation or refund from taking effect after a later request with its
- * key was rejected (P9). A rejection leaves the key unused, so only the time of arrival tells the
- * delayed request from a new one.
+ * Keeps a delayed request from taking effect after a later one with its key was rejected by the
+ * payment's shard, or was invalid (P9). Either leaves the key unused, so only the time of arrival
+ * tells the delayed request from a new one.
  *
  * <p>The journal records that a key was rejected. The time is in the leader's memory, where keys
  * share buckets and the start of the term stands for all earlier terms. Both can only make a fence
@@ -25,15 +26,23 @@ import org.jspecify.annotations.Nullable;
 final class RejectionFences {
   private static final int BUCKET_COUNT = 4_096;
 
+  /** Bounds the journal that invalid requests write, and keeps each mark for over 8 minutes. */
+  static final int MAX_INVALID_MARKS_PER_SECOND = 1_000;
+
   private final Scheduler scheduler;
   private final ShardStorage storage;
+  private final InvalidKeyMarks invalidKeys;
   private final long term;
   private final long[] fenceNanosByBucket = new long[BUCKET_COUNT];
+  private long markWindowStartNanos;
+  private int windowMarkCount;
 
   RejectionFences(Scheduler scheduler, ShardStorage storage, long term) {
     this.scheduler = scheduler;
     this.storage = storage;
+    this.invalidKeys = new InvalidKeyMarks(storage);
     this.term = term;
+    this.markWindowStartNanos = scheduler.getMonotonicNanos();
     Arrays.fill(fenceNanosByBucket, scheduler.getMonotonicNanos());
   }
 
@@ -53,6 +62,20 @@ final class RejectionFences {
     return storage.findEntry(TableKeys.REJECTED_KEY.createKey(keyHash)) != null;
   }
 
+  boolean hasRecentInvalidMark(long keyHash) {
+    return invalidKeys.hasRecentMark(keyHash);
+  }
+
+  /** Counts a mark of an invalid request's key, unless this second has had its maximum. */
+  boolean tryReserveInvalidMark() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (nowNanos - markWindowStartNanos >= TimeUnit.SECONDS.toNanos(1)) {
+      markWindowStartNanos = nowNanos;
+      windowMarkCount = 0;
+    }
+    return windowMarkCount++ < MAX_INVALID_MARKS_PER_SECOND;
+  }
+
   /** Fences every request with {@code keyHash} that has arrived by now. */
   void advanceFence(long keyHash) {
     fenceNanosByBucket[getBucket(keyHash)] = scheduler.getMonotonicNanos();
@@ -60,7 +83,7 @@ final class RejectionFences {
 
   /** Returns the check that the gateway must make before {@code begin} proceeds, if any. */
   @Nullable BeginIntentResponse findArrivalCheck(BeginIntent begin) {
-    if (!isMerchantFollowUp(begin.getOperation()) || !isMarkedRejected(begin.getKeyHash())) {
+    if (!isFenced(begin.getOperation(), begin.getKeyHash())) {
       return null;
     }
     long fenceNanos = fenceNanosByBucket[getBucket(begin.getKeyHash())];
@@ -74,6 +97,11 @@ final class RejectionFences {
         .setFence(fence)
         .setFenceAgeNanos(scheduler.getMonotonicNanos() - fenceNanos)
         .build();
+  }
+
+  private boolean isFenced(Operation request, long keyHash) {
+    return (isMerchantFollowUp(request) && isMarkedRejected(keyHash))
+        || (!Attempts.hasParent(request) && invalidKeys.hasMark(keyHash));
   }
 
   private static boolean isMerchantFollowUp(Operation request) {
