@@ -66,5 +66,5 @@ reading, the two never meet: an older edge keeps the cluster below format 3, and
 A request that waits before Lantern can see it looks like a new one: in the merchant's network, in a load balancer, in
 a pause under 150 ms, or unread on a throttled connection. No server can tell those apart without consuming the key.
 
-Errors that a gateway gives without the shard are not fenced: 401 after a key's revocation on a direct connection, and
-a card that expires between two attempts. Neither was reproduced.
+A 401 after a key's revocation on a direct connection is not fenced. That was not reproduced. The gateway's validation
+has [its own fence](bug-reused-key-with-invalid-parameters.md).
