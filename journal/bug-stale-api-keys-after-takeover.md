@@ -9,9 +9,23 @@ The valid key got 401 for 11 retries of an approved payment, and the revoked key
 that are promised for a revocation waits for the system shard, for up to 2 s.
 
 **Test.** `StaleMerchantsTest.refusesAnUnknownKeyFinallyOnlyWithARecentCopy` and `newSiteWaitsForTheRevocationsThatItHasMissed` fail without the fix.
-The line of `MerchantSynchronizer` that records the time has no unit test.
 
 **On real processes.** In the tester's script the valid key got 200 for all 124 requests, and the revoked key got 401 for 122 and 503 for 2.
 
 **Cost.** A wrong key gets 503 while the system shard is unreachable. A takeover that follows a cut, or takes over 5 s, also waits for that shard's leader.
 If it has none within 2 s, the site serves from its old copy, revoked keys included, because payments must not depend on the system shard.
+
+## A delayed response made the copy look fresh
+
+**Found.** By a model-run reading of the fix.
+
+**Cause.** The copy was dated when the system shard's response was handled. A response that had waited in a paused gateway counted as new.
+
+**Fix.** The copy is dated when the request was first sent.
+
+**Test.** `MerchantSynchronizerTest.countsTheDelayOfAResponseTowardsTheAge` fails without the fix.
+
+**On real processes.** A gateway was paused for about 1.3 s with a response in its socket, while a key was replaced. After six such pauses, the new key got 401 for 38 of 60 requests.
+With the fix it got no 401, and 503 for 30.
+
+**Cost.** The copy counts as one round trip older.
