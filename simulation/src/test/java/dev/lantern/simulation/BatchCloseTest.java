@@ -2,6 +2,7 @@ package dev.lantern.simulation;
 
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.AUTHORIZE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CLOSE_BATCH;
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.LIST_TRANSACTIONS;
 import static dev.lantern.simulation.AcquirerContract.DRAIN_MARGIN_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -166,7 +167,12 @@ class BatchCloseTest {
     fixture.startPayments(10_000);
     fixture.runFor(Duration.ofSeconds(2));
     fixture.acquirer.setMode(firstMinute);
+    Runnable acceptLists =
+        firstMinute == Mode.REJECT_RECOVERY
+            ? LostHistoryTest.rejectCalls(fixture, LIST_TRANSACTIONS)
+            : () -> {};
     fixture.runFor(Duration.ofMinutes(1));
+    acceptLists.run();
     fixture.acquirer.setMode(Mode.NORMAL);
 
     fixture.runUntilMs(fixture.cutoffMs);

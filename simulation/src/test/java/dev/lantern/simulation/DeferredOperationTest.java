@@ -164,6 +164,7 @@ class DeferredOperationTest {
         "an attempt is sent", () -> !fixture.getSentCalls(REFUND).isEmpty(), Duration.ofMinutes(1));
     fixture.runFor(Duration.ofSeconds(3));
     fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
+    RecoveryScenarios.rejectListUntilVoids(fixture);
     fixture.runFor(Duration.ofMinutes(11));
     fixture.acquirer.setMode(Mode.NORMAL);
     fixture.runFor(Duration.ofSeconds(40));

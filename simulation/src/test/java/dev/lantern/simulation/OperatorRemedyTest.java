@@ -139,6 +139,7 @@ class OperatorRemedyTest {
     fixture.startPayments(5);
     fixture.runFor(Duration.ofSeconds(2));
     fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
+    RecoveryScenarios.rejectListUntilVoids(fixture);
     ModelTransaction sale = SettlementScenarios.findUnsettled(fixture).getFirst();
     var exception =
         SettlementException.newBuilder()
@@ -169,6 +170,7 @@ class OperatorRemedyTest {
     submitFollowUps(fixture, OperationKind.REFUND, List.of(sale));
     fixture.runFor(Duration.ofSeconds(3));
     fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
+    RecoveryScenarios.rejectListUntilVoids(fixture);
     fixture.runFor(Duration.ofMinutes(10));
     return findException(fixture, ExceptionKind.VOID_REFUSED);
   }

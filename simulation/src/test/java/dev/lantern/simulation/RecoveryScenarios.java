@@ -1,6 +1,7 @@
 package dev.lantern.simulation;
 
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -28,6 +29,19 @@ final class RecoveryScenarios {
         return fixture;
       }
     }
+  }
+
+  /** Keeps the list from deciding operations in doubt, until 5 s after the first void is sent. */
+  static void rejectListUntilVoids(SettlementFixture fixture) {
+    runAfterFirstVoid(fixture, LostHistoryTest.rejectCalls(fixture, KindCase.LIST_TRANSACTIONS));
+  }
+
+  private static void runAfterFirstVoid(SettlementFixture fixture, Runnable task) {
+    fixture.world.schedule(
+        Duration.ofSeconds(5).toNanos(),
+        fixture.getSentCalls(KindCase.REVERSE).isEmpty()
+            ? () -> runAfterFirstVoid(fixture, task)
+            : task);
   }
 
   static void runPastCutoff(SettlementFixture fixture) {

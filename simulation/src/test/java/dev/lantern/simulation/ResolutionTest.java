@@ -155,6 +155,7 @@ class ResolutionTest {
     fixture.startPayments(200);
     fixture.runFor(Duration.ofSeconds(2));
     fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
+    RecoveryScenarios.rejectListUntilVoids(fixture);
     // The takeover must not restart the ten minutes.
     fixture.runFor(Duration.ofMinutes(6));
     fixture.applyToSite(Location.A, Machine::kill);
@@ -293,6 +294,7 @@ class ResolutionTest {
     ModelTransaction refused = findLive(fixture).getFirst();
     fixture.acquirer.getIrreversibleIds().add(refused.getId());
     fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
+    RecoveryScenarios.rejectListUntilVoids(fixture);
     fixture.runFor(FINAL_ANSWER_TIMEOUT);
     fixture.acquirer.setMode(Mode.NORMAL);
 

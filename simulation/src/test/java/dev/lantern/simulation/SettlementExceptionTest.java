@@ -47,6 +47,7 @@ class SettlementExceptionTest {
     fixture.startPayments(40);
     fixture.runFor(Duration.ofSeconds(2));
     fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
+    RecoveryScenarios.rejectListUntilVoids(fixture);
     fixture.runUntilMs(fixture.cutoffMs);
     fixture.acquirer.runCutoff();
     List<Long> strayIds =

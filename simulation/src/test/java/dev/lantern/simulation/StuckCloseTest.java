@@ -325,6 +325,7 @@ class StuckCloseTest {
     fixture.startPayments(saleCount);
     fixture.runFor(Duration.ofSeconds(2));
     fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
+    RecoveryScenarios.rejectListUntilVoids(fixture);
     return fixture;
   }
 

@@ -3,6 +3,7 @@ package dev.lantern.simulation;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.AUTHORIZE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.CAPTURE;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.INQUIRE;
+import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.LIST_TRANSACTIONS;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REFUND;
 import static dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase.REVERSE;
 import static dev.lantern.simulation.RecoveryScenarios.findApprovals;
@@ -57,6 +58,7 @@ class StuckOperationTest {
     createSales(fixture);
     fixture.acquirer.setMode(Mode.DROP_RESPONSES);
     submitRefund(fixture);
+    RecoveryScenarios.rejectListUntilVoids(fixture);
     fixture.acquirer.addCallFault(
         new CallFault(CallFault.Effect.DECLINE, Set.of(INQUIRE, REVERSE), 1, false));
     fixture.runFor(Duration.ofSeconds(3));
@@ -74,6 +76,7 @@ class StuckOperationTest {
     createSales(fixture);
     fixture.acquirer.setMode(Mode.DROP_RESPONSES);
     submitRefund(fixture);
+    LostHistoryTest.rejectCalls(fixture, LIST_TRANSACTIONS);
     fixture.acquirer.addCallFault(
         new CallFault(CallFault.Effect.REJECTION, Set.of(INQUIRE), 1, false));
     fixture.setCallListener(
@@ -92,6 +95,7 @@ class StuckOperationTest {
     submitRefund(fixture);
     fixture.runFor(Duration.ofSeconds(3));
     fixture.acquirer.setMode(Mode.REJECT_RECOVERY);
+    RecoveryScenarios.rejectListUntilVoids(fixture);
     fixture.runFor(Duration.ofMinutes(10));
 
     SettlementException exception = requireUnclosable(fixture, ExceptionKind.VOID_REFUSED);

@@ -70,12 +70,17 @@ class SurvivorAdoptionTest {
     runFor(staleSeconds);
     stopPayments();
     killNodes("b-");
+    int systemEntryCount = cluster.getJournalChecker(0).getCommittedEntries().size();
+    int paymentEntryCount = cluster.getJournalChecker(SHARD).getCommittedEntries().size();
     runFor(3);
     wipeNodes("a-store-1", LOG_REPLICAS);
     long survivingIndex = getLastIndex("b-store-1");
     assertThat(getLastIndex("a-store-2")).isLessThan(survivingIndex);
-    declareLostAfter("b-store-1");
     startAllNodes();
+    // Until it restarts, a killed store also reports the entries that it had not synced.
+    assertThat(getLastIndex("b-store-1", 0)).isGreaterThanOrEqualTo(systemEntryCount);
+    assertThat(getLastIndex("b-store-1")).isGreaterThanOrEqualTo(paymentEntryCount);
+    declareLostAfter("b-store-1");
 
     adoptSurvivors();
 

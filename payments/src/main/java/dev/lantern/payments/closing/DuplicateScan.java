@@ -22,7 +22,7 @@ final class DuplicateScan {
   private static final long PERIOD_MS = TimeUnit.MINUTES.toMillis(5);
 
   /** Limits the load on the gateway loop, which also serves payments. */
-  private static final long PAGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  static final long PAGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** Bounds the memory. Copies that are more lines apart are left to the close. */
   private static final int WINDOW_SIZE = 50_000;
@@ -46,6 +46,11 @@ final class DuplicateScan {
     this.shards = new ShardRequests(session);
     this.isCloseNear = isCloseNear;
     endPass();
+  }
+
+  /** Returns a cursor that precedes at least the last period's lines of {@code oldestBatchId}. */
+  long getStartCursor(long oldestBatchId) {
+    return oldestBatchId == batchId ? startCursor : 0;
   }
 
   void startPassIfDue() {

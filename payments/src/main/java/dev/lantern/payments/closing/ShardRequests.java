@@ -76,14 +76,25 @@ final class ShardRequests {
   }
 
   void readStatuses(Consumer<BatchProgress> onProgress) {
+    readStatuses(GetBatchStatus.newBuilder(), onProgress);
+  }
+
+  void readStatusesWithInDoubtLines(Consumer<BatchProgress> onProgress) {
+    readStatuses(GetBatchStatus.newBuilder().setWithInDoubtLines(true), onProgress);
+  }
+
+  private void readStatuses(GetBatchStatus.Builder options, Consumer<BatchProgress> onProgress) {
+    GetBatchStatus request = options.setAcquirer(acquirer).build();
     List<BatchStatus> statuses =
         new ArrayList<>(
             Collections.nCopies(session.getShardCount(), BatchStatus.getDefaultInstance()));
     ConcurrentSteps.runAll(
         getShards(),
         (shard, onDone) ->
-            readStatus(
+            session.callShard(
                 shard,
+                request,
+                BatchStatus.getDefaultInstance(),
                 status -> {
                   statuses.set(shard - 1, status);
                   onDone.run();

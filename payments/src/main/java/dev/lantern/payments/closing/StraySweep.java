@@ -40,6 +40,7 @@ final class StraySweep {
   /** Runs until the session is closed. */
   void start() {
     if (schedule.hasList()) {
+      new InDoubtScan(session, duplicateScan::getStartCursor).schedulePass();
       scheduleCheck();
     }
   }

@@ -100,6 +100,11 @@ public final class AcquirerSession {
     callAcquirerOnce(call.setAcquirer(profile.name()).build(), onResult);
   }
 
+  /** As {@link #tryAcquirerCall}, without an effect on {@link #isListRefused}. */
+  public void tryUntrackedCall(AcquirerCall.Builder call, Consumer<AcquirerResult> onResult) {
+    sendCall(call.setAcquirer(profile.name()).build(), onResult);
+  }
+
   /** Performs an operation that has no card at most once for its idempotency key. */
   public void submitOperation(Operation request, Consumer<SubmissionResult> onResult) {
     ports
@@ -126,18 +131,20 @@ public final class AcquirerSession {
   }
 
   void callAcquirerOnce(AcquirerCall call, Consumer<AcquirerResult> onResult) {
+    sendCall(
+        call,
+        result -> {
+          if (call.hasListTransactions() && result.getStatus() != AcquirerResult.Status.NOT_SENT) {
+            isListRefused = result.getStatus() != AcquirerResult.Status.OK;
+          }
+          onResult.accept(result);
+        });
+  }
+
+  private void sendCall(AcquirerCall call, Consumer<AcquirerResult> onResult) {
     ports
         .acquirerPort()
-        .send(
-            call,
-            () -> !isClosed && ports.lease().isValid(epoch),
-            guardCallback(result -> {
-              if (call.hasListTransactions()
-                  && result.getStatus() != AcquirerResult.Status.NOT_SENT) {
-                isListRefused = result.getStatus() != AcquirerResult.Status.OK;
-              }
-              onResult.accept(result);
-            }));
+        .send(call, () -> !isClosed && ports.lease().isValid(epoch), guardCallback(onResult));
   }
 
   private void repeatCall(

@@ -26,6 +26,7 @@ import dev.lantern.payments.resolution.proto.RecoveryCall;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.shard.OpenOperation;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,12 +64,16 @@ public final class Resolver {
   private static final long MIN_REPEAT_DELAY_NANOS = SECONDS.toNanos(1);
   private static final int EARLY_INQUIRY_COUNT = 8;
   private static final int FAILURE_COUNT_TO_DEMOTE = 4;
+  private static final int FAILURE_COUNT_TO_READ_LIST = 3;
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(500), Duration.ofSeconds(8));
+  private static final Set<Status> FAILURE_STATUSES =
+      Set.of(Status.UNKNOWN, Status.REJECTED, Status.RATE_LIMITED, Status.NOT_PROCESSED);
 
   private final LeaderContext context;
   private final long termStartNanos;
   private final Map<Long, Resolution> resolutions = new LinkedHashMap<>();
   private final Set<String> unreachableAcquirers = new HashSet<>();
+  private final Map<String, Long> consecutiveFailureCountsByAcquirer = new HashMap<>();
   private final Cancellable sweepTimer;
 
   public Resolver(LeaderContext context) {
@@ -110,6 +115,18 @@ public final class Resolver {
         .filter(resolution -> !resolution.operation.isDecided())
         .filter(resolution -> resolution.intent.getAcquirer().equals(acquirer))
         .count();
+  }
+
+  /** Returns the intents in doubt whose own inquiries keep failing, or all if every call does. */
+  public List<Operation> listUnansweredIntents(String acquirer) {
+    long failureCount = consecutiveFailureCountsByAcquirer.getOrDefault(acquirer, 0L);
+    return resolutions.values().stream()
+        .filter(resolution -> resolution.intent.getAcquirer().equals(acquirer))
+        .filter(resolution -> !resolution.isObsolete())
+        .filter(resolution ->
+            Math.max(failureCount, resolution.failureCount) >= FAILURE_COUNT_TO_READ_LIST)
+        .map(resolution -> resolution.intent)
+        .toList();
   }
 
   public void stop() {
@@ -201,11 +218,7 @@ public final class Resolver {
               : selectApproval(response);
       endResubmission();
       Status status = result.getStatus();
-      if (status == Status.NOT_SENT) {
-        unreachableAcquirers.add(intent.getAcquirer());
-      } else {
-        unreachableAcquirers.remove(intent.getAcquirer());
-      }
+      recordAcquirerStatus(status);
       if (!CallResults.isPostponed(status)) {
         // A repeated call follows the first calls of all operations that exist by now.
         rankTimeMs = Math.max(rankTimeMs, context.scheduler().getWallClockMillis());
@@ -226,6 +239,19 @@ public final class Resolver {
         // A capture has no deadline, so it must not depend on the acquirer serving inquiries.
         isResubmitting = isCapture() && !wasResubmitted && callNanos - getVisibleNanos() >= 0;
         submitCall(BACKOFF.getDelayNanos(failureCount++));
+      }
+    }
+
+    private void recordAcquirerStatus(Status status) {
+      if (status == Status.NOT_SENT) {
+        unreachableAcquirers.add(intent.getAcquirer());
+      } else {
+        unreachableAcquirers.remove(intent.getAcquirer());
+      }
+      if (FAILURE_STATUSES.contains(status)) {
+        consecutiveFailureCountsByAcquirer.merge(intent.getAcquirer(), 1L, Long::sum);
+      } else {
+        consecutiveFailureCountsByAcquirer.remove(intent.getAcquirer());
       }
     }
 

@@ -8,6 +8,7 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -451,6 +452,7 @@ final class SettlementService implements SettlementLeader {
         .setState(batchState)
         .setJournalTimeMs(state.getShardState().getJournalTimeMs())
         .setIsUnreachable(resolver.isUnreachable(acquirer))
+        .addAllInDoubtLines(request.getWithInDoubtLines() ? listInDoubtLines(acquirer) : List.of())
         .setIsFormatCurrent(hasFormat2())
         .setHasFormat3(ClusterFormat.hasFormat3(leader.getLeadership().getClusterView()))
         .setFirstOperationAtMs(
@@ -475,6 +477,20 @@ final class SettlementService implements SettlementLeader {
         .setOldestVoidAgeMs(voidSender.getOldestVoidAgeMs(acquirer))
         .setOpenExceptionCount(state.getExceptions().getOpenCounts().getOrDefault(acquirer, 0L))
         .build();
+  }
+
+  /**
+   * A failed sale settles only at a host. Before a gap, only an inquiry shows which of several
+   * copies a lost history adopted (S5).
+   */
+  private List<AcquirerTransaction> listInDoubtLines(String acquirer) {
+    return resolver.listUnansweredIntents(acquirer).stream()
+        .filter(intent -> !isHeld() && !state.precedesGap(intent.getReference()))
+        .filter(intent ->
+            Operations.isRefund(intent.getKind())
+                || (intent.getKind() == OperationKind.SALE && isHostCapture(acquirer)))
+        .map(Transactions::toTransaction)
+        .toList();
   }
 
   /** A refused void has an exception, and is awaited only while it can still prevent a charge. */
