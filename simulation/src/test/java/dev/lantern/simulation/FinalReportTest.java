@@ -15,7 +15,9 @@ import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
+import dev.lantern.common.proto.RpcRequest;
 import dev.lantern.common.runtime.FormatVersions;
+import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
@@ -25,6 +27,7 @@ import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ListSettledBatches;
+import dev.lantern.payments.settlement.proto.ReadBatchPage;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettledBatch;
 import dev.lantern.payments.settlement.proto.SettledBatches;
@@ -38,7 +41,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A final report that is missing, and the ledger totals beside one that differs. */
 class FinalReportTest {
@@ -159,12 +161,17 @@ class FinalReportTest {
 
   @Test
   void countsASaleThatIsAdoptedIntoASettledBatch() {
-    assertThatAnAdoptedSaleIsCounted(new SettlementFixture(AcquirerContract.D, 1));
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
+    closeWithUnrecordedSales(fixture, 500);
+
+    adoptSale(fixture);
+
+    assertThatTotalsAgree(fixture, 1);
   }
 
-  @ExpectedToFail("F18: format 2 stores no correction of a settled batch's totals")
-  @Test
-  void countsASaleThatFormat2AdoptedIntoASettledBatch() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void countsASaleThatFormat2AdoptedIntoASettledBatch(boolean isAdoptingDuringRecount) {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
     fixture.world.setMessageRewriter(message ->
         message instanceof ViewUpdate update
@@ -172,22 +179,45 @@ class FinalReportTest {
                 .setView(update.getView().toBuilder().setFormatVersion(FormatVersions.FORMAT_2))
                 .build()
             : message);
-    // Each of these publishes a view.
-    LostHistoryTest.setHold(fixture);
-    LostHistoryTest.releaseHold(fixture);
+    publishView(fixture);
+    fixture.startPayments(10);
+    closeWithUnrecordedSales(fixture, 500, 501);
+    adoptSale(fixture);
 
-    assertThatAnAdoptedSaleIsCounted(fixture);
-  }
-
-  private static void assertThatAnAdoptedSaleIsCounted(SettlementFixture fixture) {
-    sendUnrecordedSale(fixture, References.createReference(2, 500));
+    // A request to a shard that does not exist gets no response, which suspends the recount.
+    int pageTypeId = MessageTypes.getTypeId(ReadBatchPage.getDefaultInstance());
+    fixture.world.setMessageRewriter(message ->
+        isAdoptingDuringRecount
+                && message instanceof RpcRequest request
+                && request.getTypeId() == pageTypeId
+                && request.getScope() == 2
+            ? request.toBuilder().setScope(99).build()
+            : message);
+    publishView(fixture);
     fixture.runFor(Duration.ofSeconds(10));
-    fixture.closeBatch();
-
-    SettlementException unrecorded = findOpenExceptions(fixture).getFirst();
-    assertThat(resolveException(fixture, unrecorded, Action.ADOPT)).isEmpty();
+    adoptSale(fixture);
+    fixture.world.setMessageRewriter(message -> message);
+    fixture.runFor(Duration.ofSeconds(10));
 
     assertThatTotalsAgree(fixture, 1);
+  }
+
+  private static void publishView(SettlementFixture fixture) {
+    LostHistoryTest.setHold(fixture);
+    LostHistoryTest.releaseHold(fixture);
+  }
+
+  private static void closeWithUnrecordedSales(SettlementFixture fixture, long... sequences) {
+    for (long sequence : sequences) {
+      sendUnrecordedSale(fixture, References.createReference(2, sequence));
+    }
+    fixture.runFor(Duration.ofSeconds(10));
+    fixture.closeBatch();
+  }
+
+  private static void adoptSale(SettlementFixture fixture) {
+    SettlementException unrecorded = findOpenExceptions(fixture).getFirst();
+    assertThat(resolveException(fixture, unrecorded, Action.ADOPT)).isEmpty();
   }
 
   @Test

@@ -13,6 +13,7 @@ import static dev.lantern.simulation.SettlementScenarios.readBalance;
 import static dev.lantern.simulation.SettlementScenarios.resolveException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.common.runtime.Location;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.proto.OperationKind;
@@ -24,6 +25,7 @@ import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.ModelRefusals;
 import dev.lantern.simulation.acquirer.ModelTransaction;
+import dev.lantern.simulation.machine.Machine;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -142,6 +144,47 @@ class RefusedBatchTest {
     sendPayments(fixture);
 
     assertThat(resolveException(fixture, awaitRefusal(fixture), Action.RESUBMIT)).isEmpty();
+
+    awaitBatch(fixture, 3);
+    assertEverythingSettled(fixture);
+  }
+
+  @Test
+  void needsNoSecondFenceForABatchIdThatWasFencedAtItsSkip() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    Runnable acceptCloses = rejectCalls(fixture, CLOSE_BATCH);
+    sendPayments(fixture);
+    SettlementException refusal = awaitRefusal(fixture);
+    AcquirerCall delayedClose = fixture.getSentCalls(CLOSE_BATCH).getLast().call();
+    assertThat(resolveException(fixture, refusal, Action.RESUBMIT)).isEmpty();
+    awaitBatch(fixture, 2);
+    rejectUploadsOfFirstBatch(fixture);
+    acceptCloses.run();
+
+    awaitBatch(fixture, 3);
+
+    SettlementScenarios.sendUnrecordedCall(fixture, delayedClose.toBuilder());
+    assertEverythingSettled(fixture);
+  }
+
+  @Test
+  void needsNoSecondFenceForABatchIdThatAnEarlierSiteFenced() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    Runnable acceptCloses = rejectCalls(fixture, CLOSE_BATCH);
+    sendPayments(fixture);
+    SettlementException refusal = awaitRefusal(fixture);
+    Runnable acceptUploads = rejectCalls(fixture, UPLOAD_BATCH_PART);
+    assertThat(resolveException(fixture, refusal, Action.RESUBMIT)).isEmpty();
+    awaitBatch(fixture, 2);
+    acceptUploads.run();
+    fixture.waitUntil(
+        "batch 2 is uploaded",
+        () -> fixture.getSentCalls(CLOSE_BATCH).getLast().call().getCloseBatch().getBatchId() == 2,
+        Duration.ofMinutes(1));
+    rejectUploadsOfFirstBatch(fixture);
+
+    fixture.applyToSite(Location.A, Machine::kill);
+    acceptCloses.run();
 
     awaitBatch(fixture, 3);
     assertEverythingSettled(fixture);
@@ -322,6 +365,33 @@ class RefusedBatchTest {
     assertThat(resolveException(fixture, missing, Action.MARK_APPROVED)).isEmpty();
 
     awaitBatch(fixture, 3);
+    assertEverythingSettled(fixture);
+  }
+
+  @Test
+  void reportsTheLineThatADelayedCloseLeftOutIfItsReportIsMissing() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
+    sendPayments(fixture);
+    ModelTransaction rejected = findUnsettled(fixture).getFirst();
+    fixture.acquirer.getRefusals().rejectLine(rejected.getId());
+    Runnable acceptUploads = deliverCloseOfSkippedBatch(fixture);
+    fixture.acquirer.getRefusals().clear();
+    Runnable deliverReports = rejectCalls(fixture, AcquirerCall.KindCase.LIST_SETTLED);
+    acceptUploads.run();
+    fixture.runFor(Duration.ofSeconds(90));
+    SettlementException report = findException(fixture, ExceptionKind.REPORT_MISSING).orElseThrow();
+
+    assertThat(resolveException(fixture, report, Action.MARK_APPROVED)).isEmpty();
+    awaitBatch(fixture, 3);
+
+    assertThat(findUnsettled(fixture)).containsExactly(rejected);
+    assertThat(findOpenExceptions(fixture))
+        .extracting(exception -> exception.getKey().getSubject())
+        .containsExactly(rejected.getId());
+    deliverReports.run();
+    SettlementException missing = findOpenExceptions(fixture).getFirst();
+    assertThat(resolveException(fixture, missing, Action.RESUBMIT)).isEmpty();
+    fixture.closeBatch();
     assertEverythingSettled(fixture);
   }
 

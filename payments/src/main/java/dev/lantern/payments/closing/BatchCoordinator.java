@@ -33,6 +33,7 @@ final class BatchCoordinator {
   private final StraySweep sweep;
   private final HostClockRelay clockRelay;
   private final UnconfirmedCloses unconfirmedCloses;
+  private final BatchRecount recount;
 
   BatchCoordinator(AcquirerSession session) {
     this.session = session;
@@ -44,6 +45,7 @@ final class BatchCoordinator {
     this.clockRelay = new HostClockRelay(session);
     this.sweep = new StraySweep(session, clock);
     this.unconfirmedCloses = new UnconfirmedCloses(session);
+    this.recount = new BatchRecount(session);
   }
 
   /** Runs until the session is closed. */
@@ -182,6 +184,7 @@ final class BatchCoordinator {
         Transactions.HOME_SHARD,
         status -> {
           clockRelay.observeStatus(status);
+          recount.observeStatus(status);
           BatchState state = status.getState();
           long nowMs = clock.getNowMs();
           if (state.getStage() != BatchStage.OPEN

@@ -351,6 +351,7 @@ final class BatchSubmission {
         BatchTotals.newBuilder()
             .addAllTotals(closeCall.getTotalsList())
             .addAllOmittedTransactionIds(omittedIds)
+            .addAllUnverifiedTransactionIds(skippedBatches.getUnverifiedIds())
             .build();
     if (isUnrecordedPartialClose(progress, totals)) {
       shards.commitAtHome(
@@ -383,7 +384,9 @@ final class BatchSubmission {
   /** {@link FinalMatch} needs the lines that the latest close leaves out, on any gateway. */
   private boolean isUnrecordedPartialClose(BatchProgress progress, BatchTotals totals) {
     BatchState home = progress.getStatus(Transactions.HOME_SHARD).getState();
-    return (!omittedIds.isEmpty() || home.hasPartialClose())
+    return (!omittedIds.isEmpty()
+            || totals.getUnverifiedTransactionIdsCount() > 0
+            || home.hasPartialClose())
         && progress.hasFormat3()
         && home.getStage() == BatchStage.DRAINING
         && !(home.hasPartialClose() && home.getPartialClose().equals(totals));

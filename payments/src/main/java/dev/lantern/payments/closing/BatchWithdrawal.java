@@ -3,6 +3,7 @@ package dev.lantern.payments.closing;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.settlement.BatchProgress;
+import dev.lantern.payments.settlement.proto.BatchCommand;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -36,11 +37,27 @@ final class BatchWithdrawal {
         FENCE_PART_ID,
         status -> {
           if (status == Status.OK) {
-            emptyParts(session, progress, sender, () -> onResult.accept(Result.FENCED));
+            Runnable reportFenced = () -> onResult.accept(Result.FENCED);
+            emptyParts(
+                session,
+                progress,
+                sender,
+                () -> recordFence(session, progress, batchId, reportFenced));
           } else {
             onResult.accept(status == Status.DUPLICATE ? Result.CLOSED : Result.REFUSED);
           }
         });
+  }
+
+  /** A fence is permanent, so the refusal of its repetition need not delay the next batch. */
+  private static void recordFence(
+      AcquirerSession session, BatchProgress progress, long batchId, Runnable onDone) {
+    if (progress.hasFormat3()) {
+      new ShardRequests(session)
+          .commitAtHome(BatchCommand.newBuilder().setBatchId(batchId).setRecordFence(true), onDone);
+    } else {
+      onDone.run();
+    }
   }
 
   private static void emptyParts(

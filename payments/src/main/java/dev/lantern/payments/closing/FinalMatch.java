@@ -1,6 +1,5 @@
 package dev.lantern.payments.closing;
 
-import com.google.protobuf.Message;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.settlement.BatchProgress;
@@ -10,9 +9,8 @@ import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.CurrencyAmount;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
-import dev.lantern.payments.settlement.proto.ListSettledBatches;
 import dev.lantern.payments.settlement.proto.SettledBatch;
-import dev.lantern.payments.settlement.proto.SettledBatches;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -107,10 +105,11 @@ final class FinalMatch {
         Transactions.HOME_SHARD,
         status -> {
           BatchState state = status.getState();
-          Set<Long> omittedIds =
-              state.getBatchId() == batchId
-                  ? Set.copyOf(state.getPartialClose().getOmittedTransactionIdsList())
-                  : Set.of();
+          Set<Long> omittedIds = new HashSet<>();
+          if (state.getBatchId() == batchId) {
+            omittedIds.addAll(state.getPartialClose().getOmittedTransactionIdsList());
+            omittedIds.addAll(state.getPartialClose().getUnverifiedTransactionIdsList());
+          }
           DifferenceSearch.reportMissingLines(
               session,
               batchId,
@@ -128,17 +127,7 @@ final class FinalMatch {
   }
 
   private void resumeSettlement(int settledShard) {
-    Message request =
-        ListSettledBatches.newBuilder()
-            .setAcquirer(session.getProfile().name())
-            .setMaxBatchId(batchId)
-            .setLimit(1)
-            .build();
-    session.callShard(
-        settledShard,
-        request,
-        SettledBatches.getDefaultInstance(),
-        response -> settleBatch(response.getBatches(0)));
+    shards.listSettledBatches(settledShard, batchId, 1, batches -> settleBatch(batches.getFirst()));
   }
 
   private void addToTotals(AcquirerTransaction transaction) {

@@ -12,9 +12,12 @@ import dev.lantern.payments.settlement.proto.CheckTransactions;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ExceptionPage;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
+import dev.lantern.payments.settlement.proto.ListSettledBatches;
 import dev.lantern.payments.settlement.proto.ReadBatchPage;
 import dev.lantern.payments.settlement.proto.RecordDifferences;
 import dev.lantern.payments.settlement.proto.Remedy;
+import dev.lantern.payments.settlement.proto.SettledBatch;
+import dev.lantern.payments.settlement.proto.SettledBatches;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.Verdict;
@@ -100,6 +103,20 @@ final class ShardRequests {
                   onDone.run();
                 }),
         () -> onProgress.accept(new BatchProgress(statuses)));
+  }
+
+  /** Reports up to {@code limit} of a shard's settled batches, from {@code maxBatchId} downward. */
+  void listSettledBatches(
+      int shard, long maxBatchId, int limit, Consumer<List<SettledBatch>> onBatches) {
+    session.callShard(
+        shard,
+        ListSettledBatches.newBuilder()
+            .setAcquirer(acquirer)
+            .setMaxBatchId(maxBatchId)
+            .setLimit(limit)
+            .build(),
+        SettledBatches.getDefaultInstance(),
+        response -> onBatches.accept(response.getBatchesList()));
   }
 
   void commitCommand(int shard, SettlementCommand.Builder command, Runnable onCommitted) {

@@ -6,12 +6,11 @@ import dev.lantern.payments.settlement.BatchProgress;
 import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
-import dev.lantern.payments.settlement.proto.ListSettledBatches;
 import dev.lantern.payments.settlement.proto.SettledBatch;
-import dev.lantern.payments.settlement.proto.SettledBatches;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -25,6 +24,7 @@ import org.agrona.collections.LongHashSet;
 final class SkippedBatches {
   private final AcquirerSession session;
   private final LongHashSet settledTransactionIds = new LongHashSet();
+  private final Set<Long> unverifiedTransactionIds = new TreeSet<>();
 
   /** The skipped ids that are fenced, or whose lines are in settledTransactionIds. */
   private final Set<Long> checkedIds = new HashSet<>();
@@ -40,20 +40,17 @@ final class SkippedBatches {
       onIds.accept(List.of());
       return;
     }
-    session.callShard(
-        Transactions.HOME_SHARD,
-        ListSettledBatches.newBuilder()
-            .setAcquirer(state.getAcquirer())
-            .setMaxBatchId(state.getBatchId() - 1)
-            .setLimit(state.getSkippedCount())
-            .build(),
-        SettledBatches.getDefaultInstance(),
-        response ->
-            onIds.accept(
-                response.getBatchesList().stream()
-                    .takeWhile(batch -> batch.getReportedTotalsCount() == 0)
-                    .map(SettledBatch::getBatchId)
-                    .toList()));
+    new ShardRequests(session)
+        .listSettledBatches(
+            Transactions.HOME_SHARD,
+            state.getBatchId() - 1,
+            state.getSkippedCount(),
+            batches ->
+                onIds.accept(
+                    batches.stream()
+                        .takeWhile(batch -> batch.getReportedTotalsCount() == 0)
+                        .map(SettledBatch::getBatchId)
+                        .toList()));
   }
 
   /** Returns whether a skipped id that {@link #fenceIds} found closed has settled the line. */
@@ -61,16 +58,22 @@ final class SkippedBatches {
     return settledTransactionIds.contains(transactionId);
   }
 
+  /** Returns the lines that count as settled without a report, although a close left them out. */
+  Set<Long> getUnverifiedIds() {
+    return unverifiedTransactionIds;
+  }
+
   /**
    * Fences the skipped ids directly before the oldest batch of {@code progress}, and reports
    * whether no delayed close can settle any of them.
    */
   void fenceIds(BatchProgress progress, Consumer<Boolean> onResult) {
+    BatchState home = progress.getStatus(Transactions.HOME_SHARD).getState();
+    Set<Long> safeIds = new HashSet<>(home.getFencedIdsList());
     // An id that never had a close call may stay unfenced, unless a lost history sent one.
-    List<Long> unsentIds =
-        progress.hasGap()
-            ? List.of()
-            : progress.getStatus(Transactions.HOME_SHARD).getState().getUnsentSkippedIdsList();
+    if (!progress.hasGap()) {
+      safeIds.addAll(home.getUnsentSkippedIdsList());
+    }
     List<Long> uncheckedIds =
         listSkippedIds(progress.getState())
             .filter(batchId -> !checkedIds.contains(batchId))
@@ -81,7 +84,7 @@ final class SkippedBatches {
         () ->
             onResult.accept(
                 uncheckedIds.stream()
-                    .allMatch(id -> checkedIds.contains(id) || unsentIds.contains(id))));
+                    .allMatch(id -> checkedIds.contains(id) || safeIds.contains(id))));
   }
 
   static Stream<Long> listSkippedIds(BatchState state) {
@@ -150,8 +153,26 @@ final class SkippedBatches {
                 repeatRead));
   }
 
-  /** Without its report, every line that the ledger submitted under the id counts as settled. */
+  /**
+   * Without its report, every line of the id counts as settled. That includes those which its
+   * latest close left out, since an earlier close may have been the one that arrived.
+   */
   private void readSubmittedLines(long batchId, Runnable onDone) {
+    new ShardRequests(session)
+        .listSettledBatches(
+            Transactions.HOME_SHARD,
+            batchId,
+            1,
+            batches -> {
+              batches.stream()
+                  .flatMap(batch -> batch.getOmittedTransactionIdsList().stream())
+                  .filter(transactionId -> !hasSettled(transactionId))
+                  .forEach(unverifiedTransactionIds::add);
+              scanSubmittedLines(batchId, onDone);
+            });
+  }
+
+  private void scanSubmittedLines(long batchId, Runnable onDone) {
     ShardRequests shards = new ShardRequests(session);
     shards.runScans(
         shards.getShards(),

@@ -25,10 +25,18 @@ public final class RunningTotals {
   }
 
   public void addTotals(List<BatchTotal> totals) {
+    addTotals(totals, 1);
+  }
+
+  public void subtractTotals(List<BatchTotal> totals) {
+    addTotals(totals, -1);
+  }
+
+  private void addTotals(List<BatchTotal> totals, int sign) {
     for (BatchTotal addend : totals) {
       BatchTotal.Builder total = getTotal(addend.getCurrency());
-      addCharges(total, addend.getChargeCount(), addend.getChargeAmount());
-      addRefunds(total, addend.getRefundCount(), addend.getRefundAmount());
+      addCharges(total, sign * addend.getChargeCount(), sign * addend.getChargeAmount());
+      addRefunds(total, sign * addend.getRefundCount(), sign * addend.getRefundAmount());
     }
   }
 

@@ -247,6 +247,16 @@ final class ShardBatches {
       state.clearUnconfirmedIds().addAllUnconfirmedIds(remainingIds);
       return;
     }
+    if (command.hasRecordFence()) {
+      if (!state.getFencedIdsList().contains(command.getBatchId())) {
+        state.addFencedIds(command.getBatchId());
+      }
+      return;
+    }
+    if (command.hasRecordShardTotals()) {
+      recordShardTotals(command.getBatchId(), command.getRecordShardTotals());
+      return;
+    }
     if (command.getBatchId() != state.getBatchId()) {
       return;
     }
@@ -315,6 +325,14 @@ final class ShardBatches {
         || pages.hasAddedLine(state.getBatchId() + 1, line);
   }
 
+  private void recordShardTotals(long batchId, ShardTotals totals) {
+    for (SettledBatch batch : listSettledBatches(batchId, 1)) {
+      if (batch.getBatchId() == batchId && !batch.hasShardTotals()) {
+        putSettledBatch(batchId, batch.toBuilder().setShardTotals(totals));
+      }
+    }
+  }
+
   private void recordSearchedGap(GapRange range) {
     int index = range.getGapIndex();
     while (state.getSearchedGapEndsCount() <= index) {
@@ -349,6 +367,9 @@ final class ShardBatches {
           ShardTotals.newBuilder()
               .addAllTotals(shard.getLedger().getBatchTotals(acquirer, batchId)));
     }
+    if (state.getIsSkipped()) {
+      batch.addAllOmittedTransactionIds(state.getPartialClose().getOmittedTransactionIdsList());
+    }
     shard.getLedger().postSettlement(acquirer, batchId);
     if (shard.getShard() == Transactions.HOME_SHARD) {
       for (var fee : summary.getFeesList()) {
@@ -364,7 +385,7 @@ final class ShardBatches {
             .addAllLedgerCorrections(state.getLedgerCorrectionsList()));
     voids.endWatches(acquirer, batchId);
     if (!state.getIsSkipped()) {
-      state.clearUnsentSkippedIds();
+      state.clearUnsentSkippedIds().clearFencedIds();
     } else if (state.getIsCloseUnsent()) {
       state.addUnsentSkippedIds(batchId);
     }
