@@ -52,7 +52,6 @@ class HostClockTest {
                 .isBetween(sent.timeMs() - 1_000, sent.timeMs()));
   }
 
-  @ExpectedToFail("1.1: requests carry the host's time only some seconds after the error starts")
   @Test
   void postdatesNoRequestWhenAClockErrorStarts() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
@@ -67,6 +66,37 @@ class HostClockTest {
         .allSatisfy(sent ->
             assertThat(sent.call().getAuthorize().getOperation().getCreatedAtMs())
                 .isLessThan(sent.timeMs() + 3_000));
+  }
+
+  @Test
+  void backdatesNoRequestWhenClocksThatWereBehindAreCorrected() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
+    fixture.setAllClockErrors(-CLOCK_ERROR_MS);
+
+    for (int index = 0; index < 500; index++) {
+      fixture.startPayments(1);
+      if (index == 200) {
+        fixture.setAllClockErrors(0);
+      }
+    }
+
+    assertThat(fixture.getSentCalls(AUTHORIZE))
+        .allSatisfy(sent ->
+            assertThat(sent.call().getAuthorize().getOperation().getCreatedAtMs())
+                .isGreaterThan(sent.timeMs() - 15_000));
+  }
+
+  @ExpectedToFail("1.1: only a reading shows that the host's own clock has stepped back")
+  @Test
+  void postdatesNoRequestWhenTheHostsClockStepsBack() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
+    fixture.cluster.getAcquirerLinks().setClockErrorMs(-CLOCK_ERROR_MS);
+
+    fixture.startPayments(1);
+
+    var sent = fixture.getSentCalls(AUTHORIZE).getFirst();
+    assertThat(sent.call().getAuthorize().getOperation().getCreatedAtMs())
+        .isLessThan(sent.timeMs() - CLOCK_ERROR_MS + 3_000);
   }
 
   private static SettlementFixture createFixture(AcquirerContract contract) {

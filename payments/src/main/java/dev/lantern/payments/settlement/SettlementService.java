@@ -98,7 +98,7 @@ final class SettlementService implements SettlementLeader {
     this.resolver = new Resolver(context);
     this.voidSender = new VoidSender(context, state.getShardState(), state.getVoids());
     this.scheduler = scheduler;
-    this.hostClocks = new HostClocks(scheduler);
+    this.hostClocks = new HostClocks(scheduler, state.getShardState().getJournalTimeMs());
     this.decisions = new DecisionService(scheduler, state, leader);
     this.duplicateInquiries =
         new DuplicateInquiries(context, state, command -> handleCommand(command, _ -> {}));
@@ -157,7 +157,11 @@ final class SettlementService implements SettlementLeader {
 
   @Override
   public long findHostTimeMs(String acquirer) {
-    return hostClocks.findTimeMs(acquirer);
+    boolean hasAgeLimit =
+        profiles.isConfigured(acquirer) && profiles.getProfile(acquirer).maxRequestAgeMs() > 0;
+    return hasAgeLimit && ClusterFormat.hasFormat3(leader.getLeadership().getClusterView())
+        ? hostClocks.findTimeMs(acquirer)
+        : 0;
   }
 
   @Override
@@ -224,6 +228,7 @@ final class SettlementService implements SettlementLeader {
     deferredSender.stop();
     decisions.stop();
     duplicateInquiries.stop();
+    hostClocks.stop();
   }
 
   private <M extends Message> void registerBulkHandler(
