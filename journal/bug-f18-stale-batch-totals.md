@@ -19,9 +19,13 @@ In the script's rerun, `ledger_net_amount`, the merchants' sum and the balance w
 
 ## Cost
 
-The corrections need format 3, and summaries that were already wrong stay so. `batches` and `report` ask every shard, not only the first.
+The corrections need format 3. `batches` and `report` ask every shard, not only the first.
 
-## Still open
+## Batches of earlier releases
 
-A line that format 2 adopted has no correction. `FinalReportTest.countsASaleThatFormat2AdoptedIntoASettledBatch` is expected to fail. No fix was tried: the totals
-could be derived only by a scan of the batch, as `report --by merchant` does.
+Format 2 stored no correction, and only a batch with differences can have gained or lost a line. Once the cluster has format 3, `BatchRecount` scans each such batch once, one shard at a time, and stores the shard's totals.
+It repeats a scan during which a correction was stored. Until a batch is done, its totals are the old ones.
+
+`FinalReportTest.countsASaleThatFormat2AdoptedIntoASettledBatch` was expected to fail before. On real processes, release 0.2.0 ran the tester's script and reported a `ledger_net_amount` of 0. After a restart with this release it was 7,239, like the merchants' sum and the balance.
+
+The recount costs one scan of each of those batches, and one read of the home shard's summaries whenever an acquirer's duty moves.
