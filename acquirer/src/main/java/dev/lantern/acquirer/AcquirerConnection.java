@@ -40,6 +40,9 @@ final class AcquirerConnection implements AcquirerLink.Listener {
 
   private static final long BATCH_TIMEOUT_NANOS = SECONDS.toNanos(30);
 
+  /** Keeps the estimate of the round trip current on a connection that is never silent. */
+  private static final int ECHO_PERIOD_TICKS = 2;
+
   /** Unsent bytes above the high mark make further calls NOT_SENT. */
   private static final WriteBufferWaterMark WRITE_BUFFER_LIMITS =
       new WriteBufferWaterMark(16 << 20, 32 << 20);
@@ -55,7 +58,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   private final Consumer<QueuedCall> onUnprocessedCall;
   private final Channel channel = new EpollSocketChannel();
   private final AcquirerLink link;
-  private final EchoMonitor echoMonitor = new EchoMonitor();
+  private final EchoMonitor echoMonitor;
   private final StallDetector stallDetector = new StallDetector();
 
   /** In the order of sending, so that the calls that time out first come first. */
@@ -70,6 +73,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   private boolean isSignedOn;
   private int silentTickCount;
   private int signedOnTickCount;
+  private int ticksSinceEcho;
   private long acceptedCallCount;
   private String closeCause = "";
 
@@ -79,10 +83,12 @@ final class AcquirerConnection implements AcquirerLink.Listener {
       ConnectorContext context,
       LateResultHandler lateResultHandler,
       RequestLimit requestLimit,
+      long initialRoundTripNanos,
       Runnable onCapacityChange,
       Consumer<QueuedCall> onUnprocessedCall) {
     this.onUnprocessedCall = onUnprocessedCall;
     this.onCapacityChange = onCapacityChange;
+    this.echoMonitor = new EchoMonitor(initialRoundTripNanos);
     this.profile = profile;
     this.context = context;
     this.scheduler = context.scheduler();
@@ -202,12 +208,18 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     channel.flush();
   }
 
-  /** Times out overdue calls, and sends an echo after a silent tick or an overdue echo. */
+  /**
+   * Times out overdue calls, and sends an echo periodically, after a silent tick or an overdue
+   * echo.
+   */
   void handleTick() {
     expireCalls();
     signedOnTickCount += isSignedOn ? 1 : 0;
+    ticksSinceEcho++;
     boolean needsEcho =
-        silentTickCount++ > 0 || echoMonitor.isOverdue(scheduler.getMonotonicNanos());
+        silentTickCount++ > 0
+            || ticksSinceEcho >= ECHO_PERIOD_TICKS
+            || echoMonitor.isOverdue(scheduler.getMonotonicNanos());
     if (needsEcho && isReady() && channel.isWritable()) {
       writeEcho();
     }
@@ -238,8 +250,8 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   }
 
   @Override
-  public void handleEchoResponse() {
-    echoMonitor.recordResponse(scheduler.getMonotonicNanos());
+  public void handleEchoResponse(long echoId) {
+    echoMonitor.recordResponse(echoId, scheduler.getMonotonicNanos());
   }
 
   @Override
@@ -304,8 +316,8 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   }
 
   private void writeEcho() {
-    link.writeEcho();
-    echoMonitor.recordEcho(scheduler.getMonotonicNanos());
+    ticksSinceEcho = 0;
+    echoMonitor.recordEcho(link.writeEcho(), scheduler.getMonotonicNanos());
   }
 
   private void expireCalls() {

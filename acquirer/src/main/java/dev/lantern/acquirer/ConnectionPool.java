@@ -153,6 +153,7 @@ final class ConnectionPool {
               context,
               lateResultHandler,
               requestLimit,
+              getRoundTripNanos(),
               onCapacityChange,
               onUnprocessedCall);
       candidate = connection;

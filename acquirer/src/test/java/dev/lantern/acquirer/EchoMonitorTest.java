@@ -3,6 +3,7 @@ package dev.lantern.acquirer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.acquirer.link.AcquirerLink;
 import dev.lantern.payments.resolution.RateLimitedSender;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,17 +13,18 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 final class EchoMonitorTest {
   private static final int CALLS_PER_SECOND = 500;
 
-  private final EchoMonitor monitor = new EchoMonitor();
+  private final EchoMonitor monitor = new EchoMonitor(0);
+  private long lastEchoId;
   private long nowNanos;
 
   @Test
   void measuresFromTheOldestUnansweredEcho() {
-    monitor.recordEcho(nowNanos);
+    monitor.recordEcho(++lastEchoId, nowNanos);
     assertThat(isOverdueAfter(25)).isFalse();
-    monitor.recordEcho(nowNanos);
+    monitor.recordEcho(++lastEchoId, nowNanos);
     assertThat(isOverdueAfter(1)).isTrue();
 
-    monitor.recordResponse(nowNanos);
+    monitor.recordResponse(lastEchoId, nowNanos);
     assertThat(isOverdueAfter(1_000)).isFalse();
   }
 
@@ -32,7 +34,7 @@ final class EchoMonitorTest {
       exchangeEcho(200);
     }
 
-    monitor.recordEcho(nowNanos);
+    monitor.recordEcho(++lastEchoId, nowNanos);
     assertThat(isOverdueAfter(215)).isFalse();
     assertThat(isOverdueAfter(11)).isTrue();
   }
@@ -41,8 +43,46 @@ final class EchoMonitorTest {
   void keepsItsTimeoutAfterAnOutage() {
     exchangeEcho(30_000);
 
-    monitor.recordEcho(nowNanos);
+    monitor.recordEcho(++lastEchoId, nowNanos);
     assertThat(isOverdueAfter(29)).isTrue();
+  }
+
+  /** Echoes go every 100 ms, so several are unanswered at once. */
+  @ParameterizedTest
+  @ValueSource(longs = {101, 200, 201, 450, 1_001})
+  void creditsNoResponseToALaterEcho(long roundTripMs) {
+    for (long timeMs = 0; timeMs < 10_000; timeMs++) {
+      long sentAtMs = timeMs - roundTripMs;
+      if (timeMs % 100 == 0) {
+        monitor.recordEcho(timeMs / 100, MILLISECONDS.toNanos(timeMs));
+      }
+      if (sentAtMs >= 0 && sentAtMs % 100 == 0) {
+        monitor.recordResponse(sentAtMs / 100, MILLISECONDS.toNanos(timeMs));
+      }
+    }
+
+    assertThat(monitor.getRoundTripNanos()).isEqualTo(MILLISECONDS.toNanos(roundTripMs));
+  }
+
+  @Test
+  void measuresAgainAfterADroppedEcho() {
+    monitor.recordEcho(++lastEchoId, nowNanos);
+    for (long roundTripMs : new long[] {60, 900, 60, 70}) {
+      exchangeEcho(roundTripMs);
+    }
+
+    assertThat(monitor.getRoundTripNanos()).isEqualTo(MILLISECONDS.toNanos(60));
+  }
+
+  @Test
+  void measuresAHostThatReturnsNoEchoId() {
+    for (int index = 0; index < 3; index++) {
+      monitor.recordEcho(++lastEchoId, nowNanos);
+      nowNanos += MILLISECONDS.toNanos(60);
+      monitor.recordResponse(AcquirerLink.NO_ECHO_ID, nowNanos);
+    }
+
+    assertThat(monitor.getRoundTripNanos()).isEqualTo(MILLISECONDS.toNanos(60));
   }
 
   /** A cut beside the acquirer also holds the calls that were under way, the worst case. */
@@ -66,7 +106,7 @@ final class EchoMonitorTest {
     long intervalNanos =
         RateLimitedSender.computeIntervalNanos(CALLS_PER_SECOND, monitor.getRoundTripNanos());
     long firstHeldNanos = nowNanos - MILLISECONDS.toNanos(roundTripMs);
-    monitor.recordEcho(nowNanos);
+    monitor.recordEcho(++lastEchoId, nowNanos);
     while (!monitor.isOverdue(nowNanos)) {
       nowNanos += intervalNanos;
     }
@@ -79,9 +119,9 @@ final class EchoMonitorTest {
   }
 
   private void exchangeEcho(long roundTripMs) {
-    monitor.recordEcho(nowNanos);
+    monitor.recordEcho(++lastEchoId, nowNanos);
     nowNanos += MILLISECONDS.toNanos(roundTripMs);
-    monitor.recordResponse(nowNanos);
+    monitor.recordResponse(lastEchoId, nowNanos);
   }
 
   private boolean isOverdueAfter(long delayMs) {

@@ -29,6 +29,7 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
   private final RequestLimit lifetimeLimit;
   private final Function<ByteString, String> cardDecryptor;
   private int requestCount;
+  private long nextEchoId;
 
   public HttpLink(
       String serverName,
@@ -70,8 +71,9 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
   }
 
   @Override
-  public void writeEcho() {
-    writePing();
+  public long writeEcho() {
+    writePing(nextEchoId);
+    return nextEchoId++;
   }
 
   @Override
@@ -105,8 +107,8 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
   }
 
   @Override
-  protected void handlePingAcknowledgement() {
-    listener.handleEchoResponse();
+  protected void handlePingAcknowledgement(long payload) {
+    listener.handleEchoResponse(payload);
   }
 
   @Override

@@ -34,6 +34,7 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
   private final Function<ByteString, String> cardDecryptor;
   private final LongSupplier wallClock;
   private long nextCallId = new SecureRandom().nextLong(1, MAX_FIRST_CALL_ID);
+  private long nextEchoId = nextCallId;
   private boolean isUnreadableMessageLogged;
 
   /** Creates a link that obtains the card numbers of reversals from {@code cardDecryptor}. */
@@ -77,8 +78,10 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
   }
 
   @Override
-  public void writeEcho() {
-    writeNetworkMessage(IsoCodes.NETWORK_ECHO);
+  public long writeEcho() {
+    writeMessage(
+        createNetworkRequest(IsoCodes.NETWORK_ECHO).setNumber(IsoField.ECHO_DATA, nextEchoId));
+    return nextEchoId++;
   }
 
   @Override
@@ -93,7 +96,7 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    writeNetworkMessage(IsoCodes.NETWORK_SIGN_ON);
+    writeMessage(createNetworkRequest(IsoCodes.NETWORK_SIGN_ON));
     context.flush();
     context.fireChannelActive();
   }
@@ -158,13 +161,15 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
     if (networkCode.equals(IsoCodes.NETWORK_SIGN_ON)) {
       listener.handleReady();
     } else {
-      listener.handleEchoResponse();
+      listener.handleEchoResponse(
+          response.findField(IsoField.ECHO_DATA) == null
+              ? NO_ECHO_ID
+              : response.getNumber(IsoField.ECHO_DATA));
     }
   }
 
-  private void writeNetworkMessage(String networkCode) {
-    writeMessage(
-        new IsoMessage(IsoCodes.NETWORK_MANAGEMENT).setField(IsoField.NETWORK_CODE, networkCode));
+  private static IsoMessage createNetworkRequest(String networkCode) {
+    return new IsoMessage(IsoCodes.NETWORK_MANAGEMENT).setField(IsoField.NETWORK_CODE, networkCode);
   }
 
   private void writeMessage(IsoMessage message) {

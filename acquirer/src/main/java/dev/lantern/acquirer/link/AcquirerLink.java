@@ -12,13 +12,16 @@ public interface AcquirerLink {
   /** Stands for the reference in a response that is not about a new operation. */
   long NO_REFERENCE = -1;
 
+  /** Stands for the id in an echo's response that has none. */
+  long NO_ECHO_ID = -1;
+
   /** Receives the events of a link, on the channel's event loop. */
   interface Listener {
     /** Reports that the acquirer has accepted the session, so that calls may be written. */
     void handleReady();
 
-    /** Reports the response to an echo. */
-    void handleEchoResponse();
+    /** Reports the response to the echo with {@code echoId}, which may be {@link #NO_ECHO_ID}. */
+    void handleEchoResponse(long echoId);
 
     /**
      * Reports a response, whether or not its call is still open.
@@ -61,8 +64,11 @@ public interface AcquirerLink {
    */
   long writeCall(AcquirerCall call);
 
-  /** Writes a message that the acquirer answers at once and that has no other effect. */
-  void writeEcho();
+  /**
+   * Writes a message that the acquirer answers at once and that has no other effect. Returns its
+   * id, which is above that of every earlier echo on this link.
+   */
+  long writeEcho();
 
   /** Frees what the link holds for a call whose response is no longer expected. */
   void abandonCall(long callId);

@@ -23,7 +23,7 @@ public final class RecordingListener implements AcquirerLink.Listener {
   }
 
   @Override
-  public void handleEchoResponse() {}
+  public void handleEchoResponse(long echoId) {}
 
   @Override
   public void handleResponse(long callId, long reference, AcquirerResult.Builder result) {

@@ -65,7 +65,7 @@ public abstract class Http2Endpoint<S extends Http2Stream> {
     pipeline.addLast(output, input);
   }
 
-  protected void handlePingAcknowledgement() {}
+  protected void handlePingAcknowledgement(long payload) {}
 
   /** Called for each header block that is not on an even stream. */
   abstract void receiveHeaders(int streamId, Http2Headers headers, boolean isLastFrame)
@@ -106,8 +106,8 @@ public abstract class Http2Endpoint<S extends Http2Stream> {
     return List.copyOf(streams.values());
   }
 
-  protected final void writePing() {
-    output.writePing(false, 0);
+  protected final void writePing(long payload) {
+    output.writePing(false, payload);
   }
 
   final int getLastStreamId() {
@@ -251,7 +251,7 @@ public abstract class Http2Endpoint<S extends Http2Stream> {
 
     @Override
     public void onPingAckRead(ChannelHandlerContext context, long data) {
-      handlePingAcknowledgement();
+      handlePingAcknowledgement(data);
     }
 
     @Override

@@ -148,7 +148,7 @@ final class Connection extends Http2Client {
       close(Failure.NO_FAILURE, "Connection exhausted");
     } else if (!isPingOutstanding && nowUs - lastReadAtUs > PING_INTERVAL_US) {
       lastPingAtUs = nowUs;
-      writePing();
+      writePing(0);
       needsFlush = true;
     }
   }
@@ -190,7 +190,7 @@ final class Connection extends Http2Client {
   }
 
   @Override
-  protected void handlePingAcknowledgement() {
+  protected void handlePingAcknowledgement(long payload) {
     lastReadAtUs = clock.getNowUs();
   }
 

@@ -6,13 +6,8 @@ import static dev.lantern.sandbox.acquirer.Calls.createOperation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.acquirer.iso.IsoCodes;
-import dev.lantern.acquirer.iso.IsoField;
 import dev.lantern.acquirer.iso.IsoMessage;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,7 +28,9 @@ final class IsoConnectorTest {
         new ScriptedAcquirer(
             directory,
             "e",
-            pipeline -> pipeline.addLast(IsoMessage.createFrameDecoder(), new RequestHandler()));
+            pipeline ->
+                pipeline.addLast(
+                    IsoMessage.createFrameDecoder(), new IsoResponder(this::getResponseCodes)));
   }
 
   @AfterEach
@@ -66,21 +63,7 @@ final class IsoConnectorTest {
     assertThat(lateStatuses).containsExactly(Status.APPROVED);
   }
 
-  private final class RequestHandler extends SimpleChannelInboundHandler<ByteBuf> {
-    @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-      IsoMessage request = IsoMessage.decode(frame);
-      IsoMessage response = new IsoMessage(IsoCodes.getResponseType(request.getType()));
-      for (IsoField field : IsoField.values()) {
-        if (request.findField(field) instanceof String value) {
-          response.setField(field, value);
-        }
-      }
-      for (String code : request.getType() == IsoCodes.CAPTURE ? responseCodes : List.of("00")) {
-        context.write(
-            Unpooled.wrappedBuffer(response.setField(IsoField.RESPONSE_CODE, code).encode()));
-      }
-      context.flush();
-    }
+  private List<String> getResponseCodes(int requestType) {
+    return requestType == IsoCodes.CAPTURE ? responseCodes : List.of("00");
   }
 }
