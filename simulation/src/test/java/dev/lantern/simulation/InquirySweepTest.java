@@ -64,27 +64,21 @@ class InquirySweepTest {
     SettlementFixture fixture = createSlowFixture(AcquirerContract.C, 10, Duration.ofHours(12));
     fixture.startPayments(60);
     fixture.runFor(Duration.ofSeconds(3));
-    Set<Long> refusedReferences =
-        fixture.getSentCalls(AcquirerCall.KindCase.AUTHORIZE).stream()
-            .map(sent -> sent.call().getAuthorize().getOperation().getReference())
-            .collect(Collectors.toSet());
-    Operation payment =
-        fixture.createAuthorizations(30).stream()
-            .filter(approval -> !refusedReferences.contains(approval.getReference()))
-            .findFirst()
-            .orElseThrow();
-    long copyId = sendUnrecordedSale(fixture, payment.getReference());
-    // A fault covers a whole kind of call, so it is set anew as each call is sent.
-    List<Runnable> faultRemovers = new ArrayList<>();
-    fixture.setCallListener(call -> {
-      faultRemovers.forEach(Runnable::run);
-      faultRemovers.clear();
-      if (refusedReferences.contains(call.getInquire().getReference())) {
-        faultRemovers.add(rejectCalls(fixture, INQUIRE));
-      }
-    });
+    long copyId = refuseInquiriesAndCopyALaterPayment(fixture);
 
     fixture.runFor(Duration.ofMinutes(8));
+
+    assertThat(fixture.acquirer.getTransaction(copyId).isLive()).isFalse();
+  }
+
+  @Test
+  void keepsHalfItsRateBehindPaymentsWhoseInquiriesAlwaysFail() {
+    SettlementFixture fixture = createSlowFixture(AcquirerContract.C, 20, Duration.ofHours(12));
+    sendSales(fixture, 400);
+    long copyId = refuseInquiriesAndCopyALaterPayment(fixture);
+
+    // The copy's delay of 63 s, and 430 payments at a quarter of the limit.
+    fixture.runFor(Duration.ofSeconds(160));
 
     assertThat(fixture.acquirer.getTransaction(copyId).isLive()).isFalse();
   }
@@ -159,6 +153,30 @@ class InquirySweepTest {
     fixture.runFor(SWEEP_TIME);
 
     assertThat(fixture.acquirer.getTransaction(copyId).isLive()).isFalse();
+  }
+
+  /** Refuses every inquiry about the payments so far, and returns the copy's transaction id. */
+  private static long refuseInquiriesAndCopyALaterPayment(SettlementFixture fixture) {
+    Set<Long> refusedReferences =
+        fixture.getSentCalls(AcquirerCall.KindCase.AUTHORIZE).stream()
+            .map(sent -> sent.call().getAuthorize().getOperation().getReference())
+            .collect(Collectors.toSet());
+    Operation payment =
+        fixture.createAuthorizations(30).stream()
+            .filter(approval -> !refusedReferences.contains(approval.getReference()))
+            .findFirst()
+            .orElseThrow();
+    long copyId = sendUnrecordedSale(fixture, payment.getReference());
+    // A fault covers a whole kind of call, so it is set anew as each call is sent.
+    List<Runnable> faultRemovers = new ArrayList<>();
+    fixture.setCallListener(call -> {
+      faultRemovers.forEach(Runnable::run);
+      faultRemovers.clear();
+      if (refusedReferences.contains(call.getInquire().getReference())) {
+        faultRemovers.add(rejectCalls(fixture, INQUIRE));
+      }
+    });
+    return copyId;
   }
 
   private static void sendSales(SettlementFixture fixture, int count) {

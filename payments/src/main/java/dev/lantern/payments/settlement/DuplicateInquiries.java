@@ -14,6 +14,7 @@ import dev.lantern.payments.settlement.proto.CheckTransactions;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.StartInquiryRound;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +34,11 @@ final class DuplicateInquiries {
   /** The delay of a copy that the inquiry covers, at an acquirer without an age limit. */
   private static final long DEFAULT_COPY_DELAY_MS = TimeUnit.MINUTES.toMillis(1);
 
-  /** Beyond a backlog of this many rounds, a round takes only one further payment. */
-  private static final int MAX_BACKLOG_ROUND_COUNT = 3;
-
-  /** Bounds the memory. Those further payments tell an outage from inquiries that always fail. */
-  private static final int MAX_EXCESS_COUNT = 10_000;
+  /**
+   * Beyond this many retries, a round takes only one further payment, whose answer tells an outage
+   * from inquiries that always fail. Beyond twice as many it takes none, which bounds the memory.
+   */
+  private static final int RETRY_BACKLOG_LIMIT = 10_000;
 
   private static final int MAX_FAILURE_COUNT = 10;
   private static final Set<Status> ANSWER_STATUSES =
@@ -88,8 +89,7 @@ final class DuplicateInquiries {
     private final String acquirer;
     private final long minAgeMs;
     private final PaymentCursor cursor;
-    private final Queue<QueuedPayment> queue = new ArrayDeque<>();
-    private int openCount;
+    private final Queue<QueuedPayment> retries = new ArrayDeque<>();
     private long answerCount;
     private long lastRoundMs;
 
@@ -109,23 +109,33 @@ final class DuplicateInquiries {
     private void startRound(StartInquiryRound request) {
       lastRoundMs = getNowMs();
       int maxCount = request.getMaxCount();
-      int freeCount = MAX_BACKLOG_ROUND_COUNT * maxCount - queue.size() - openCount;
-      int readCount = freeCount > -MAX_EXCESS_COUNT ? Math.max(1, freeCount) : 0;
-      for (Operation payment : cursor.readPayments(readCount, lastRoundMs - minAgeMs)) {
+      List<QueuedPayment> round = new ArrayList<>();
+      for (Operation payment :
+          cursor.readPayments(computeReadCount(maxCount), lastRoundMs - minAgeMs)) {
         Operation inquiryFields =
             Operation.newBuilder()
                 .setAcquirer(acquirer)
                 .setReference(payment.getReference())
                 .setCreatedAtMs(payment.getCreatedAtMs())
                 .build();
-        queue.add(new QueuedPayment(inquiryFields, 0, answerCount));
+        round.add(new QueuedPayment(inquiryFields, 0, answerCount));
+      }
+      while (round.size() < maxCount && !retries.isEmpty()) {
+        round.add(retries.remove());
       }
       long durationNanos = TimeUnit.MILLISECONDS.toNanos(request.getDurationMs());
-      for (int index = 0; index < maxCount && !queue.isEmpty(); index++) {
-        QueuedPayment queued = queue.remove();
-        openCount++;
+      for (int index = 0; index < round.size(); index++) {
+        QueuedPayment queued = round.get(index);
         context.scheduler().schedule(index * durationNanos / maxCount, () -> sendInquiry(queued));
       }
+    }
+
+    /** Further payments get at least half of a round, so that failing ones cannot block them. */
+    private int computeReadCount(int maxCount) {
+      if (retries.size() < RETRY_BACKLOG_LIMIT) {
+        return maxCount - Math.min(retries.size(), maxCount / 2);
+      }
+      return retries.size() < 2 * RETRY_BACKLOG_LIMIT ? 1 : 0;
     }
 
     private void sendInquiry(QueuedPayment queued) {
@@ -140,7 +150,6 @@ final class DuplicateInquiries {
 
     /** A failure counts only if other inquiries were answered, so an outage skips no payment. */
     private void handleResult(QueuedPayment queued, AcquirerResult result) {
-      openCount--;
       if (!isCurrent()) {
         return;
       }
@@ -151,7 +160,7 @@ final class DuplicateInquiries {
       }
       int failureCount = queued.failureCount() + (answerCount > queued.answerCount() ? 1 : 0);
       if (failureCount < MAX_FAILURE_COUNT) {
-        queue.add(new QueuedPayment(queued.payment(), failureCount, answerCount));
+        retries.add(new QueuedPayment(queued.payment(), failureCount, answerCount));
       }
     }
 
