@@ -9,13 +9,15 @@ import dev.lantern.common.config.AcquirerProfile.Recovery;
 import dev.lantern.common.config.AcquirerProfile.ReversalKey;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The shard leaders' cap on payments in doubt, at an acquirer whose inquiries go more slowly. */
 class DistantAcquirerTest {
-  @Test
-  void asksAboutEveryPaymentOfAFullBacklogBeforeItWouldBeVoided() {
-    Recovery limits = new Recovery(2, 100, 0, ReversalKey.REFERENCE, 0, false);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void asksAboutEveryPaymentOfAFullBacklogBeforeItWouldBeVoided(int inquiriesPerSecond) {
+    Recovery limits = new Recovery(inquiriesPerSecond, 100, 0, ReversalKey.REFERENCE, 0, false);
     SettlementFixture fixture =
         new SettlementFixture(AcquirerContract.A, limits, 1, Duration.ofHours(12));
     fixture.cluster.getAcquirerLinks().setReportedRoundTripNanos(Duration.ofMillis(200).toNanos());
@@ -30,7 +32,7 @@ class DistantAcquirerTest {
     fixture.acquirer.setMode(Mode.NORMAL);
     fixture.runFor(Duration.ofSeconds(490));
 
-    assertThat(fixture.getSentCalls(AUTHORIZE)).hasSizeGreaterThan(500);
+    assertThat(fixture.getSentCalls(AUTHORIZE)).hasSizeGreaterThan(250 * inquiriesPerSecond);
     assertThat(fixture.getSentCalls(REVERSE).size()).isZero();
     assertThat(fixture.getSentCalls(INQUIRE).size())
         .isGreaterThanOrEqualTo(fixture.getSentCalls(AUTHORIZE).size());

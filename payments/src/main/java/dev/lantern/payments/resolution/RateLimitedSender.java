@@ -46,6 +46,9 @@ public final class RateLimitedSender {
   private static final int FETCHES_PER_SECOND = 20;
   private static final int BUFFERED_FETCH_COUNT = 4;
 
+  /** A leader ignores the result of a call that waited much longer than this in the buffer. */
+  private static final long MAX_BUFFER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final AcquirerSession session;
   private final CallFetcher fetcher;
   private final @Nullable SendWindow window;
@@ -108,7 +111,8 @@ public final class RateLimitedSender {
             sendDueCalls();
           });
     }
-    fetcher.fillBuffer(window == null ? bufferSize : Math.min(bufferSize, window.getFreeCount()));
+    int maxCount = Math.clamp(MAX_BUFFER_DELAY_NANOS / intervalNanos, 1, bufferSize);
+    fetcher.fillBuffer(window == null ? maxCount : Math.min(maxCount, window.getFreeCount()));
   }
 
   private void postponeSending(long earliestNanos) {
