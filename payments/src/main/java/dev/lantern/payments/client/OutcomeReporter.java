@@ -52,10 +52,10 @@ final class OutcomeReporter {
   }
 
   /** Reports a response that followed a timeout or another response. */
-  void reportLateResult(long reference, AcquirerResult result) {
+  void reportLateResult(String acquirer, long reference, AcquirerResult result) {
     int shard = References.getShard(reference);
     if (shard >= 1 && shard <= paymentShardCount && resultBacklog < MAX_BACKLOG) {
-      offerResult(createReport(reference, result));
+      offerResult(createReport(reference, result).toBuilder().setAcquirer(acquirer).build());
     }
   }
 

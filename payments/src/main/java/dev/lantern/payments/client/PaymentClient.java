@@ -60,8 +60,7 @@ public final class PaymentClient implements OperationSubmitter {
     this.leaderClocks = Stream.generate(LeaderClock::new).limit(paymentShardCount + 1L).toList();
     this.overduePayments = new OverduePayments(paymentShardCount);
     this.reporter = new OutcomeReporter(shardClient, paymentShardCount);
-    acquirerPort.setLateResultHandler(
-        (acquirer, reference, result) -> reporter.reportLateResult(reference, result));
+    acquirerPort.setLateResultHandler(reporter::reportLateResult);
   }
 
   @Override

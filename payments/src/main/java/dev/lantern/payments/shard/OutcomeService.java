@@ -64,7 +64,11 @@ final class OutcomeService {
   }
 
   void handleRecordOutcome(RecordOutcome report, Consumer<Message> responder) {
-    recordReport(report.getReference(), report.getResult(), responder);
+    if (isFromAnotherAcquirer(report)) {
+      responder.accept(OutcomeResponse.getDefaultInstance());
+    } else {
+      recordReport(report.getReference(), report.getResult(), responder);
+    }
   }
 
   void handleAbandonAttempt(AbandonAttempt report, Consumer<Message> responder) {
@@ -147,6 +151,13 @@ final class OutcomeService {
         .setDeclineReason(DeclineReason.DECLINE_REASON_INSUFFICIENT_FUNDS)
         .addAllTransactions(result.getTransactionsList())
         .build();
+  }
+
+  /** Such a result says nothing about the operation, and its transaction id names another one. */
+  private boolean isFromAnotherAcquirer(RecordOutcome report) {
+    return !report.getAcquirer().isEmpty()
+        && operations.findOperation(report.getReference()) instanceof Operation operation
+        && !operation.getAcquirer().equals(report.getAcquirer());
   }
 
   private void recordReport(long reference, AcquirerResult offered, Consumer<Message> responder) {

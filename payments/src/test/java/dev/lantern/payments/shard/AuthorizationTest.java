@@ -412,6 +412,26 @@ final class AuthorizationTest {
   }
 
   @Test
+  void lateResultOfAnotherAcquirerDecidesAndVoidsNothing() {
+    var answer = cluster.startOperation(SALE);
+    cluster.runUntilSent(1);
+    Runnable reportApproval =
+        () ->
+            cluster.acquirers.lateResultHandler.handleLateResult(
+                "b", FIRST_REFERENCE, TestAcquirers.createApproval(7));
+
+    reportApproval.run();
+    Operation payment =
+        ((SubmissionResult.Completed) cluster.awaitResult(answer)).view().getOperation();
+    reportApproval.run();
+    cluster.runForSeconds(1);
+
+    assertThat(payment.getAcquirer()).isEqualTo("a");
+    assertThat(payment.getDecision().getTransactionId()).isOne();
+    assertThat(shard.getSettlement().strayTransactionIds).isEmpty();
+  }
+
+  @Test
   void drainingAcquirerIsReplacedBeforeIntentAndReplayNeedsNone() {
     shard.getSettlement().drainingAcquirers.add("a");
     assertThat(cluster.completeOperation(SALE).getOperation().getAcquirer()).isEqualTo("b");
