@@ -41,8 +41,12 @@ The inquiries go through the paced sender at the lowest priority. No round start
 
 A model-run tester saw, by reading, that the first version stopped for good once its backlog held only payments whose inquiries always fail. Each round now takes at least one further payment,
 whose answer lets those be dropped after 10 failures. `continuesPastPaymentsWhoseInquiriesAlwaysFail` fails without that.
-It is only a partial fix: beyond the backlog, each such payment delays a shard's sweep by a round. In the rerun of the tester's script, with 426 of them in two shards, 10 of 10 later copies
-were still live when it ended. No test shows that yet.
+That was only a partial fix: beyond the backlog, each such payment delayed a shard's sweep by a round. With 426 of them in two shards, 10 of 10 later copies
+were still live when the tester's script ended.
+
+Retries now have their own queue, and further payments get at least half of each round. `keepsHalfItsRateBehindPaymentsWhoseInquiriesAlwaysFail` fails without that.
+In the same script, with 423 such payments, 0 of 9 later copies stayed live. The cost is that an outage fills the queue sooner, and that its oldest payments are then retried at half the rate.
+A shard with 10,000 retries again takes one further payment a round, and with 20,000 none, which bounds the memory. No test shows that limit, since it takes 10,000 payments in each shard.
 
 On real processes, with a takeover before the inquiries, 190 of 190 copies at `c` stayed live without the sweep, and 0 of 196 with it. No approval was voided, and no call was rate-limited.
 

@@ -33,4 +33,4 @@ fails without it too. It was not run on real processes, where it takes a full ba
 approved payments in `BatchCloseTest.meetsTheCutoffWithTenThousandPaymentsInDoubt`. That is worse than a few refused inquiries.
 Left to try: pass each site's round trips through the witnesses.
 
-**The lower cap does not hold at 200 ms on real processes,** because [the round trip is underestimated](bug-round-trip-underestimated.md).
+On real processes the lower cap at first did not hold at 200 ms, because [the round trip was underestimated](bug-round-trip-underestimated.md).

@@ -46,4 +46,15 @@ are now reset when the pool has no other room, which gives up their late respons
 ## Still open
 
 An authorization now waits for a stream for 4 s, its whole send deadline; see [2.7](bug-2.7-late-intents.md). After that it fails, since a later send would break the bound on which resolution relies.
-A refused stream still fails its payment, and no fix was attempted. `HttpConnectorTest.writesACallAgainAfterItsStreamWasRefused` is expected to fail.
+A refused stream still fails its payment. `HttpConnectorTest.writesACallAgainAfterItsStreamWasRefused` is expected to fail.
+
+**Failed attempt.** An authorization whose stream got `REFUSED_STREAM` before any response header returned to the queue once, under its send guard, as after a GOAWAY. The test then passed.
+On real processes, a proxy in front of `c` refused the first stream of each reference:
+
+| The proxy | Refused | Answered with 200 | Approved twice |
+| --- | --- | --- | --- |
+| Did not forward the refused request | 17 | 17 | 0 |
+| Forwarded it first, against RFC 9113 | 20 | 20 | 20 |
+
+Both proxies send the same frames, so no connector can repeat the call for the first alone. The manual promises that a call is not repeated after `REFUSED_STREAM`,
+and a second hold on a card is worse than a failure without a charge, so the change was dropped. The handling of a graceful GOAWAY does trust the server in this way.
