@@ -12,9 +12,20 @@ than the archive. A snapshot in progress continues on its connection.
 **Test.** `ArchiverTest.followsARotatedTokenWithoutARestart` and `followsAStoreToANewAddressWithoutARestart` fail without the fix.
 `doesNotFollowItsConfigurationFileToAnotherCluster` covers the refusal.
 
-**Cost.** The configuration file is parsed twice a second. Replacing the authority still needs a restart, which records the new one in the archive.
+**Cost.** The configuration file is parsed twice a second.
 
 **On real processes.** In the tester's script, one running archiver followed a new token and a store's new address, and its age stayed under 2 s. Replacing a witness was not run.
 
-**Still open, by reading.** An archiver that misses that restart keeps working while `ca.crt` holds both authorities. Once the old one is removed, it refuses every reread, and so follows no
-later token or address. `run`, `verify` and `restore` then refuse the archive until the old certificate is added again. This has no test.
+## After a replacement of the authority (K6)
+
+**Found by** a model-run review, by reading.
+
+**Cause.** Only a start recorded a new authority in the archive. Once the old one had left `ca.crt`, a running archiver refused every reread, and `run`, `verify` and `restore` refused the archive.
+
+**Fix.** Each reread records the authorities in `ca.crt` if one of them is already recorded, as a start does.
+
+**Test.** `ArchiverTest.followsAReplacedAuthorityWithoutARestart` fails without the fix.
+
+**On real processes.** One archiver followed a new authority and then a new token. Its age was 0.7 s, and `verify` accepted the archive with only the new authority (one run).
+
+**Cost.** None.

@@ -14,3 +14,16 @@ the manual promises.
 **Rerun:** Not run on real processes.
 
 **Cost:** None.
+
+## The same or an earlier term (K6)
+
+**Cause:** A deposed leader gives the same answer as the leader of a cluster that is behind the archive, so the archiver retried both.
+
+**Fix:** It stops if a store that states that it leads is behind the archive in every read, and a status from 15 s after the first still names it as the leader.
+A witness serves a status only while it follows a leader, so it does not name a deposed store for that long.
+
+**Test:** `ArchiverTest.stopsWhenTheCurrentLeaderStaysBehindTheArchive` fails without the fix. `retriesALeaderThatIsBehindTheArchiveWhileNoWitnessConfirmsIt` guards against a false stop.
+
+**Rerun:** A running archiver stopped, with the advice to use a new directory, after its cluster was replaced by a new one with the same secrets (one run).
+
+**Cost:** The stop takes 15 s. A store of release 0.2.0 does not state that it leads, and is still retried.

@@ -11,6 +11,7 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.security.Secrets;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.witness.ClusterStatus;
+import dev.lantern.store.backup.ShardArchiveWriter.LeaderBehindException;
 import dev.lantern.store.backup.ShardArchiveWriter.Progress;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -46,8 +48,17 @@ public final class Archiver implements AutoCloseable {
   private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration MAX_STATUS_AGE = Duration.ofSeconds(10);
 
-  /** How often, and how fast, snapshots are taken. */
-  public record Settings(Duration snapshotInterval, long snapshotBytesPerSecond) {}
+  /**
+   * How often, and how fast, snapshots are taken.
+   *
+   * @param deposedLeaderTimeout how long the witnesses' status can still name a deposed leader
+   */
+  public record Settings(
+      Duration snapshotInterval, long snapshotBytesPerSecond, Duration deposedLeaderTimeout) {
+    public Settings(Duration snapshotInterval, long snapshotBytesPerSecond) {
+      this(snapshotInterval, snapshotBytesPerSecond, ELECTION_TIMEOUT);
+    }
+  }
 
   private interface Step {
     void run() throws IOException;
@@ -68,6 +79,9 @@ public final class Archiver implements AutoCloseable {
    * The shards whose last read of entries succeeded, which shows that they continue the archive.
    */
   private final Set<Integer> matchingShards = ConcurrentHashMap.newKeySet();
+
+  /** When each shard's current run of reads from a leader that is behind the archive began. */
+  private final Map<Integer, Long> behindSinceNanosByShard = new ConcurrentHashMap<>();
 
   private volatile ClusterStatus status;
   private volatile long statusNanos;
@@ -179,14 +193,19 @@ public final class Archiver implements AutoCloseable {
   }
 
   private void refreshStatus() {
-    client.reloadFiles(this::requireSameCluster);
+    client.reloadFiles(this::bindToSameCluster);
     status = statusReader.get();
     statusNanos = System.nanoTime();
   }
 
-  private void requireSameCluster(ClusterConfiguration configuration) throws IOException {
+  /** Records a new authority that accompanies a recorded one, or throws for another cluster. */
+  private synchronized void bindToSameCluster(ClusterConfiguration configuration)
+      throws IOException {
     DataDirectoryLock.requireShardCount(directory, configuration.paymentShardCount());
-    DataDirectoryLock.requireCluster(directory, new Secrets(configuration.secretsDirectory()));
+    Secrets currentSecrets = new Secrets(configuration.secretsDirectory());
+    if (DataDirectoryLock.requireCluster(directory, currentSecrets)) {
+      lock.bindToCluster(currentSecrets);
+    }
   }
 
   /** The stores keep too little journal to wait until every snapshot is copied. */
@@ -244,8 +263,24 @@ public final class Archiver implements AutoCloseable {
   }
 
   private void requireUpToDate(ShardArchiveWriter writer) throws IOException {
-    if (!copyEntries(writer)) {
-      throw new IOException("it has no serving leader");
+    long lastStatusNanos = statusNanos;
+    Long previousNanos = behindSinceNanosByShard.remove(writer.getShard());
+    try {
+      if (!copyEntries(writer)) {
+        throw new IOException("it has no serving leader");
+      }
+    } catch (LeaderBehindException e) {
+      long behindSinceNanos = Objects.requireNonNullElseGet(previousNanos, System::nanoTime);
+      // The current leader has every committed entry, and only a much later status shows that
+      // this leader is not deposed.
+      if (lastStatusNanos - behindSinceNanos > settings.deposedLeaderTimeout().toNanos()) {
+        throw new OperationException(
+            "Shard %d: %s. %s"
+                .formatted(
+                    writer.getShard(), e.getMessage(), ShardArchiveWriter.LOST_ENTRIES_ADVICE));
+      }
+      behindSinceNanosByShard.put(writer.getShard(), behindSinceNanos);
+      throw e;
     }
   }
 

@@ -32,9 +32,18 @@ final class ShardArchiveWriter implements AutoCloseable {
     NO_SERVING_LEADER
   }
 
+  /** A store that states that it leads lacks archived entries: it is deposed, or has lost them. */
+  static final class LeaderBehindException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    LeaderBehindException(String message) {
+      super(message);
+    }
+  }
+
   private static final long MAX_JOURNAL_FILE_BYTES = 64L << 20;
   private static final int RETAINED_SNAPSHOT_COUNT = 2;
-  private static final String LOST_ENTRIES_ADVICE =
+  static final String LOST_ENTRIES_ADVICE =
       "The archive holds entries that the cluster has lost: keep it, and back up to a new directory";
 
   private final ShardArchive archive;
@@ -263,9 +272,12 @@ final class ShardArchiveWriter implements AutoCloseable {
       return;
     }
     if (previous.getIndex() < last.getIndex()) {
-      throw new IOException(
+      String message =
           "The store has committed index %d, but the archive already has index %d"
-              .formatted(previous.getIndex(), last.getIndex()));
+              .formatted(range.getCommitIndex(), last.getIndex());
+      throw record.getIsFromLeader()
+          ? new LeaderBehindException(message)
+          : new IOException(message);
     }
     if (previous.getIndex() == last.getIndex() && previous.getTerm() != last.getTerm()) {
       throw new OperationException(

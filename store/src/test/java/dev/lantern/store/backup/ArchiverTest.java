@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -45,6 +46,8 @@ class ArchiverTest {
   private final List<ModelShard> shards = Arrays.asList(new ModelShard(), new ModelShard());
   private Duration snapshotInterval = Duration.ofDays(1);
   private volatile Duration retention = Duration.ofSeconds(10);
+  private volatile boolean isFromLeader;
+  private volatile boolean areWitnessesReachable = true;
 
   @BeforeEach
   void createCluster() throws IOException {
@@ -151,11 +154,7 @@ class ArchiverTest {
     try (Archiver archiver = createArchiver();
         var _ = startStore();
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-      var task =
-          executor.submit(() -> {
-            archiver.archiveContinuously(List.of());
-            return true;
-          });
+      var task = startArchiving(archiver, executor);
       // Three rounds of both shards, a second apart.
       boolean hasRead = otherShard.reads.tryAcquire(6, 1, TimeUnit.MINUTES);
       task.cancel(true);
@@ -165,12 +164,76 @@ class ArchiverTest {
     assertThat(otherShard.hasSnapshotRequest).isFalse();
   }
 
+  @Test
+  void followsAReplacedAuthorityWithoutARestart() throws Exception {
+    Path authorityFile = new Secrets(configuration.secretsDirectory()).getCaCertificateFile();
+    String oldAuthority = Files.readString(authorityFile);
+    Path otherDirectory = Files.createDirectory(directory.resolve("other"));
+    ClusterConfiguration replacement = TestClusters.createCluster(otherDirectory);
+    String newAuthority =
+        Files.readString(new Secrets(replacement.secretsDirectory()).getCaCertificateFile());
+    try (Archiver archiver = createArchiver()) {
+      Files.writeString(authorityFile, newAuthority + oldAuthority);
+      archiveOnce(archiver);
+      // Only the new authority, with another token and another address.
+      configuration = replacement;
+
+      archiveOnce(archiver);
+    }
+
+    archiveOnce();
+  }
+
+  @Test
+  void stopsWhenTheCurrentLeaderStaysBehindTheArchive() throws Exception {
+    archiveOnce();
+    shards.set(1, new ModelShard());
+    isFromLeader = true;
+
+    try (Archiver archiver = createArchiver();
+        var _ = startStore();
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      var task = startArchiving(archiver, executor);
+      try {
+        assertThatThrownBy(() -> task.get(30, TimeUnit.SECONDS))
+            .hasStackTraceContaining("back up to a new directory");
+      } finally {
+        task.cancel(true);
+      }
+    }
+  }
+
+  @Test
+  void retriesALeaderThatIsBehindTheArchiveWhileNoWitnessConfirmsIt() throws Exception {
+    archiveOnce();
+    ModelShard deposedShard = new ModelShard();
+    shards.set(1, deposedShard);
+    isFromLeader = true;
+
+    try (Archiver archiver = createArchiver();
+        var _ = startStore();
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      areWitnessesReachable = false;
+      var task = startArchiving(archiver, executor);
+      boolean hasRead = deposedShard.reads.tryAcquire(3, 30, TimeUnit.SECONDS);
+      assertThat(task.cancel(true)).isTrue();
+      assertThat(hasRead).isTrue();
+    }
+  }
+
+  private static Future<Boolean> startArchiving(Archiver archiver, ExecutorService executor) {
+    return executor.submit(() -> {
+      archiver.archiveContinuously(List.of());
+      return true;
+    });
+  }
+
   private Archiver createArchiver() throws IOException {
     return new Archiver(
         directory.resolve("archive"),
         () -> configuration,
-        ArchiverTest::createStatus,
-        new Archiver.Settings(snapshotInterval, 1 << 30));
+        this::createStatus,
+        new Archiver.Settings(snapshotInterval, 1 << 30, Duration.ZERO));
   }
 
   private void archiveOnce() throws Exception {
@@ -198,7 +261,10 @@ class ArchiverTest {
     return store;
   }
 
-  private static ClusterStatus createStatus() {
+  private ClusterStatus createStatus() {
+    if (!areWitnessesReachable) {
+      throw new AdminException(503, "No witness responds");
+    }
     List<ClusterStatus.Shard> shards =
         Stream.of(0, 1)
             .map(shard ->
@@ -228,7 +294,8 @@ class ArchiverTest {
       while (index + range.getEntriesCount() < commitIndex) {
         range.addEntries(Entry.newBuilder().setTerm(1).build().toByteString());
       }
-      BackupRecord.newBuilder().setEntries(range).build().writeDelimitedTo(body);
+      BackupRecord.Builder record = BackupRecord.newBuilder().setEntries(range);
+      (isFromLeader ? record.setIsFromLeader(true) : record).build().writeDelimitedTo(body);
       entriesRead.complete(true);
       reads.release();
     }
