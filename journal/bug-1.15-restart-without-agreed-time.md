@@ -16,9 +16,21 @@ The other tests of expiry in that class have no witnesses, and now set the confi
 
 **Cost.** One optional field. Expiry waits while a leader has no time from the witnesses.
 
-**Left.** If every witness has restarted too, nobody passes the time on, and a restarted store dates payments by its own clock. Nothing expires then.
-`keepsTheLastAgreedTimeAcrossRestartsOfAllWitnesses` is expected to fail. Passing the time among the witnesses was not tried, and would not survive their common restart.
-
 **Check of the changed test.** A model that did not write it read `PaymentLifecycleTest.advanceLeaderClock`. It now confirms the time as a witness would. No assertion, offset or wait changed, and a new test covers the unconfirmed clock.
 
 A model-run tester of the fix confirmed it, and showed that the remainder is wider: with two witnesses restarted and the third paused, a restarted store dated payments 8 days ahead.
+
+## After a restart of the witnesses
+
+**Cause.** Only the witnesses passed the last agreed time on, and they lost it in a restart.
+
+**Fix.** Every node reports its continuation too. A witness without its own passes on the latest of the last second, because a suspended node or a delayed report can only be behind.
+These times are no votes, and a node that already has a time ignores them.
+
+**Test.** `ClockQuorumTest.keepsTheLastAgreedTimeAcrossRestartsOfAllWitnesses` and `keepsTheLastAgreedTimeWhileTheOnlyWitnessThatHasItIsPaused` fail without the fix.
+
+**Cost.** One optional field in each report.
+
+**Left, and why it has no fix.** If all remaining nodes are down at once, no monotonic clock spans the outage. They start with two times, T and T + X. Either the first is right, or the outage was X longer and
+the second is right. A stored time is only a lower bound, and a stored error is void once a clock has been corrected or has failed during the outage. A store then uses its own clock, and expires nothing.
+`keepsTheLastAgreedTimeAcrossASimultaneousRestartOfAllNodes` is expected to fail.

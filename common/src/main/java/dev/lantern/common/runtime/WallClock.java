@@ -32,6 +32,11 @@ public final class WallClock {
     return Math.abs(errorMillis) <= TOLERANCE_MILLIS ? systemMillis : systemMillis - errorMillis;
   }
 
+  /** Returns {@link #getMillis}, or 0 before the first {@link #setReference}. */
+  public long getContinuedMillis() {
+    return hasReference() ? getMillis() : 0;
+  }
+
   /** Returns the system clock without correction. */
   public long getSystemMillis() {
     return systemClock.getAsLong();

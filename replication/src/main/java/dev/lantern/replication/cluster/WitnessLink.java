@@ -92,6 +92,7 @@ public final class WitnessLink {
             .setFormatVersion(ClusterFormat.CURRENT)
             .setSentNanos(scheduler.getMonotonicNanos())
             .setSystemTimeMillis(scheduler.getWallClock().sampleSteadyMillis())
+            .setContinuedTimeMillis(scheduler.getWallClock().getContinuedMillis())
             .setViewRevision(view.getRevision())
             .addAllSilentWitnesses(listSilentWitnesses())
             .build());

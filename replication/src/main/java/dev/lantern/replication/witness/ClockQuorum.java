@@ -20,13 +20,14 @@ final class ClockQuorum {
   private static final long READING_LIFETIME_MILLIS = 1_000;
   private static final List<Location> LOCATIONS = List.of(Location.values());
 
-  /** A system clock's distance from this witness's monotonic clock. */
+  /** A clock's distance from this witness's monotonic clock. */
   private record Reading(Location location, long offsetMillis, long receivedMillis) {}
 
   private final Scheduler scheduler;
   private final Topology topology;
   private final String witness;
   private final Map<String, Reading> readingsByNode = new LinkedHashMap<>();
+  private final Map<String, Reading> continuedReadingsByNode = new LinkedHashMap<>();
   private OptionalLong agreedOffsetMillis = OptionalLong.empty();
 
   ClockQuorum(Scheduler scheduler, Topology topology, String witness) {
@@ -35,18 +36,22 @@ final class ClockQuorum {
     this.witness = witness;
   }
 
-  /** Counts the clock in {@code report}, which release 0.1.0 does not send. */
+  /** Records the clocks in {@code report}, which release 0.1.0 does not send. */
   void recordReport(NodeReport report) {
     if (report.getSystemTimeMillis() != 0) {
-      recordReading(report.getNode(), report.getSystemTimeMillis());
+      recordReading(readingsByNode, report.getNode(), report.getSystemTimeMillis());
+    }
+    if (report.getContinuedTimeMillis() != 0) {
+      recordReading(continuedReadingsByNode, report.getNode(), report.getContinuedTimeMillis());
     }
   }
 
   /** Recomputes the agreed time, and makes it the reference of this witness's own clock. */
   void updateAgreement() {
-    recordReading(witness, scheduler.getWallClock().sampleSteadyMillis());
+    recordReading(readingsByNode, witness, scheduler.getWallClock().sampleSteadyMillis());
     long oldestMillis = getMonotonicMillis() - READING_LIFETIME_MILLIS;
     readingsByNode.values().removeIf(reading -> reading.receivedMillis() < oldestMillis);
+    continuedReadingsByNode.values().removeIf(reading -> reading.receivedMillis() < oldestMillis);
     long[] offsets = new long[LOCATIONS.size()];
     int offsetCount = 0;
     for (Location location : LOCATIONS) {
@@ -71,16 +76,25 @@ final class ClockQuorum {
     return agreedOffsetMillis.isEmpty() ? 0 : getMonotonicMillis() + agreedOffsetMillis.getAsLong();
   }
 
-  /** Returns this witness's continuation of the last agreed time, or 0 if there has been none. */
+  /**
+   * Returns this witness's continuation of the last agreed time, or else the latest that a node
+   * reports, or else 0. A suspended node or a delayed report can only be behind.
+   */
   long getContinuedMillis() {
     WallClock clock = scheduler.getWallClock();
-    return clock.hasReference() ? clock.getMillis() : 0;
+    if (clock.hasReference()) {
+      return clock.getMillis();
+    }
+    return continuedReadingsByNode.values().stream()
+        .mapToLong(reading -> getMonotonicMillis() + reading.offsetMillis())
+        .max()
+        .orElse(0);
   }
 
-  private void recordReading(String node, long systemMillis) {
+  private void recordReading(Map<String, Reading> readings, String node, long unixMillis) {
     long nowMillis = getMonotonicMillis();
-    readingsByNode.put(
-        node, new Reading(topology.getNode(node).location(), systemMillis - nowMillis, nowMillis));
+    readings.put(
+        node, new Reading(topology.getNode(node).location(), unixMillis - nowMillis, nowMillis));
   }
 
   private OptionalLong findMedian(Location location) {

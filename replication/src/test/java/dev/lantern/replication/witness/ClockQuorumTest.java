@@ -43,9 +43,33 @@ final class ClockQuorumTest {
   }
 
   @Test
-  @ExpectedToFail("1.15: the last agreed time is lost when every witness has restarted")
   void keepsTheLastAgreedTimeAcrossRestartsOfAllWitnesses() {
     restartAStoreWithoutAgreement(cluster.findNodes("witness-"));
+
+    checkClocksFor("a-", 1_000);
+  }
+
+  @Test
+  void keepsTheLastAgreedTimeWhileTheOnlyWitnessThatHasItIsPaused() {
+    restartWitnessesWithoutAgreement(List.of("witness-1", "witness-2"));
+    cluster.pauseNodes("witness-3");
+
+    restartNodesWithWrongClocks("a-store-1");
+
+    checkClocksFor("a-", 1_000);
+  }
+
+  @Test
+  @ExpectedToFail("1.15: the last agreed time is lost when every node has restarted")
+  void keepsTheLastAgreedTimeAcrossASimultaneousRestartOfAllNodes() {
+    restartWitnessesWithoutAgreement(List.of());
+    List<String> prefixes = List.of("a-", "witness-", "log-");
+    prefixes.forEach(cluster::killNodes);
+    cluster.runFor(2_000);
+
+    prefixes.forEach(cluster::startNodes);
+    setClockErrors("a-", Duration.ofDays(8));
+    cluster.runFor(5_000);
 
     checkClocksFor("a-", 1_000);
   }
@@ -111,6 +135,11 @@ final class ClockQuorumTest {
   }
 
   private void restartAStoreWithoutAgreement(List<String> restartedWitnesses) {
+    restartWitnessesWithoutAgreement(restartedWitnesses);
+    restartNodesWithWrongClocks("a-store-1");
+  }
+
+  private void restartWitnessesWithoutAgreement(List<String> restartedWitnesses) {
     cluster.killNodes("b-");
     setClockErrors("a-", Duration.ofDays(8));
     // Outlasts the time for which the nodes hide a step.
@@ -120,9 +149,12 @@ final class ClockQuorumTest {
       cluster.startNodes(witness);
       cluster.runFor(5_000);
     }
-    cluster.killNodes("a-store-1");
-    cluster.startNodes("a-store-1");
-    setClockErrors("a-store-1", Duration.ofDays(8));
+  }
+
+  private void restartNodesWithWrongClocks(String prefix) {
+    cluster.killNodes(prefix);
+    cluster.startNodes(prefix);
+    setClockErrors(prefix, Duration.ofDays(8));
     cluster.runFor(500);
   }
 
