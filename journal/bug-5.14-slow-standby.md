@@ -15,6 +15,15 @@ A site in that state cannot win the epoch back, so the epoch does not alternate.
 
 **Cost.** This takeover waits 3 s longer than others, for the standby's stability.
 
-**Left.** A slow standby does not replace a site that has lost only its acquirers, its merchants or some shards. A site with prompt stores would win the epoch back at once, so that needs
-a new order among the faults, which was not tried. `takesOverFromASiteWithoutAcquirersAlthoughTheStandbysDisksAreSlow` is expected to fail.
+## A site that has lost its acquirers or its merchants
+
+**Cause.** Slow stores counted only against a site without gateways or stores. Against any other, the site with prompt stores would have won the epoch back at once.
+
+**Fix.** A site's slow stores count, whether it is active or not, while it has merchants and an acquirer and the other site lacks either. The sites are then compared as if both were prompt, so the epoch does not alternate.
+
+**Test.** `TakeoverTest.takesOverFromASiteWithoutAcquirersAlthoughTheStandbysDisksAreSlow` and `takesOverFromASiteWithoutMerchantsAlthoughTheStandbysDisksAreSlow` fail without the fix.
+
+**Cost.** The epoch returns to the prompt site once that has recovered.
+
+**Left.** A slow standby does not replace a site that has lost only some acquirers or shards, and so still serves. That was not tried. `takesOverFromASiteWithOneAcquirerAlthoughTheStandbysDisksAreSlow` is expected to fail.
 The status also says that the standby cannot take over, and afterwards that payments are not served, since the slow leaders count as failed.

@@ -117,13 +117,16 @@ final class TakeoverDetector {
   SiteAssessment assessSite(ClusterView view, Location site) {
     boolean isActive = site.getLabel().equals(view.getActiveSite());
     boolean isRetired = site.getLabel().equals(view.getRetiredSite());
-    // A slow site is better than a lost one, which cannot win the epoch back while it stays lost.
-    boolean countsSlowStores = !isActive && health.isSiteLost(site.getOtherSite());
+    // A slow site is better than a lost or disconnected one, which cannot win the epoch back while
+    // it stays so.
+    boolean countsSlowStores =
+        (!isActive && health.isSiteLost(site.getOtherSite()))
+            || (isConnected(view, site) && !isConnected(view, site.getOtherSite()));
     BitSet servableShards = new BitSet();
     for (ShardConfiguration shard : view.getShardsList()) {
       boolean isServable =
           isActive
-              ? canKeepShard(view, shard, site)
+              ? canKeepShard(view, shard, site, countsSlowStores)
               : !isRetired && canTakeShard(view, shard, site, countsSlowStores);
       servableShards.set(shard.getShard(), isServable);
     }
@@ -135,6 +138,12 @@ final class TakeoverDetector {
         servableShards);
   }
 
+  /** Returns whether merchants reach {@code site}, and it reaches an acquirer. */
+  private boolean isConnected(ClusterView view, Location site) {
+    return health.isIngressReachable(site)
+        && health.countReachableAcquirers(site, view.getIsolatedGatewaysList()) > 0;
+  }
+
   private boolean canTakeShard(
       ClusterView view, ShardConfiguration shard, Location site, boolean countsSlowStores) {
     List<String> candidates =
@@ -144,7 +153,8 @@ final class TakeoverDetector {
     return !candidates.isEmpty();
   }
 
-  private boolean canKeepShard(ClusterView view, ShardConfiguration shard, Location site) {
+  private boolean canKeepShard(
+      ClusterView view, ShardConfiguration shard, Location site, boolean countsSlowStores) {
     ShardProgress progress = leaders.getProgress(shard.getShard());
     if (progress.getStatus() == ShardProgress.Status.SERVING) {
       return true;
@@ -154,6 +164,6 @@ final class TakeoverDetector {
         progress.isRepairExhausted()
             && selector.hasLiveLogReplica()
             && health.getNowMillis() >= nextStallTakeoverMillis;
-    return !isAbandoned && !selector.findCandidates(view, shard, site).isEmpty();
+    return !isAbandoned && canTakeShard(view, shard, site, countsSlowStores);
   }
 }

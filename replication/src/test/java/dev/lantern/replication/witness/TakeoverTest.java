@@ -52,12 +52,39 @@ class TakeoverTest {
   }
 
   @Test
-  @ExpectedToFail("5.14: slow stores count only while the active site has no gateway or no store")
   void takesOverFromASiteWithoutAcquirersAlthoughTheStandbysDisksAreSlow() {
     slowDownDisks("b-store");
     cluster.runFor(5000);
 
     setAcquirers("a", List.of());
+    cluster.runFor(30_000);
+
+    assertThat(cluster.getView().getActiveSite()).isEqualTo("b");
+    cluster.runFor(90_000);
+    assertThat(cluster.getView().getEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  void takesOverFromASiteWithoutMerchantsAlthoughTheStandbysDisksAreSlow() {
+    slowDownDisks("b-store");
+    cluster.runFor(5000);
+
+    cluster
+        .findNodes("witness-")
+        .forEach(witness -> cluster.getWitness(witness).setIngressReachable(Location.A, false));
+    cluster.runFor(120_000);
+
+    assertThat(cluster.getView().getEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("5.14: slow stores do not count while the active site can serve some payments")
+  void takesOverFromASiteWithOneAcquirerAlthoughTheStandbysDisksAreSlow() {
+    setAcquirers("b", List.of("a", "b", "c"));
+    slowDownDisks("b-store");
+    cluster.runFor(5000);
+
+    setAcquirers("a", List.of("a"));
     cluster.runFor(30_000);
 
     assertThat(cluster.getView().getActiveSite()).isEqualTo("b");
