@@ -5,10 +5,12 @@ import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.replication.cluster.LocalSettings;
 import dev.lantern.replication.journal.FileDisk;
 import dev.lantern.replication.journal.Journal;
+import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.shard.ReplicaNode;
 import dev.lantern.replication.shard.ReplicationSettings;
 import dev.lantern.replication.shard.StateMachineFactory;
+import dev.lantern.store.storage.StorageEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -30,7 +32,7 @@ public final class ReplicaProcess {
 
   /** Attaches a log replica to {@code runtime}. */
   public static void startLogReplica(NodeRuntime runtime) throws IOException {
-    reportSettings(runtime, startReplicas(runtime, null), _ -> {});
+    reportSettings(runtime, startReplicas(runtime, openNodeJournal(runtime), null), _ -> {});
   }
 
   /** {@code addShardSettings} adds what the node's shards report. It runs on the control loop. */
@@ -48,20 +50,35 @@ public final class ReplicaProcess {
     runtime.getControlLoop().runAndWait(() -> node.setSettingsSource(source));
   }
 
-  static ReplicaNode startReplicas(NodeRuntime runtime, @Nullable StateMachineFactory stateMachines)
+  /** Opens a store's journal, and makes it show which cluster owns the shard files. */
+  static Journal openStoreJournal(NodeRuntime runtime, StorageEngine storageEngine)
       throws IOException {
-    Journal journal =
-        openJournal(
-            runtime.getNode().dataDirectory(),
-            createIoThread("journal-writer"),
-            createIoThread("journal-background"));
-    if (stateMachines != null) {
-      Path shardsDirectory =
-          runtime.getNode().dataDirectory().resolve(StoreProcess.SHARDS_DIRECTORY);
-      ClusterIdMarker marker = new ClusterIdMarker(shardsDirectory, journal);
-      marker.restoreClusterId();
-      Thread.ofVirtual().name("cluster-id-marker").start(marker::writeClusterId);
+    Journal journal = openNodeJournal(runtime);
+    Path shardsDirectory = runtime.getNode().dataDirectory().resolve(StoreProcess.SHARDS_DIRECTORY);
+    ClusterIdMarker marker = new ClusterIdMarker(shardsDirectory, journal);
+    marker.restoreClusterId();
+    if (journal.getClusterRecord().getClusterId() == 0 && journal.getStoredShards().isEmpty()) {
+      // An empty journal would accept any cluster's id, whatever the shard files hold.
+      for (int shard = 0; shard <= runtime.getTopology().getPaymentShardCount(); shard++) {
+        LogPosition checkpoint = storageEngine.readCheckpointPosition(shard);
+        if (checkpoint.getIndex() > 0) {
+          journal.openShardLog(shard, Runnable::run).resumeFromCheckpoint(checkpoint);
+        }
+      }
     }
+    Thread.ofVirtual().name("cluster-id-marker").start(marker::writeClusterId);
+    return journal;
+  }
+
+  private static Journal openNodeJournal(NodeRuntime runtime) throws IOException {
+    return openJournal(
+        runtime.getNode().dataDirectory(),
+        createIoThread("journal-writer"),
+        createIoThread("journal-background"));
+  }
+
+  static ReplicaNode startReplicas(
+      NodeRuntime runtime, Journal journal, @Nullable StateMachineFactory stateMachines) {
     NodeLoop controlLoop = runtime.getControlLoop();
     List<ReplicaNode.Loop> loops =
         Stream.concat(Stream.of(controlLoop), runtime.getWorkerLoops().stream())

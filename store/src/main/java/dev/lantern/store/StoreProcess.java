@@ -51,7 +51,9 @@ public final class StoreProcess {
     storageEngine.registerMetrics(runtime.getMetrics());
     runtime.addShutdownHook(storageEngine::close);
     StoreProcess process = new StoreProcess(runtime, storageEngine);
-    ReplicaNode node = ReplicaProcess.startReplicas(runtime, process::openShard);
+    ReplicaNode node =
+        ReplicaProcess.startReplicas(
+            runtime, ReplicaProcess.openStoreJournal(runtime, storageEngine), process::openShard);
     ReplicaProcess.reportSettings(
         runtime,
         node,

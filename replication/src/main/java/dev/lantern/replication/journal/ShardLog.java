@@ -115,6 +115,12 @@ public final class ShardLog {
     }
   }
 
+  /** Makes {@code checkpoint} the last position, and promises its term. */
+  public void resumeFromCheckpoint(LogPosition checkpoint) {
+    rewindTo(checkpoint);
+    raisePromise(checkpoint.getTerm(), 0);
+  }
+
   public void appendEntry(Entry entry) {
     appendEncodedEntry(entry.toByteString());
   }

@@ -70,8 +70,7 @@ final class Applier {
     isSuspended = false;
     if (!needsSnapshot() && !log.containsPosition(checkpoint)) {
       // Every committed entry of such a log precedes the checkpoint, so none is lost.
-      log.rewindTo(checkpoint);
-      log.raisePromise(checkpoint.getTerm(), 0);
+      log.resumeFromCheckpoint(checkpoint);
     }
   }
 

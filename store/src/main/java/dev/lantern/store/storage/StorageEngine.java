@@ -1,6 +1,7 @@
 package dev.lantern.store.storage;
 
 import dev.lantern.common.DurableFiles;
+import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.storage.ShardStorage;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -20,6 +21,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /** Opens the shard replicas of one store. Thread-safe. */
 public final class StorageEngine implements AutoCloseable {
@@ -56,7 +58,7 @@ public final class StorageEngine implements AutoCloseable {
    */
   public ShardStorage openShard(int shard, Executor loop) {
     StorageThread thread = threadsByShard.computeIfAbsent(shard, StorageThread::new);
-    Path path = directory.resolve("shard-" + shard);
+    Path path = getShardPath(shard);
     ShardDirectory shardDirectory =
         new ShardDirectory(path, options, corruptionCount::incrementAndGet);
     try {
@@ -68,6 +70,23 @@ public final class StorageEngine implements AutoCloseable {
       return storage;
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot open shard=" + shard + " in " + directory, e);
+    }
+  }
+
+  /**
+   * Returns the position of the last checkpoint of {@code shard}, which must not be open, or the
+   * default instance if it has none.
+   */
+  public LogPosition readCheckpointPosition(int shard) throws IOException {
+    Path path = getShardPath(shard);
+    if (!Files.isDirectory(path)) {
+      return LogPosition.getDefaultInstance();
+    }
+    try (Database database =
+        new ShardDirectory(path, options, corruptionCount::incrementAndGet).openCurrent()) {
+      return database.readHeader().getPosition();
+    } catch (RocksDBException e) {
+      throw new IOException("Cannot open shard=" + shard + " in " + directory, e);
     }
   }
 
@@ -100,6 +119,10 @@ public final class StorageEngine implements AutoCloseable {
       files.addAll(storage.listDataFiles());
     }
     return files;
+  }
+
+  private Path getShardPath(int shard) {
+    return directory.resolve("shard-" + shard);
   }
 
   /** Frees space before the journal opens, which needs some. */
