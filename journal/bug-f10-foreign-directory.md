@@ -55,5 +55,19 @@ from before the upgrade. Without the fix, the first kept running, and the second
 
 **Cost:** About 25 bytes for each such node in every view, and one empty file. A store that was removed from the configuration before the id was assigned must come back with an empty directory.
 
-**What remains:** Nothing that 0.2.0 stored names a cluster. So its directory is accepted at a node that has not yet reported the id: during the upgrade or the rebuild, or when a node that was down throughout first returns.
-It is also accepted if its journal is corrupt. `refusesAnotherClustersJournalWithoutAnIdAtANodeThatWasDownWhenTheIdWasAssigned` is expected to fail.
+## Directories of 0.2.0 with a corrupt journal, or at an absent node
+
+**Cause:** A corrupt journal is replaced by an empty one, which took the cluster's id although the shard files of 0.2.0 beside it name none. And a node that was absent when the id was assigned could return with any journal that has none.
+
+**Fix:** An empty journal without an id starts at the checkpoints of the shard files, so it counts as a journal with entries. The view now lists the disks that had reported when the id was assigned, and only those, or an in-sync disk, may lack it.
+An upgrade ends only when every node has reported, so it lists every disk outside a retired site.
+
+**Tests:** `ForeignShardFilesTest.countsOnlyShardFilesWithACheckpointAsEntriesWithoutAClusterId` and `SurvivorAdoptionTest.refusesAnotherClustersJournalWithoutAnIdAtANodeThatWasDownWhenTheIdWasAssigned` fail without the fixes.
+The earlier guard against a lockout admitted a disk that the witnesses had never seen, which cannot be told from another cluster's. `admitsTheJournalWithoutAnIdOfANodeThatStoppedBeforeItReceivedTheId` replaces it.
+
+**Rerun:** A store halted with another cluster's directory of 0.2.0 after it had missed a `rebuild-witnesses`, and in two starts with that directory's journal corrupt. It joined with its own directory and a corrupt journal (one run).
+
+**Cost:** A node also halts on its own directory if that has no id and the witnesses never saw it: a restored store that first starts after the cluster serves, a retired site that missed the upgrade, a node of 0.2.0 that missed a rebuild on this release,
+or a store whose journal became corrupt before it received the id. Its data stays intact. Once the directory is moved aside, the node is rebuilt.
+
+**What remains:** Nothing that 0.2.0 stored names a cluster, and its positions repeat between clusters. Until an upgrade or a rebuild ends, the witnesses must accept such directories, or neither could end. Another cluster's that starts in that time is accepted, as on 0.2.0.

@@ -42,3 +42,6 @@ Now the cluster kept its state in 2 of 2 starts.
 
 **What remains:** A trial's state wins if two witnesses have it, if a second witness starts with an empty disk while the third starts too, or if the trial ended before its cluster had an id. The last is the same as a real rebuild.
 `replacesAnotherClustersStateWhileASecondWitnessHasLostItsDisk` is expected to fail.
+
+No rule on the witnesses' disks fixes that. In the test they are the cluster's state, an empty disk, and a state with another id and a higher term. A real restore leaves the same three if one witness keeps its old disk
+and another is empty, and there the higher term is right. Only the stores know which id is theirs. Asking them would make the witnesses' recovery wait for the stores, and was not tried. The stores halt with their data intact, and `rebuild-witnesses` ends the fault.

@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The recovery commands compare every surviving log. The journal checkers fail a test in which a
@@ -195,10 +194,21 @@ class SurvivorAdoptionTest {
   }
 
   @Test
-  void admitsTheJournalWithoutAnIdOfANodeThatWasDownWhenTheIdWasAssigned() {
+  void admitsTheJournalWithoutAnIdOfANodeThatStoppedBeforeItReceivedTheId() {
     stopPayments();
     rebuildStoreWithoutClusterId();
-    rebuildWithoutFirstStandbyStore();
+    hideClusterId();
+    rebuildWitnesses(WITNESSES);
+    startAllNodes();
+    waiter.requireCondition("the cluster has an id", () -> cluster.getView().getClusterId() != 0);
+    ReplicaMachine store = (ReplicaMachine) findNodes("b-store-1").getFirst();
+    assertThat(store.createReport().getCluster().getClusterId()).isZero();
+    store.kill();
+    cluster.getWorld().setMessageRewriter(message -> message);
+    runFor(10);
+    assertThat(cluster.getView().getShardsList())
+        .flatMap(shard -> shard.getInSyncList())
+        .noneMatch(member -> member.getNode().equals("b-store-1"));
 
     startAllNodes();
 
@@ -206,7 +216,6 @@ class SurvivorAdoptionTest {
   }
 
   @Test
-  @ExpectedToFail("F10: a node that has never reported the id can have any journal without one")
   void refusesAnotherClustersJournalWithoutAnIdAtANodeThatWasDownWhenTheIdWasAssigned() {
     stopPayments();
     rebuildStoreWithoutClusterId();
@@ -341,7 +350,7 @@ class SurvivorAdoptionTest {
                 && cluster.getView().getClusterId() != 0);
   }
 
-  private void rebuildStoreWithoutClusterId() {
+  private void hideClusterId() {
     long clusterId = cluster.getView().getClusterId();
     cluster
         .getWorld()
@@ -358,6 +367,10 @@ class SurvivorAdoptionTest {
                       .build();
               default -> message;
             });
+  }
+
+  private void rebuildStoreWithoutClusterId() {
+    hideClusterId();
     wipeNodes("b-store-1");
     startAllNodes();
     waiter.requireCondition("every replica joins", cluster::isFullyRedundant);

@@ -3,6 +3,7 @@ package dev.lantern.replication.cluster;
 import dev.lantern.replication.proto.ClusterRecord;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.Member;
+import java.util.stream.Stream;
 
 /**
  * Binds a journal to one cluster. Journal positions repeat between clusters, so replication cannot
@@ -28,13 +29,10 @@ public final class ClusterRecords {
   }
 
   private static boolean mayLackClusterId(Member member, ClusterView view) {
-    return view.getJournalsBeforeClusterIdList().stream()
-            .filter(journal -> journal.getNode().equals(member.getNode()))
-            .anyMatch(
-                journal -> journal.getDiskId() == 0 || journal.getDiskId() == member.getDiskId())
-        || view.getShardsList().stream()
-            .flatMap(shard -> shard.getInSyncList().stream())
-            .anyMatch(inSync -> inSync.getDiskId() == member.getDiskId());
+    return Stream.concat(
+            view.getJournalsBeforeClusterIdList().stream(),
+            view.getShardsList().stream().flatMap(shard -> shard.getInSyncList().stream()))
+        .anyMatch(known -> known.getDiskId() == member.getDiskId());
   }
 
   /**

@@ -100,7 +100,6 @@ final class ClusterController {
     }
     gateways.updateGateways(view);
     records.assignClusterId(previous, view, wallClockMillis);
-    records.recordIdentifiedDisks(view);
   }
 
   CommandResult applyCommand(

@@ -1,14 +1,12 @@
 package dev.lantern.replication.witness;
 
-import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.Adoption;
 import dev.lantern.replication.proto.ClusterRecord;
 import dev.lantern.replication.proto.ClusterView;
-import dev.lantern.replication.proto.Member;
+import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.ShardConfiguration;
-import dev.lantern.replication.proto.StoreReport;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -41,7 +39,8 @@ record ClusterRecordPolicy(Topology topology, ClusterHealth health) {
   /**
    * Sets the id with a new cluster's first appointment. Any other cluster waits for every leader's
    * report, and keeps an id that a node has recorded. After a restore there is none, so the nodes
-   * refuse every earlier directory. A new id is {@code wallClockMillis}.
+   * refuse every earlier directory. A new id is {@code wallClockMillis}. Only the disks that have
+   * reported by then may return without it.
    */
   void assignClusterId(ClusterView previous, ClusterView.Builder next, long wallClockMillis) {
     if (next.getClusterId() != 0
@@ -62,25 +61,11 @@ record ClusterRecordPolicy(Topology topology, ClusterHealth health) {
               .filter(id -> id != 0)
               .findFirst()
               .orElse(wallClockMillis));
-      topology.getNodes().stream()
-          .filter(node -> node.role() == Role.STORE || node.role() == Role.LOG_REPLICA)
-          .forEach(node -> next.addJournalsBeforeClusterIdBuilder().setNode(node.name()));
-    }
-  }
-
-  /**
-   * Records the disk with which each node first reports the cluster's id. Any later disk of that
-   * node starts empty, and receives the id before its first entry.
-   */
-  void recordIdentifiedDisks(ClusterView.Builder next) {
-    for (int index = 0; index < next.getJournalsBeforeClusterIdCount(); index++) {
-      Member journal = next.getJournalsBeforeClusterId(index);
-      if (journal.getDiskId() == 0 && listNodes().anyMatch(journal.getNode()::equals)) {
-        StoreReport report = health.getNode(journal.getNode()).getReport().getStore();
-        if (report.getCluster().getClusterId() == next.getClusterId()) {
-          next.getJournalsBeforeClusterIdBuilder(index).setDiskId(report.getMember().getDiskId());
-        }
-      }
+      listNodes()
+          .map(node -> health.getNode(node).getReport())
+          .filter(NodeReport::hasStore)
+          .map(report -> report.getStore().getMember().toBuilder().clearIncarnation())
+          .forEach(next::addJournalsBeforeClusterId);
     }
   }
 
