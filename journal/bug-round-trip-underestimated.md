@@ -13,5 +13,6 @@ A new connection starts with its pool's estimate, which the shortest of its firs
 **Test.** The three cases of `RoundTripTest` fail without the fix. `EchoMonitorTest.creditsNoResponseToALaterEcho` covers other round trips.
 
 **On real processes.** In the tester's script, the acquirers at 200 ms admitted 290 each. The correct interval then exposed [a second bug](bug-buffered-calls-time-out.md).
+With both fixes, a full backlog of 289 drained at 0.7 payments a second through a takeover. That run was ended after 200 s, before the 8-minute void.
 
 **Cost.** Five echoes a second on a busy connection. The estimate now includes a lasting delay of a busy loop or host, which lowers the cap and the inquiry rate by the same formula.
