@@ -67,6 +67,21 @@ class HostCloseTest {
     assertThatStraysAreRefunded(fixture);
   }
 
+  @Test
+  void repeatsALongRefusedVoidInTheDrainMargin() {
+    SettlementFixture fixture =
+        new SettlementFixture(AcquirerContract.E, 1, Duration.ofMinutes(43));
+    Runnable acceptCalls = rejectCalls(fixture, REVERSE);
+    createDuplicatedSales(fixture);
+    fixture.runFor(Duration.ofMinutes(42));
+
+    acceptCalls.run();
+    runPastCutoff(fixture);
+
+    fixture.readOutcomes();
+    assertThat(countSettledStrays(fixture)).isZero();
+  }
+
   @ExpectedToFail("1.1: a host that refuses every void settles the duplicates at its own cutoff")
   @Test
   void settlesNoDuplicateAtAHostThatRefusesEveryVoid() {

@@ -52,7 +52,7 @@ public final class VoidSender {
   /** A void that fails for this long without an explicit refusal also counts as refused. */
   private static final long MAX_FAILURE_TIME_NANOS = MINUTES.toNanos(10);
 
-  /** After this time a refused void is repeated only at the longest delay of a watch. */
+  /** After this time a refused void is repeated infrequently, except in a host's drain margin. */
   private static final long FREQUENT_RETRY_TIME_NANOS = MINUTES.toNanos(30);
 
   private final LeaderContext context;
@@ -230,10 +230,23 @@ public final class VoidSender {
       if (isRefused && !entry.getIsRefused() && !entry.getIsWatched() && context.hasFormat2()) {
         proposeResult(VoidResult.Status.REFUSED);
       } else if (isRefused && nowNanos - startNanos >= FREQUENT_RETRY_TIME_NANOS) {
-        submitCall(WATCH_BACKOFF.maxDelay().toNanos());
+        submitCall(getInfrequentRetryDelayNanos());
       } else {
         submitRetry();
       }
+    }
+
+    /** A host settles whatever is not voided by its cutoff, so its drain margin is not skipped. */
+    private long getInfrequentRetryDelayNanos() {
+      long maxDelayNanos = WATCH_BACKOFF.maxDelay().toNanos();
+      CutoffSchedule schedule = new CutoffSchedule(profile);
+      if (!schedule.isHostCapture()
+          || entry.getKind() == TransactionKind.TRANSACTION_KIND_AUTHORIZATION) {
+        return maxDelayNanos;
+      }
+      long timeToDrainMs = schedule.getTimeToDrainMs(context.scheduler().getWallClockMillis());
+      return Math.clamp(
+          MILLISECONDS.toNanos(timeToDrainMs), FAILURE_BACKOFF.maxDelay().toNanos(), maxDelayNanos);
     }
 
     private boolean isByReference() {

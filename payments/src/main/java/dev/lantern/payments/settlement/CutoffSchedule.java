@@ -44,7 +44,12 @@ public record CutoffSchedule(AcquirerProfile profile) {
 
   /** Returns whether {@code nowMs} lies between the start of a drain margin and its cutoff. */
   public boolean isInDrainMargin(long nowMs) {
-    return getNextCutoffMs(nowMs - CLOCK_ERROR_MS) - nowMs <= profile.settlement().drainMarginMs();
+    return getTimeToDrainMs(nowMs) <= 0;
+  }
+
+  /** Returns the time until the next drain margin starts, which is not positive within one. */
+  public long getTimeToDrainMs(long nowMs) {
+    return getNextCutoffMs(nowMs - CLOCK_ERROR_MS) - profile.settlement().drainMarginMs() - nowMs;
   }
 
   /** Returns whether {@code nowMs} lies in the drain margin of the cutoff at {@code cutoffMs}. */
