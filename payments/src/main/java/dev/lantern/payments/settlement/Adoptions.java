@@ -58,6 +58,8 @@ record Adoptions(ShardSettlement settlement, ShardState shard, ExceptionTable ex
     return isBatchClosing(exception)
         || (Transactions.isRefund(exception.getTransaction())
             && (settlement.hasOpenFollowUp(paymentReference)
+                || (settlement.findRecordedOperation(paymentReference) instanceof Operation payment
+                    && settlement.hasPendingCapture(payment))
                 || exceptions.findPendingAdoption(paymentReference) != null));
   }
 

@@ -207,11 +207,16 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
     String acquirer = exception.getKey().getAcquirer();
     AcquirerTransaction line = exception.getTransaction();
     if (!VerdictRules.isUnrecorded(settlement.checkTransaction(acquirer, line, true))) {
+      if (existing == null) {
+        settlement.getConcealedCaptures().recordListing(exception);
+      }
       return;
     }
     settlement.reserveReference(acquirer, line.getReference());
     settlement.getWithheldVoids().recordListing(acquirer, line);
-    if (existing == null || existing.getRemedy() == Remedy.ADOPTED) {
+    if (existing == null
+        || existing.getRemedy() == Remedy.ADOPTED
+        || existing.getRemedy() == Remedy.RESOLVED) {
       exceptions.raiseException(exception.toBuilder());
     } else if (existing.getBatchId() == 0) {
       var updated = existing.toBuilder().setBatchId(exception.getBatchId()).setTransaction(line);

@@ -178,6 +178,13 @@ public final class ShardSettlement implements SettlementState {
   }
 
   @Override
+  public void recordFailedCapture(Operation capture) {
+    if (precedesGap(capture.getReference())) {
+      getConcealedCaptures().recordFailure(capture);
+    }
+  }
+
+  @Override
   public void recordStrayApproval(Operation operation, long transactionId, long amount) {
     // A capture's transaction is its authorization, which the ledger holds.
     if (operation.getKind() != OperationKind.CAPTURE
@@ -286,7 +293,7 @@ public final class ShardSettlement implements SettlementState {
     return exception != null && exception.getRemedy() == Remedy.ADOPTED;
   }
 
-  private @Nullable SettlementException findUnrecordedException(Operation payment) {
+  @Nullable SettlementException findUnrecordedException(Operation payment) {
     return exceptions.findException(
         Transactions.createKey(
             payment.getAcquirer(),
@@ -303,6 +310,18 @@ public final class ShardSettlement implements SettlementState {
   boolean hasOpenFollowUp(long paymentReference) {
     return shard.getOpenOperations().stream()
         .anyMatch(open -> open.getIntent().getPaymentReference() == paymentReference);
+  }
+
+  boolean hasPendingCapture(Operation payment) {
+    long reference =
+        Operations.isPayment(payment.getKind()) ? shard.getCaptureReference(payment) : 0;
+    return reference != 0
+        && shard.findOperation(reference) instanceof Operation capture
+        && capture.getOutcome() == Outcome.PENDING;
+  }
+
+  ConcealedCaptures getConcealedCaptures() {
+    return new ConcealedCaptures(this, shard, exceptions);
   }
 
   SuspendedRefunds getSuspendedRefunds() {
