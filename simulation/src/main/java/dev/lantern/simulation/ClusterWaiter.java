@@ -42,7 +42,7 @@ final class ClusterWaiter {
     requireCondition("the hold is released", this::releaseHold);
     if (cluster.getView().getRecoveryId() != reviewedRecoveryId) {
       reviewedRecoveryId = cluster.getView().getRecoveryId();
-      new SimulatedOperator(cluster, new FaultHistory()).decideSuspendedRefunds();
+      new SimulatedOperator(cluster, new FaultHistory()).decideSuspensions();
     }
   }
 

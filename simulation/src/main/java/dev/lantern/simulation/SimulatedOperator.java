@@ -11,6 +11,7 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ReadOperations;
+import dev.lantern.payments.settlement.OperatorRemedies;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ExceptionPage;
@@ -109,18 +110,17 @@ final class SimulatedOperator {
     }
   }
 
-  /** Fails each suspended refund that its merchant saw fail, and resumes the others. */
-  void decideSuspendedRefunds() {
+  /** Fails each suspended operation that its merchant saw fail, and resumes the others. */
+  void decideSuspensions() {
     for (SettlementException exception : readExceptions()) {
-      if (exception.getKey().getKind() == ExceptionKind.REFUND_SUSPENDED
-          && !exception.getIsClosed()) {
+      if (OperatorRemedies.isSuspension(exception.getKey().getKind()) && !exception.getIsClosed()) {
         long reference = exception.getKey().getSubject();
         boolean hasFailed =
             cluster.getPaymentChecker().getFinalOperations().stream()
                 .anyMatch(answer ->
                     answer.getReference() == reference && answer.getOutcome() != Outcome.APPROVED);
         Action action = hasFailed ? Action.MARK_FAILED : Action.RESUBMIT;
-        cluster.addTrace(action + " REFUND_SUSPENDED reference=" + reference);
+        cluster.addTrace(action + " " + exception.getKey().getKind() + " reference=" + reference);
         callShard(
             References.getShard(reference),
             ResolveException.newBuilder().setKey(exception.getKey()).setAction(action).build(),

@@ -461,7 +461,7 @@ class LostHistoryTest {
             .setKind(OperationKind.CAPTURE)
             .setPaymentReference(authorization.getReference()));
     fixture.runFor(Duration.ofSeconds(1));
-    searchGap(fixture);
+    assertThat(resolveException(fixture, searchGap(fixture).getFirst(), Action.RESUBMIT)).isEmpty();
     releaseHold(fixture);
 
     fixture.runFor(Duration.ofMinutes(4));

@@ -18,29 +18,39 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.ResolveException;
+import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A capture is deferred at a gap, at an acquirer without a list. The lost history decides it. */
 class PendingCaptureAtGapTest {
   private final SettlementFixture fixture = new SettlementFixture(AcquirerContract.C, 1);
   private final LostHistory lostHistory = new LostHistory(fixture);
-  private final Operation payment = deferCaptureUntilGap();
+  private final Operation payment =
+      fixture.createAuthorizations(12).stream()
+          .filter(approval -> References.getShard(approval.getReference()) == 1)
+          .findFirst()
+          .orElseThrow();
 
-  @Test
-  void reportsTheCaptureThatReplacedItOnceItIsDeclined() {
+  @ParameterizedTest
+  @EnumSource(names = {"RESUBMIT", "MARK_FAILED"})
+  void reportsTheCaptureThatReplacedItOnceItIsDeclined(Action decision) {
+    rejectCaptureUntilGap();
     lostHistory.sendCapture(payment, 7);
-    assertThat(searchGap(fixture)).isEmpty();
+    searchGap(fixture);
+    decideSuspension(decision);
     releaseHold(fixture);
     fixture.runFor(Duration.ofMinutes(4));
 
-    assertThat(findUnrecordedExceptions()).hasSize(1);
-    assertThat(resolveException(fixture, findUnrecordedExceptions().getFirst(), createAdoption()))
-        .isEmpty();
+    SettlementException capture = findOpenException(ExceptionKind.UNRECORDED_TRANSACTION);
+    assertThat(resolveException(fixture, capture, Action.ADOPT)).isEmpty();
     fixture.closeBatch();
 
     assertThat(getTransaction().isSettled()).isTrue();
@@ -50,61 +60,89 @@ class PendingCaptureAtGapTest {
 
   @Test
   void postponesTheAdoptionOfItsRefundUntilItIsApproved() {
+    rejectCaptureUntilGap();
     sendUnrecordedCall(
         fixture, fixture.getSentCalls(KindCase.CAPTURE).getFirst().call().toBuilder());
     long refundId = lostHistory.sendRefund(payment, 5);
-    SettlementException refund = searchGap(fixture).getFirst();
+    searchGap(fixture);
 
-    var adoption = createAdoption().setPaymentReference(payment.getReference());
+    SettlementException refund = findOpenException(ExceptionKind.UNRECORDED_TRANSACTION);
+    var adoption =
+        ResolveException.newBuilder()
+            .setAction(Action.ADOPT)
+            .setPaymentReference(payment.getReference());
     assertThat(resolveException(fixture, refund, adoption)).isEmpty();
-    assertThat(findOpenExceptions(fixture))
-        .extracting(SettlementException::getRemedy)
-        .containsExactly(Remedy.ADOPTION_PENDING);
-    releaseHold(fixture);
-    fixture.runFor(Duration.ofMinutes(2));
-    fixture.closeBatch();
+    assertThat(findOpenException(ExceptionKind.UNRECORDED_TRANSACTION).getRemedy())
+        .isEqualTo(Remedy.ADOPTION_PENDING);
+    decideSuspension(Action.RESUBMIT);
+    releaseHoldAndSettle();
 
     assertThat(findOpenExceptions(fixture)).isEmpty();
     assertThat(fixture.acquirer.getTransaction(refundId).isSettled()).isTrue();
     assertBalanceIsSettled(fixture);
   }
 
-  @ExpectedToFail("failed-capture: rejections in the gap leave no trace, so it is sent again")
-  @Test
-  void doesNotSettleItUnaskedIfItsMerchantMayHaveSeenItFail() {
+  @ParameterizedTest
+  @EnumSource(names = {"RESUBMIT", "MARK_FAILED"})
+  void sendsARejectedCaptureOnlyOnTheOperatorsDecision(Action decision) {
+    rejectCaptureUntilGap();
     searchGap(fixture);
-    releaseHold(fixture);
-    fixture.runFor(Duration.ofMinutes(2));
+    releaseHoldAndSettle();
+    assertThat(getTransaction().isSettled()).isFalse();
+
+    decideSuspension(decision);
+    fixture.runFor(Duration.ofMinutes(1));
     fixture.closeBatch();
+
+    assertThat(getTransaction().isSettled()).isEqualTo(decision == Action.RESUBMIT);
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+  }
+
+  @ExpectedToFail("failed-capture: one whose rejections all lie in the gap is sent again")
+  @Test
+  void settlesNoUnsentCaptureThatItsMerchantMayHaveSeenFail() {
+    fixture.acquirer.setMode(Mode.DOWN);
+    fixture.runFor(Duration.ofSeconds(5));
+    deferCaptureUntilGap();
+    fixture.acquirer.setMode(Mode.NORMAL);
+    searchGap(fixture);
+
+    releaseHoldAndSettle();
 
     assertThat(getTransaction().isSettled()).isFalse();
   }
 
-  private Operation deferCaptureUntilGap() {
-    Operation authorization =
-        fixture.createAuthorizations(12).stream()
-            .filter(approval -> References.getShard(approval.getReference()) == 1)
-            .findFirst()
-            .orElseThrow();
+  private void rejectCaptureUntilGap() {
     Runnable acceptCaptures = rejectCalls(fixture, KindCase.CAPTURE);
-    submitFollowUps(fixture, OperationKind.CAPTURE, List.of(authorization));
-    fixture.runFor(Duration.ofSeconds(1));
-    setHold(fixture);
+    deferCaptureUntilGap();
     acceptCaptures.run();
-    return authorization;
   }
 
-  private List<SettlementException> findUnrecordedExceptions() {
+  private void deferCaptureUntilGap() {
+    submitFollowUps(fixture, OperationKind.CAPTURE, List.of(payment));
+    fixture.runFor(Duration.ofSeconds(1));
+    setHold(fixture);
+  }
+
+  private void decideSuspension(Action decision) {
+    SettlementException suspension = findOpenException(ExceptionKind.CAPTURE_SUSPENDED);
+    assertThat(resolveException(fixture, suspension, decision)).isEmpty();
+  }
+
+  private void releaseHoldAndSettle() {
+    releaseHold(fixture);
+    fixture.runFor(Duration.ofMinutes(2));
+    fixture.closeBatch();
+  }
+
+  private SettlementException findOpenException(ExceptionKind kind) {
     return findOpenExceptions(fixture).stream()
-        .filter(exception -> exception.getKey().getKind() == ExceptionKind.UNRECORDED_TRANSACTION)
-        .toList();
+        .filter(exception -> exception.getKey().getKind() == kind)
+        .findFirst()
+        .orElseThrow();
   }
 
   private ModelTransaction getTransaction() {
     return fixture.acquirer.getTransaction(payment.getDecision().getTransactionId());
-  }
-
-  private static ResolveException.Builder createAdoption() {
-    return ResolveException.newBuilder().setAction(ResolveException.Action.ADOPT);
   }
 }

@@ -3,6 +3,7 @@ package dev.lantern.payments.settlement;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.shard.ShardState;
@@ -30,8 +31,8 @@ record ConcealedCaptures(ShardSettlement settlement, ShardState shard, Exception
     }
   }
 
-  void recordFailure(Operation capture) {
-    if (shard.hasFormat3()
+  void recordOutcome(Operation capture) {
+    if (capture.getOutcome() != Outcome.APPROVED
         && shard.findOperation(capture.getPaymentReference()) instanceof Operation payment
         && settlement.findUnrecordedException(payment) instanceof SettlementException listing
         && listing.getRemedy() == Remedy.RESOLVED) {

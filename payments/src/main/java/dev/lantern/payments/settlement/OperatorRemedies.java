@@ -45,7 +45,7 @@ public final class OperatorRemedies {
     if (kind == ExceptionKind.REFUND_UNRESOLVED) {
       return List.of(Action.MARK_FAILED);
     }
-    if (kind == ExceptionKind.REFUND_SUSPENDED) {
+    if (isSuspension(kind)) {
       return List.of(Action.RESUBMIT, Action.MARK_FAILED);
     }
     if (kind == ExceptionKind.MISSING_FROM_REPORT) {
@@ -85,7 +85,12 @@ public final class OperatorRemedies {
   /** Returns whether only an action or its completion can close the open {@code exception}. */
   public static boolean needsDecision(SettlementException exception) {
     return exception.getRemedy() == Remedy.ADOPTION_PENDING
-        || exception.getKey().getKind() == ExceptionKind.REFUND_SUSPENDED;
+        || isSuspension(exception.getKey().getKind());
+  }
+
+  /** Returns whether an exception of {@code kind} keeps a pending operation from being sent. */
+  public static boolean isSuspension(ExceptionKind kind) {
+    return kind == ExceptionKind.REFUND_SUSPENDED || kind == ExceptionKind.CAPTURE_SUSPENDED;
   }
 
   /** Returns why the last applied decision had no effect, or an empty string. */
@@ -163,8 +168,8 @@ public final class OperatorRemedies {
       lastRefusal = describeInvalidAction(exception);
     } else if (command.getKey().getKind() == ExceptionKind.BATCH_REFUSED) {
       lastRefusal = decideRefusedBatch(exception, command.getAction());
-    } else if (command.getKey().getKind() == ExceptionKind.REFUND_SUSPENDED) {
-      lastRefusal = decideSuspendedRefund(command.getKey(), command.getAction());
+    } else if (isSuspension(command.getKey().getKind())) {
+      lastRefusal = decideSuspension(command.getKey(), command.getAction());
     } else {
       lastRefusal =
           switch (command.getAction()) {
@@ -209,9 +214,11 @@ public final class OperatorRemedies {
         .toLowerCase(Locale.ROOT);
   }
 
-  private String decideSuspendedRefund(ExceptionKey key, Action action) {
+  private String decideSuspension(ExceptionKey key, Action action) {
     if (action == Action.MARK_FAILED) {
-      return settlement.getSuspendedRefunds().declineRefund(key);
+      return key.getKind() == ExceptionKind.CAPTURE_SUSPENDED
+          ? settlement.getSuspendedCaptures().declineCapture(key)
+          : settlement.getSuspendedRefunds().declineRefund(key);
     }
     exceptions.closeException(key, Remedy.RESUBMITTED);
     return NO_REFUSAL;

@@ -131,7 +131,9 @@ final class SettlementService implements SettlementLeader {
   @Override
   public boolean isAccepting(Operation request) {
     String acquirer = request.getAcquirer();
-    if (!profiles.isConfigured(acquirer) || state.getPreGapRefunds().mustWait(request)) {
+    if (!profiles.isConfigured(acquirer)
+        || state.getPreGapRefunds().mustWait(request)
+        || state.getSuspendedCaptures().isSuspended(request)) {
       return false;
     }
     return !isHostCapture(acquirer)

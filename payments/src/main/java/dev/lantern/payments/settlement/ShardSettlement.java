@@ -178,9 +178,10 @@ public final class ShardSettlement implements SettlementState {
   }
 
   @Override
-  public void recordFailedCapture(Operation capture) {
-    if (precedesGap(capture.getReference())) {
-      getConcealedCaptures().recordFailure(capture);
+  public void recordCaptureOutcome(Operation capture) {
+    if (shard.hasFormat3() && precedesGap(capture.getReference())) {
+      getSuspendedCaptures().recordOutcome(capture);
+      getConcealedCaptures().recordOutcome(capture);
     }
   }
 
@@ -205,6 +206,7 @@ public final class ShardSettlement implements SettlementState {
     exceptions.recountLostRefunds();
     if (shard.hasFormat3()) {
       getSuspendedRefunds().suspendPendingRefunds();
+      getSuspendedCaptures().suspendRejectedCaptures();
     }
     batchesByAcquirer.values().forEach(ShardBatches::recordJournalGap);
     batchesByAcquirer.keySet().forEach(automaticRemedies::withholdPendingRefunds);
@@ -322,6 +324,10 @@ public final class ShardSettlement implements SettlementState {
 
   ConcealedCaptures getConcealedCaptures() {
     return new ConcealedCaptures(this, shard, exceptions);
+  }
+
+  SuspendedCaptures getSuspendedCaptures() {
+    return new SuspendedCaptures(shard, exceptions);
   }
 
   SuspendedRefunds getSuspendedRefunds() {

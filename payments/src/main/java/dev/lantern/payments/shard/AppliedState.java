@@ -484,10 +484,8 @@ final class AppliedState implements ShardState {
     if (intent.getKind() == OperationKind.REFUND && !Attempts.hasParent(intent)) {
       settlement.recordRefundOutcome(intent, outcome);
     }
-    if (intent.getKind() == OperationKind.CAPTURE
-        && !Attempts.hasParent(intent)
-        && outcome != Outcome.APPROVED) {
-      settlement.recordFailedCapture(operation);
+    if (intent.getKind() == OperationKind.CAPTURE && !Attempts.hasParent(intent)) {
+      settlement.recordCaptureOutcome(operation);
     }
     return operation;
   }

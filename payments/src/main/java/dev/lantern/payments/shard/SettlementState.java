@@ -45,8 +45,8 @@ public interface SettlementState {
   /** Observes the end of a merchant's {@code refund}, which is given in its last pending state. */
   default void recordRefundOutcome(Operation refund, Outcome outcome) {}
 
-  /** Observes that a merchant's {@code capture} has ended without an approval. */
-  default void recordFailedCapture(Operation capture) {}
+  /** Observes a merchant's {@code capture} with its final outcome. */
+  default void recordCaptureOutcome(Operation capture) {}
 
   /** Observes the rejection of {@code attempt} of a capture whose earlier attempt has no result. */
   void recordUnresolvedCapture(Operation attempt);
