@@ -286,7 +286,7 @@ public final class ShardSettlement implements SettlementState {
   }
 
   /** A payment lies beyond the end of the gap if the lost history had a recovery hold before it. */
-  private boolean isKnownToLostHistory(long paymentReference) {
+  boolean isKnownToLostHistory(long paymentReference) {
     if (gaps.precedesEndOfGap(References.getSequence(paymentReference))) {
       return true;
     }
@@ -421,43 +421,7 @@ public final class ShardSettlement implements SettlementState {
    * @param hasFormat2 false to return only the verdicts of the previous cluster format
    */
   Verdict checkTransaction(String acquirer, AcquirerTransaction transaction, boolean hasFormat2) {
-    long reference = transaction.getReference();
-    Operation operation = isOwnReference(reference) ? shard.findOperation(reference) : null;
-    if (operation == null
-        || operation.getKind() == OperationKind.TOMBSTONE
-        || withheldVoids.isWithheld(operation)) {
-      return Verdict.UNKNOWN_REFERENCE;
-    }
-    if (hasFormat2 && !operation.getAcquirer().equals(acquirer)) {
-      return Verdict.OTHER_ACQUIRER;
-    }
-    // The ledger captures only what it adopted, so a lost history gave any other to a merchant.
-    boolean mayBeLostCapture =
-        transaction.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
-            && (shard.hasFormat3() ? isKnownToLostHistory(reference) : precedesGap(reference));
-    if (operation.getOutcome() == Outcome.PENDING && !operation.hasDeferral()) {
-      // The search for the gap sees this line only once, so it cannot wait for the decision.
-      return mayBeLostCapture && operation.getKind() == OperationKind.AUTHORIZATION
-          ? Verdict.UNRECORDED_CAPTURE
-          : Verdict.UNDECIDED;
-    }
-    if (operation.getOutcome() == Outcome.APPROVED
-        && (operation.getDecision().getTransactionId() == transaction.getTransactionId()
-            || isCapturedDuplicate(operation, transaction))
-        && operation.getAcquirer().equals(acquirer)) {
-      return checkApproval(operation, transaction, hasFormat2);
-    }
-    if (mayBeLostCapture) {
-      return Verdict.UNKNOWN_REFERENCE;
-    }
-    return isInOldestBatch(acquirer, reference) ? Verdict.STRAY : Verdict.LATER_STRAY;
-  }
-
-  /** Returns whether an operator has adopted {@code line} as the capture of {@code payment}. */
-  private boolean isCapturedDuplicate(Operation payment, AcquirerTransaction line) {
-    return line.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
-        && payment.getKind() == OperationKind.AUTHORIZATION
-        && shard.getChargeTransactionId(payment) == line.getTransactionId();
+    return new TransactionChecker(this, shard).checkTransaction(acquirer, transaction, hasFormat2);
   }
 
   void reserveReference(String acquirer, long reference) {
@@ -468,31 +432,6 @@ public final class ShardSettlement implements SettlementState {
   void voidUnrecordedTransaction(String acquirer, AcquirerTransaction transaction) {
     VoidEntry.Builder entry = createVoidEntry(acquirer, transaction.getReference());
     queueVoid(entry.setBatchId(getBatches(acquirer).getOldestBatchId()), transaction);
-  }
-
-  private Verdict checkApproval(
-      Operation approval, AcquirerTransaction transaction, boolean hasFormat2) {
-    if (!approval.getCurrency().equals(transaction.getCurrency())) {
-      return Verdict.WRONG_AMOUNT;
-    }
-    if (transaction.getKind() != TransactionKind.TRANSACTION_KIND_CAPTURE) {
-      return approval.getAmount() == transaction.getAmount()
-          ? Verdict.CONFIRMED
-          : Verdict.WRONG_AMOUNT;
-    }
-    long captureReference = shard.getCaptureReference(approval);
-    if (hasFormat2 && captureReference == 0) {
-      return Verdict.UNRECORDED_CAPTURE;
-    }
-    // A capture may be partial. The match of the final report compares its amount.
-    return isInOldestBatch(approval.getAcquirer(), captureReference)
-        ? Verdict.CONFIRMED
-        : Verdict.CAPTURED_LATER;
-  }
-
-  private boolean isInOldestBatch(String acquirer, long reference) {
-    ShardBatches batches = getBatches(acquirer);
-    return batches.getBatchId(reference) == batches.getOldestBatchId();
   }
 
   boolean isOwnReference(long reference) {
