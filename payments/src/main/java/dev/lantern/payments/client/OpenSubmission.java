@@ -87,6 +87,7 @@ final class OpenSubmission
   private long requestNanos;
   private long sendDeadlineNanos;
   private boolean hasRepeatedRequest;
+  private boolean needsRenewal;
   private @Nullable ReplacedAttempt replacedAttempt;
   private boolean hasReplacedAttempt;
   private @Nullable String reservedAcquirer;
@@ -169,8 +170,7 @@ final class OpenSubmission
       client.cancelReservation(reservedAcquirer);
       client.overduePayments.addPayment(shard, reservedAcquirer);
     }
-    return client.lease.isValid(attemptEpoch)
-        && client.scheduler.getMonotonicNanos() - submittedNanos < GRANT_TIMEOUT_NANOS;
+    return mayAwaitGrant();
   }
 
   /** An outcome is small, and must never wait. */
@@ -225,7 +225,8 @@ final class OpenSubmission
             .setOperation(operation.setAttemptId(attemptId))
             .setKeyHash(keyHash)
             .setEpoch(attemptEpoch)
-            .setIsKeyClaimed(isKeyClaimed);
+            .setIsKeyClaimed(isKeyClaimed)
+            .setNeedsRenewal(needsRenewal);
     if (passedFence != null) {
       begin.setPassedFence(passedFence);
     }
@@ -275,6 +276,13 @@ final class OpenSubmission
         requestIntent(operation.getAttemptId(), attemptStartNanos);
         return;
       }
+    } else if (Operations.SEND_DEADLINE_NANOS - getAttemptNanos() < MIN_SEND_TIME_NANOS
+        && !needsRenewal
+        && isRoutedPayment()
+        && mayAwaitGrant()) {
+      needsRenewal = true;
+      requestIntent(operation.getAttemptId(), attemptStartNanos);
+      return;
     }
     sendIntent(response);
     onIntent.run();
@@ -447,6 +455,11 @@ final class OpenSubmission
       client.cancelReservation(reservedAcquirer);
     }
     reservedAcquirer = null;
+  }
+
+  private boolean mayAwaitGrant() {
+    return client.lease.isValid(attemptEpoch)
+        && client.scheduler.getMonotonicNanos() - submittedNanos < GRANT_TIMEOUT_NANOS;
   }
 
   private boolean isRoutedPayment() {

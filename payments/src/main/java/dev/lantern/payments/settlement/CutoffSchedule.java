@@ -86,6 +86,15 @@ public record CutoffSchedule(AcquirerProfile profile) {
     return arrivalMs + profile.getCallTimeoutMs() + profile.recovery().visibilityLagMs();
   }
 
+  /**
+   * Returns whether a host may get a payment that was admitted at {@code createdAtMs}, before its
+   * drain. Once the host lists a request sent at {@code nowMs}, half of the margin must remain.
+   */
+  boolean hasTimeForLateSend(long createdAtMs, long nowMs) {
+    long cutoffMs = getNextCutoffMs(Math.min(createdAtMs, nowMs) - CLOCK_ERROR_MS);
+    return cutoffMs - nowMs - getRequiredIdleMs() >= profile.settlement().drainMarginMs() / 2;
+  }
+
   /** Returns the time that voiding {@code operationCount} operations and then closing may take. */
   public long estimateCloseTimeMs(long operationCount) {
     return estimateVoidTimeMs(operationCount) + getSubmissionTimeMs();

@@ -144,6 +144,23 @@ final class SettlementService implements SettlementLeader {
             || isInDrainMargin(acquirer));
   }
 
+  @Override
+  public boolean permitsLateSend(Operation payment, boolean isRenewed) {
+    String acquirer = payment.getAcquirer();
+    if (!profiles.isConfigured(acquirer)) {
+      return false;
+    }
+    // A close assumes that no send deadline of its batch starts after the drain.
+    if (isRenewed && state.getBatches(acquirer).getStage() == BatchStage.DRAINING) {
+      return false;
+    }
+    return isAccepting(payment)
+        || (Operations.isPayment(payment.getKind())
+            && !state.getBatches(acquirer).hasUnconfirmedClose()
+            && new CutoffSchedule(profiles.getProfile(acquirer))
+                .hasTimeForLateSend(payment.getCreatedAtMs(), scheduler.getWallClockMillis()));
+  }
+
   /** Keeps operations from a host whose drain is late, whatever delays its coordinator (S3). */
   private boolean isInDrainMargin(String acquirer) {
     return drainMargins

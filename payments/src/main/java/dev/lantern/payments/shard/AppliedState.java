@@ -102,6 +102,7 @@ final class AppliedState implements ShardState {
       case WEBHOOK_PROGRESS -> webhookOutbox.applyProgress(command.getWebhookProgress());
       case REJECTED_KEY_HASH -> RejectionFences.markRejected(storage, command.getRejectedKeyHash());
       case INVALID_KEY_HASH -> new InvalidKeyMarks(storage).addMark(command.getInvalidKeyHash());
+      case RENEWED_REFERENCE -> applyRenewal(command.getRenewedReference());
       case KIND_NOT_SET ->
           throw new IllegalStateException(
               "shard=" + shard + " index=" + journalIndex + " has a command of a newer format");
@@ -377,6 +378,14 @@ final class AppliedState implements ShardState {
         && operation.getKind() != OperationKind.CAPTURE
         && (operation.getOutcome() != Outcome.APPROVED
             || operation.getDecision().getTransactionId() != transactionId);
+  }
+
+  /** A sale keeps its batch, whose idle time restarts. An authorization has no batch. */
+  private void applyRenewal(long reference) {
+    if (operations.renewIntent(reference) instanceof OpenOperation open
+        && open.getIntent().getBatchId() != 0) {
+      settlement.assignBatch(open.getIntent());
+    }
   }
 
   private @Nullable Operation applyIntent(IntentCommand command) {

@@ -28,6 +28,7 @@ import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EpochPhase;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -57,6 +58,10 @@ final class IntentService {
   private final long firstSequenceOfTerm;
   private final Long2ObjectHashMap<List<Runnable>> waitersByProposedSlot =
       new Long2ObjectHashMap<>();
+
+  /** The payments of earlier terms that this one has renewed, at most those open at its start. */
+  private final Set<Long> renewedReferences = new HashSet<>();
+
   private Set<String> fullCurrencies = Set.of();
 
   IntentService(
@@ -183,12 +188,44 @@ final class IntentService {
         && !existing.hasDeferral()
         && existing.getAttemptId() == request.getAttemptId()
         && !inDoubtTracker.isInDoubt(existing.getReference())) {
-      responder.accept(createGrant(existing));
+      grantExistingIntent(begin, existing, responder);
     } else if (isPending && !isConfirmed) {
       leadership.confirmLeadership(() -> serveRequest(begin, responder, true));
     } else {
       responder.accept(createResult(Status.EXISTING, existing));
     }
+  }
+
+  /**
+   * Other replicas may have applied an earlier term's intent long before this one, and would
+   * resolve it that much sooner. A renewal restarts its age on all of them.
+   */
+  private void grantExistingIntent(
+      BeginIntent begin, Operation intent, Consumer<Message> responder) {
+    long reference = intent.getReference();
+    if (!begin.getNeedsRenewal()
+        || isDatedInTerm(reference)
+        || !ClusterFormat.hasFormat3(leadership.getClusterView())
+        || !settlement.permitsLateSend(intent, /* isRenewed= */ true)) {
+      responder.accept(createGrant(intent));
+      return;
+    }
+    Runnable serveAgain = () -> serveRequest(begin, responder, false);
+    if (!deferWhileProposed(begin.getKeyHash(), serveAgain)) {
+      proposeMark(
+          begin.getKeyHash(),
+          ShardCommand.newBuilder().setRenewedReference(reference),
+          () -> {
+            renewedReferences.add(reference);
+            serveAgain.run();
+          });
+    }
+  }
+
+  /** Returns whether this leader proposed the intent with {@code reference}, or its renewal. */
+  private boolean isDatedInTerm(long reference) {
+    return References.getSequence(reference) >= firstSequenceOfTerm
+        || renewedReferences.contains(reference);
   }
 
   private void serveNewKey(
@@ -420,10 +457,9 @@ final class IntentService {
           .setView(state.getLifecycle().createResultView(intent))
           .build();
     }
-    // Other replicas applied an earlier term's intent sooner, and a draining host takes no late
-    // sale.
-    if (References.getSequence(intent.getReference()) >= firstSequenceOfTerm
-        && settlement.isAccepting(intent)
+    boolean isInherited = References.getSequence(intent.getReference()) < firstSequenceOfTerm;
+    if (isDatedInTerm(intent.getReference())
+        && settlement.permitsLateSend(intent, /* isRenewed= */ isInherited)
         && state.getOperations().findOpenOperation(intent.getReference())
             instanceof OpenOperation open) {
       long nowNanos = scheduler.getMonotonicNanos();

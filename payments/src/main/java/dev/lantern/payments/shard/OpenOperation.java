@@ -5,7 +5,7 @@ import dev.lantern.payments.proto.Operation;
 /** A committed intent that had no outcome when this replica applied or restored it. */
 public final class OpenOperation {
   private final Operation intent;
-  private final long appliedNanos;
+  private long appliedNanos;
   private boolean isDecided;
 
   OpenOperation(Operation intent, long appliedNanos) {
@@ -18,8 +18,9 @@ public final class OpenOperation {
   }
 
   /**
-   * Returns the monotonic time at which this process first held the committed intent. The attempt's
-   * send deadline ends less than {@code Operations.SEND_DEADLINE_NANOS} later.
+   * Returns the monotonic time at which this process first held the committed intent, or its latest
+   * renewal. The attempt's send deadline ends less than {@code Operations.SEND_DEADLINE_NANOS}
+   * later.
    */
   public long getAppliedNanos() {
     return appliedNanos;
@@ -28,6 +29,10 @@ public final class OpenOperation {
   /** Returns whether it has been decided or deferred since. */
   public boolean isDecided() {
     return isDecided;
+  }
+
+  void recordRenewal(long nowNanos) {
+    appliedNanos = nowNanos;
   }
 
   void markDecided() {

@@ -84,6 +84,15 @@ final class OperationTable {
         : null;
   }
 
+  /** Restarts the age of the open operation with {@code reference}, and returns it, if any. */
+  @Nullable OpenOperation renewIntent(long reference) {
+    OpenOperation open = findOpenOperation(reference);
+    if (open != null) {
+      open.recordRenewal(scheduler.getMonotonicNanos());
+    }
+    return open;
+  }
+
   @Nullable Operation findOperation(long reference) {
     Operation operation = readOperation(reference);
     readCount++;

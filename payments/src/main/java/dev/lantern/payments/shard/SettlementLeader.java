@@ -12,6 +12,14 @@ public interface SettlementLeader {
   boolean isAccepting(Operation request);
 
   /**
+   * Returns whether the send deadline of {@code payment} may count from the application of its
+   * intent or, if {@code isRenewed}, of its renewal (S3).
+   */
+  default boolean permitsLateSend(Operation payment, boolean isRenewed) {
+    return isAccepting(payment);
+  }
+
+  /**
    * Returns whether the admitted {@code request} may be a merchant's retry of a capture or refund
    * whose key was lost in a gap (S5). The acquirer would decline that capture, and pay that refund
    * again.

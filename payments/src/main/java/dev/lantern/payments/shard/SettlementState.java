@@ -33,7 +33,7 @@ public interface SettlementState {
   /** Applies a command from {@link ShardLeader#proposeCommand}. */
   void applyCommand(ByteString command);
 
-  /** Returns the batch of a new settleable operation (S2), whose reference is already assigned. */
+  /** Returns the batch of a new or renewed settleable operation (S2), which has its reference. */
   long assignBatch(Operation operation);
 
   /**

@@ -42,6 +42,13 @@ class CutoffScheduleTest {
         .isEqualTo(expected.toEpochMilli());
   }
 
+  @ParameterizedTest
+  @CsvSource({"01T21:55:10, true", "01T21:57:31, false", "01T22:00:05, false"})
+  void permitsALateSendOnlyEarlyInTheMargin(String now, boolean isPermitted) {
+    assertThat(schedule.hasTimeForLateSend(parseMs("01T21:54:59"), parseMs(now)))
+        .isEqualTo(isPermitted);
+  }
+
   @Test
   void closesOnceForEachCutoff() {
     long drainedAtMs = parseMs("01T21:55:00");

@@ -277,6 +277,18 @@ final class AuthorizationTest {
   }
 
   @Test
+  @ExpectedToFail("2.7: a late intent cannot move away from an acquirer that permits no late send")
+  void lateIntentThatItsAcquirerCannotTakeIsApproved() {
+    shard.stallJournal();
+    var answer = cluster.startOperation(SALE);
+    cluster.runForSeconds(6);
+    cluster.changeLeaders("b-store", true);
+    shard.getSettlement().drainingAcquirers.add("a");
+
+    assertApprovedWithOneSend(cluster.awaitResult(answer));
+  }
+
+  @Test
   void isolatedGatewayWaitsForAGrantOnlyUntilTheSendDeadline() {
     shard.stallJournal();
     var answer = cluster.startOperation(SALE);
@@ -322,17 +334,49 @@ final class AuthorizationTest {
   }
 
   @Test
-  void replacedAttemptKeepsItsOwnDeadline() {
+  void replacedAttemptKeepsItsOwnDeadlineWithoutARenewal() {
     shard.stallJournal();
     var unused = cluster.startOperation(SALE);
     cluster.runForSeconds(3.5);
     cluster.changeLeaders("b-store", true);
+    shard.getSettlement().drainingAcquirers.add("a");
     cluster.getProcess("b-store").pause();
     cluster.runForSeconds(0.9);
     cluster.getProcess("b-store").resume();
     cluster.runForSeconds(1);
 
     assertNeverSent();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {3.95, 6, 19})
+  void intentThatANewLeaderCommitsLateIsSent(double stallSeconds) {
+    shard.stallJournal();
+    var answer = cluster.startOperation(SALE);
+    cluster.runForSeconds(stallSeconds);
+    cluster.changeLeaders("b-store", true);
+
+    assertApprovedWithOneSend(cluster.awaitResult(answer));
+    assertThat(cluster.acquirers.reservationCount).isZero();
+  }
+
+  @Test
+  void renewalRestartsTheAgeOfAnIntentOnEveryReplica() {
+    shard.stallJournal();
+    var unused = cluster.startOperation(SALE);
+    cluster.runForSeconds(6);
+    cluster.changeLeaders("b-store", true);
+    shard.stallJournal();
+    cluster.runForSeconds(3);
+    shard.resumeJournal();
+    cluster.runUntilSent(1);
+    cluster.getProcess("a-gateway").kill();
+    cluster.changeLeaders("a-store", false);
+
+    cluster.runForSeconds(5);
+    assertThat(shard.getSettlement().inDoubtReferences).isEmpty();
+    cluster.runForSeconds(2);
+    assertThat(shard.getSettlement().inDoubtReferences).containsExactly(FIRST_REFERENCE);
   }
 
   @Test
