@@ -40,9 +40,6 @@ grant is sent without one. `paymentThatWaitsPastTheSendDeadlineHoldsNoAcquirerSl
 Late sends are outside the gateway's cap on payments in flight, and bounded only by the shards' windows. A gateway that the witnesses list as
 isolated, or that loses its lease, still gives up at 4 s. A grant is about 20 bytes longer. Old nodes ignore the new field.
 
-**Left.** The payment still fails, without a charge, after a stall of over 20 s, or of over 4 s if its shard changes leader or its
-acquirer begins to drain. `retryAfterAStallLongerThanTheGrantTimeoutIsApproved` is expected to fail.
-
 ## Regression: late grants exceeded an acquirer's streams
 
 **Found.** Another model-run tester sent 400 payments/s on one loop to one acquirer with 100 streams a connection, and stalled every journal for 12 s, twice.
@@ -66,3 +63,41 @@ no intent, and a 503. Other shards' payments ignore the count, so the first regr
 | After | Second | 3,126 | 0 | 2,874 |
 
 **Cost.** More retryable refusals during a stall at an acquirer with a stream limit. Shards that stall one after another can each add 4 s of their payments to the backlog.
+
+## A change of leader, or a drain, during the stall
+
+**Found.** Both were known limits of the first fix, which gave such a grant no timing.
+
+**Cause.** Another replica may have applied the intent long before the new leader, and as a later leader would resolve it that much sooner. A host got no late sale
+once its margin had begun, however far off its cutoff was.
+
+**Fix.** A gateway whose grant leaves no time asks for a renewal. That command restarts the intent's age, and its batch's idle time, on every replica, so the send again
+follows the application by at most 4 s everywhere. It is refused during a drain, because a close assumes that no deadline starts after it. A host takes a payment that was
+admitted before its drain if half of the margin remains once it lists the payment. The attempt still sends once, in its epoch, and only while the intent is not in doubt.
+
+**Test.** `AuthorizationTest.intentThatANewLeaderCommitsLateIsSent` at 6 and 19 s, `renewalRestartsTheAgeOfAnIntentOnEveryReplica` and `LateIntentTest` fail without the fix.
+`replacedAttemptKeepsItsOwnDeadline` asserted the bug. It now has a draining acquirer, where the old deadline still applies, and the same assertions.
+
+**On real processes.** 25 payments/s through the edges, with both sites' disks hung; one run in each cell:
+
+| Fault | Before | After |
+| --- | --- | --- |
+| A stall of about 6 s, and a store of the active site killed | 43 of 413 failed | 0 of 416 |
+| A stall of about 7 s across the start of the drain margin | 26 of 445 failed | 0 of 450, and every batch closed without an exception |
+
+A first pair of runs with a killed store, and stalls of 15 and 16 s, was no comparison: one had a takeover, and in the other 28 payments exceeded an age limit that was scaled to 6 s.
+The first row ran without age limits.
+
+**Cost.** The renewal needs format 3, and takes one more commit for each late payment. While a renewed payment is open, later ones of its shard can become overdue later.
+A host can get payments in the first 24 s of its margin.
+
+## Open
+
+| Case | Why it stays | Expected failure in `AuthorizationTest` |
+| --- | --- | --- |
+| A stall of over 20 s | See below | `retryAfterAStallLongerThanTheGrantTimeoutIsApproved` |
+| A new leader during a drain, or a commit near a host's cutoff | The sale could settle before its duplicate can be voided. Moving a committed intent to another acquirer or batch was not tried | `lateIntentThatItsAcquirerCannotTakeIsApproved` |
+
+**Failed attempt.** The gateway waited for a grant for as long as it had its lease. In simulation, payments were then approved after stalls of 25 and 45 s. After 70 s the host declined
+the payment, whose intent was older than its age limit, so the limit only moved. No request got an answer during a stall, and `leaderWithoutConfirmationNeverAnswersPending` failed.
+It was reverted. Freeing the key of an unsent payment was not built: that payment is already listed, and its event would say that the key had failed before a retry charged it.
