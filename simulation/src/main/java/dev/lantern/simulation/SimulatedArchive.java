@@ -54,12 +54,16 @@ final class SimulatedArchive {
 
   /** Erases every disk, and starts the cluster from the archive, in the recovery hold. */
   void restoreCluster() {
+    // The configuration file is restored with the archive.
+    restoreCluster(profiles);
+  }
+
+  void restoreCluster(List<AcquirerProfile> restoredProfiles) {
     isRestored = true;
     Location site = world.getRandom().nextBoolean() ? Location.A : Location.B;
     cluster.addTrace("Every disk is lost; restoring site " + site.getLabel());
-    // The configuration file is restored with the archive.
-    cluster.getAcquirerLinks().setProfiles(profiles);
-    cluster.restartStores(profiles);
+    cluster.getAcquirerLinks().setProfiles(restoredProfiles);
+    cluster.restartStores(restoredProfiles);
     for (Machine machine : cluster.getMachines()) {
       machine.losePower();
       machine.damageDisk(Machine.DiskDamage.WIPE);

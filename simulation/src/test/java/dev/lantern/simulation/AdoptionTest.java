@@ -243,6 +243,20 @@ class AdoptionTest {
     assertThat(fixture.getSentCalls(KindCase.AUTHORIZE)).isEmpty();
   }
 
+  @ExpectedToFail("1.4: releasing the hold admits every payment that the search has not found")
+  @Test
+  void chargesNoRetryOfALostPaymentIfTheHoldIsReleasedBeforeTheSearchEnds() {
+    lostHistory.sendSale();
+    rejectCalls(fixture, KindCase.LIST_TRANSACTIONS);
+    rejectCalls(fixture, KindCase.INQUIRE);
+    LostHistoryTest.setHold(fixture);
+    releaseHold(fixture);
+
+    submitRequest(createSale());
+
+    assertThat(fixture.getSentCalls(KindCase.AUTHORIZE)).isEmpty();
+  }
+
   @Test
   void refundsNoChargeThatALostRefundMayHaveReturned() {
     long saleId = lostHistory.sendSale();

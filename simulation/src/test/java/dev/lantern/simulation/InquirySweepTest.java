@@ -155,6 +155,23 @@ class InquirySweepTest {
     assertThat(fixture.acquirer.getTransaction(copyId).isLive()).isFalse();
   }
 
+  @ExpectedToFail("1.9: a new leader's sweep starts only 10 minutes back")
+  @Test
+  void voidsACopyAfterALongOutageOfInquiriesAndATakeover() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.C, 1);
+    long copyId =
+        sendUnrecordedSale(fixture, fixture.createAuthorizations(3).getFirst().getReference());
+    Runnable acceptInquiries = rejectCalls(fixture, INQUIRE);
+    fixture.runFor(Duration.ofMinutes(11));
+    fixture.applyToSite(Location.A, Machine::kill);
+    fixture.runFor(Duration.ofSeconds(10));
+
+    acceptInquiries.run();
+    fixture.runFor(SWEEP_TIME);
+
+    assertThat(fixture.acquirer.getTransaction(copyId).isLive()).isFalse();
+  }
+
   /** Refuses every inquiry about the payments so far, and returns the copy's transaction id. */
   private static long refuseInquiriesAndCopyALaterPayment(SettlementFixture fixture) {
     Set<Long> refusedReferences =
