@@ -18,6 +18,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.DeclineReason;
+import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.sandbox.acquirer.AcquirerEvent.Type;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,19 @@ final class SimulatorOperationTest extends SharedFixtureTest {
     assertThat(inquiry.getApprovalCode()).isEqualTo(approval.getApprovalCode()).isNotZero();
     assertThat(inquiry.getTransactionsList())
         .containsExactly(createItem(sale, approval.getTransactionId()));
+  }
+
+  /** The search for lost cancellations voids only a duplicate that is listed in this way. */
+  @EachAcquirer
+  void listsAnUncapturedAuthorizationWithItsKindAndReference(String acquirer) {
+    AcquirerOperation authorization = createOperation();
+    long id = fixture.obtainApproval(acquirer, createAuthorization(authorization));
+
+    assertThat(fixture.sendCall(acquirer, createInquiry(authorization)).getTransactionsList())
+        .containsExactly(
+            createItem(authorization, id).toBuilder()
+                .setKind(TransactionKind.TRANSACTION_KIND_AUTHORIZATION)
+                .build());
   }
 
   @ParameterizedTest
