@@ -23,7 +23,9 @@ inquiries, one at a time for each shard and at the lowest priority, until those 
 That tester saw 2 and 4 of 30 lost cancellations still open 20 s after the hold, with duplicated requests. The inquiry named the duplicate, and counted as "not canceled".
 
 **Fix.** An inquiry that names another transaction decides nothing, and is repeated each minute. The leader voids the uncaptured duplicates that it lists, by the command of a reconciliation,
-which checks each in journal order. Only "reversed" cancels, as before. An ISO response does not say whether its transaction is captured, so there the search waits for the close to void it.
+which checks each in journal order. Only "reversed" cancels, as before.
+This entry once said that an ISO response lacks the kind, so that the search waits for a close there. That holds only for the response to an operation: an ISO inquiry returns the same lines as a JSON one.
+`SimulatorOperationTest.listsAnUncapturedAuthorizationWithItsKindAndReference` shows that for all six simulators. A restore was not run again for it.
 
 **Test.** `AdoptionTest.cancelsOnlyTheAuthorizationThatALostHistoryHasVoided`, with duplicates, fails without the fix.
 
@@ -33,7 +35,6 @@ which checks each in journal order. Only "reversed" cancels, as before. An ISO r
 
 ## Open
 
-- A lost cancellation with a live duplicate at an ISO acquirer is found only after a close has voided the duplicate; see below.
 - A refund that a void by reference found settled has no transaction id, so no report line is matched with it, and it is not moved. That is by reading.
 - An adopted capture has a new balance transaction id.
 

@@ -21,4 +21,8 @@ payment has only the captured amount, so it stops every authorization of at leas
 **Cost.** Availability: until the operator has decided the gap, other merchants' payments of those prices get 503 too.
 
 **Check of the argument.** A model-run check, by reading, confirmed that no fix exists for the first case. The second is a choice: nothing makes `release-hold` wait for the search,
-and a shard could answer 503 to every payment until its gap is searched. One acquirer's outage would then stop all payments after a restore. That was not built.
+and a shard could answer 503 to every payment until its gap is searched. One acquirer's outage would then stop all payments after a restore.
+
+**Attempt at the second case.** `mayRepeatLostOperation` refused every payment while any acquirer's search of the gap was unfinished.
+`AdoptionTest.chargesNoRetryOfALostPaymentIfTheHoldIsReleasedBeforeTheSearchEnds` then passed, and no other test of a gap that was run failed. It was not kept, and that test is expected to fail.
+In that test the acquirer takes payments and refuses only its list and inquiries. With the change, such an acquirer would stop every merchant's payments at all acquirers, and `release-hold` could no longer end the outage.

@@ -52,6 +52,7 @@ On real processes, with a takeover before the inquiries, 190 of 190 copies at `c
 
 It costs `c` up to 50 inquiries a second for good, and each leader a scan of at most 2,048 records in a round. The position is not stored: a new leader starts 10 minutes back,
 so it repeats inquiries, and skips any older backlog. Refunds are not covered.
+An outage of inquiries for 11 minutes and a takeover thus leave a copy live: `voidsACopyAfterALongOutageOfInquiriesAndATakeover` is expected to fail. Storing the position in the journal was not attempted.
 
 ## Still open
 

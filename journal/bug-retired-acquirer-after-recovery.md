@@ -11,7 +11,8 @@ Nothing is stored, so adding the acquirer again ends the refusal.
 
 **Test.** `RetiredAcquirerTest` fails without the fix.
 
-**Cost.** None measured. By reading, no gap is searched at an acquirer that no node has. If the gap covers both a refund and the whole retirement of its acquirer, the retry of that refund
+**Cost.** None measured. No gap is searched at an acquirer that no node has. If the gap covers both a refund and the whole retirement of its acquirer, the retry of that refund
 gets the 400 although it was paid. Restore with the configuration of the archive's time to search it.
+`RetiredAcquirerTest.rejectsNoRetryOfALostRefundWhoseAcquirerWasRetiredInTheGap` shows that, and is expected to fail. No fix was attempted.
 
 **On real processes.** In the tester's script the refund got the 400 after `rebuild-witnesses` and after a restore, and refunds at the other acquirer succeeded.

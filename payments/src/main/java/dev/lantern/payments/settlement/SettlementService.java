@@ -227,7 +227,7 @@ final class SettlementService implements SettlementLeader {
         CheckTransactions.newBuilder()
             .setAcquirer(payment.getAcquirer())
             .setSkipsQueuedReferences(true);
-    // An ISO response has no kind or reference, and so does not rule out a lost capture.
+    // A line of another kind, or without one, does not rule out a lost capture.
     lines.stream()
         .filter(line -> line.getKind() == TransactionKind.TRANSACTION_KIND_AUTHORIZATION)
         .filter(line -> line.getReference() == payment.getReference())
