@@ -452,6 +452,30 @@ class LostHistoryTest {
   }
 
   @Test
+  void withholdsTheRefundOfALateVoidThatWasPendingAtTheNextGap() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
+    new LostHistory(fixture).sendSale();
+    SettlementException sale = searchGap(fixture).getFirst();
+    Runnable acceptVoids = rejectCalls(fixture, AcquirerCall.KindCase.REVERSE);
+    assertThat(resolveException(fixture, sale, Action.VOID)).isEmpty();
+    releaseHold(fixture);
+    setHold(fixture);
+    fixture.acquirer.runCutoff();
+    acceptVoids.run();
+    searchGap(fixture);
+    releaseHold(fixture);
+    fixture.runFor(Duration.ofMinutes(3));
+
+    assertThat(findRefundedIds(fixture)).isEmpty();
+    assertThat(findOpenExceptions(fixture))
+        .extracting(SettlementException::getRemedy)
+        .containsExactly(Remedy.REFUND_WITHHELD);
+    assertThat(resolveException(fixture, sale, Action.VOID)).isEmpty();
+    fixture.runFor(Duration.ofMinutes(1));
+    assertThat(findRefundedIds(fixture)).containsExactly(sale.getKey().getSubject());
+  }
+
+  @Test
   void reportsARejectedCaptureThatWasQueuedBeforeTheGap() {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.B, 1);
     Operation authorization = fixture.createAuthorizations(3).getFirst();

@@ -227,12 +227,14 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
     }
   }
 
-  private static SettlementException.Builder replaceLateVoid(
-      SettlementException.Builder exception) {
-    exception.getTransactionBuilder().setIsSettled(true);
-    return exception.setRemedy(
-        Transactions.isRefund(exception.getTransaction())
-            ? Remedy.VOID_TOO_LATE
-            : Remedy.REFUND_PENDING);
+  /** A history that was lost after the transaction's own gap may have refunded it already. */
+  private SettlementException.Builder replaceLateVoid(SettlementException.Builder exception) {
+    AcquirerTransaction line = exception.getTransactionBuilder().setIsSettled(true).build();
+    if (Transactions.isRefund(line)) {
+      return exception.setRemedy(Remedy.VOID_TOO_LATE);
+    }
+    boolean mayBeRefunded =
+        settlement.getShardState().hasFormat3() && settlement.precedesGap(line.getReference());
+    return exception.setRemedy(mayBeRefunded ? Remedy.REFUND_WITHHELD : Remedy.REFUND_PENDING);
   }
 }
