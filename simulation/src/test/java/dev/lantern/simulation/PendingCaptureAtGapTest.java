@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -83,9 +84,17 @@ class PendingCaptureAtGapTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"RESUBMIT", "MARK_FAILED"})
-  void sendsARejectedCaptureOnlyOnTheOperatorsDecision(Action decision) {
-    rejectCaptureUntilGap();
+  @CsvSource({"RESUBMIT, false", "MARK_FAILED, false", "RESUBMIT, true", "MARK_FAILED, true"})
+  void sendsARejectedCaptureOnlyOnTheOperatorsDecision(Action decision, boolean hasOpenAttempt) {
+    Runnable acceptCaptures = rejectCalls(fixture, KindCase.CAPTURE);
+    submitCapture();
+    if (hasOpenAttempt) {
+      fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+      fixture.runFor(Duration.ofSeconds(4));
+    }
+    setHold(fixture);
+    acceptCaptures.run();
+    fixture.acquirer.setMode(Mode.NORMAL);
     searchGap(fixture);
     releaseHoldAndSettle();
     assertThat(getTransaction().isSettled()).isFalse();
@@ -119,9 +128,13 @@ class PendingCaptureAtGapTest {
   }
 
   private void deferCaptureUntilGap() {
+    submitCapture();
+    setHold(fixture);
+  }
+
+  private void submitCapture() {
     submitFollowUps(fixture, OperationKind.CAPTURE, List.of(payment));
     fixture.runFor(Duration.ofSeconds(1));
-    setHold(fixture);
   }
 
   private void decideSuspension(Action decision) {

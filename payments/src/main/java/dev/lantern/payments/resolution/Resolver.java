@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,14 +71,17 @@ public final class Resolver {
       Set.of(Status.UNKNOWN, Status.REJECTED, Status.RATE_LIMITED, Status.NOT_PROCESSED);
 
   private final LeaderContext context;
+  private final Predicate<Operation> isSuspended;
   private final long termStartNanos;
   private final Map<Long, Resolution> resolutions = new LinkedHashMap<>();
   private final Set<String> unreachableAcquirers = new HashSet<>();
   private final Map<String, Long> consecutiveFailureCountsByAcquirer = new HashMap<>();
   private final Cancellable sweepTimer;
 
-  public Resolver(LeaderContext context) {
+  /** A capture whose attempt matches {@code isSuspended} gets only inquiries. */
+  public Resolver(LeaderContext context, Predicate<Operation> isSuspended) {
     this.context = context;
+    this.isSuspended = isSuspended;
     this.termStartNanos = getNowNanos();
     this.sweepTimer =
         context.scheduler().schedulePeriodically(SWEEP_PERIOD_NANOS, this::sweepResolutions);
@@ -375,6 +379,11 @@ public final class Resolver {
     }
 
     private void submitCall(long delayNanos) {
+      if (isResubmitting && isSuspended.test(intent)) {
+        isResubmitting = false;
+        submitCall(BACKOFF.maxDelay().toNanos());
+        return;
+      }
       Limit limit = isResubmitting && context.hasFormat2() ? Limit.OPERATIONS : Limit.INQUIRIES;
       context.dispatcher().submitTask(profile.name(), limit, this, delayNanos);
     }

@@ -215,12 +215,13 @@ public final class OperatorRemedies {
   }
 
   private String decideSuspension(ExceptionKey key, Action action) {
-    if (action == Action.MARK_FAILED) {
-      return key.getKind() == ExceptionKind.CAPTURE_SUSPENDED
-          ? settlement.getSuspendedCaptures().declineCapture(key)
-          : settlement.getSuspendedRefunds().declineRefund(key);
+    if (action != Action.MARK_FAILED) {
+      exceptions.closeException(key, Remedy.RESUBMITTED);
+    } else if (key.getKind() == ExceptionKind.CAPTURE_SUSPENDED) {
+      settlement.getSuspendedCaptures().declineCapture(key);
+    } else {
+      return settlement.getSuspendedRefunds().declineRefund(key);
     }
-    exceptions.closeException(key, Remedy.RESUBMITTED);
     return NO_REFUSAL;
   }
 

@@ -95,7 +95,7 @@ final class SettlementService implements SettlementLeader {
     this.dispatcher = new CallDispatcher(scheduler, leadership, profiles);
     this.context =
         new LeaderContext(scheduler, leader, profiles, dispatcher, this::proposeResolution);
-    this.resolver = new Resolver(context);
+    this.resolver = new Resolver(context, state.getSuspendedCaptures()::isSuspended);
     this.voidSender = new VoidSender(context, state.getShardState(), state.getVoids());
     this.scheduler = scheduler;
     this.hostClocks = new HostClocks(scheduler, state.getShardState().getJournalTimeMs());

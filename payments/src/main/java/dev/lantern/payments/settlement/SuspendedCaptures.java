@@ -41,19 +41,12 @@ record SuspendedCaptures(ShardState shard, ExceptionTable exceptions) {
     exceptions.closeException(createKey(capture, capture.getReference()), Remedy.RESOLVED);
   }
 
-  /** Declines the capture of the open exception with {@code key}, and returns the refusal. */
-  String declineCapture(ExceptionKey key) {
-    Operation capture = shard.getDeferredOperations().findOperation(key.getSubject());
-    if (capture == null
-        || capture.getDeferral().getOpenReference() != 0
-        || capture.getDeferral().getIsInDoubt()) {
-      return "an attempt may have been approved: repeat when it is decided, or resubmit it";
-    }
+  /** Declines the capture of the open exception with {@code key}, also if an attempt is open. */
+  void declineCapture(ExceptionKey key) {
     exceptions.closeException(key, Remedy.MARKED_FAILED);
     shard.decideCapture(key.getSubject(), /* isApproved= */ false);
     exceptions.closeException(
         key.toBuilder().setKind(ExceptionKind.CAPTURE_UNRESOLVED).build(), Remedy.MARKED_FAILED);
-    return OperatorRemedies.NO_REFUSAL;
   }
 
   private static ExceptionKey createKey(Operation operation, long captureReference) {
