@@ -4,6 +4,7 @@ import static dev.lantern.simulation.LostHistoryTest.assertBalanceIsSettled;
 import static dev.lantern.simulation.LostHistoryTest.rejectCalls;
 import static dev.lantern.simulation.LostHistoryTest.releaseHold;
 import static dev.lantern.simulation.LostHistoryTest.searchGap;
+import static dev.lantern.simulation.LostHistoryTest.setHold;
 import static dev.lantern.simulation.RecoveryScenarios.createRefundRequest;
 import static dev.lantern.simulation.RecoveryScenarios.findApprovals;
 import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
@@ -117,6 +118,30 @@ class AdoptionTest {
     assertThat(fixture.acquirer.getTransaction(saleId).isSettled()).isTrue();
     assertThat(findByKey().getView().getOperation().getIdempotencyKey()).isEqualTo(key);
     assertBalanceIsSettled(fixture);
+  }
+
+  @ExpectedToFail("postponed-adoption: a close that is due does not wait for postponed adoptions")
+  @Test
+  void settlesPostponedAdoptionsInABatchThatClosesAtOnce() {
+    fixture.startPayments(3);
+    BatchCloser closer = new BatchCloser(fixture.cluster);
+    closer.startClose();
+    closer.requestNextCloses();
+    fixture.waitUntil(
+        "the batch drains",
+        () -> !fixture.readProgress().isAnyShardAt(BatchStage.OPEN),
+        Duration.ofSeconds(10));
+    setHold(fixture);
+    List<Long> saleIds = IntStream.range(0, 300).mapToObj(_ -> lostHistory.sendSale()).toList();
+    for (SettlementException sale : searchGap(fixture)) {
+      assertThat(resolveException(fixture, sale, createAdoption())).isEmpty();
+    }
+
+    releaseHold(fixture);
+    fixture.waitUntil(
+        "two batches settle", () -> fixture.readProgress().getBatchId() > 2, Duration.ofMinutes(5));
+
+    assertThat(saleIds).allMatch(id -> fixture.acquirer.getTransaction(id).isSettled());
   }
 
   @Test

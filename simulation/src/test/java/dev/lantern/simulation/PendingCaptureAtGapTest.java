@@ -6,7 +6,9 @@ import static dev.lantern.simulation.LostHistoryTest.releaseHold;
 import static dev.lantern.simulation.LostHistoryTest.searchGap;
 import static dev.lantern.simulation.LostHistoryTest.setHold;
 import static dev.lantern.simulation.RecoveryScenarios.submitFollowUps;
+import static dev.lantern.simulation.SettlementScenarios.closeUnrecordedBatch;
 import static dev.lantern.simulation.SettlementScenarios.findOpenExceptions;
+import static dev.lantern.simulation.SettlementScenarios.readBalance;
 import static dev.lantern.simulation.SettlementScenarios.resolveException;
 import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedCall;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +17,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.settlement.OperatorRemedies;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.ResolveException;
@@ -30,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A capture is deferred at a gap, at an acquirer without a list. The lost history decides it. */
+/** A capture is deferred at a gap, and the lost history decides it. */
 class PendingCaptureAtGapTest {
   private final SettlementFixture fixture = new SettlementFixture(AcquirerContract.C, 1);
   private final LostHistory lostHistory = new LostHistory(fixture);
@@ -57,6 +60,35 @@ class PendingCaptureAtGapTest {
     assertThat(getTransaction().isSettled()).isTrue();
     assertThat(getTransaction().getAmount()).isEqualTo(7);
     assertBalanceIsSettled(fixture);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"B", "D"})
+  void adoptsTheSettledCaptureThatReplacedAPendingOne(AcquirerContract contract) {
+    SettlementFixture listingFixture = new SettlementFixture(contract, 1);
+    Operation authorization = listingFixture.createAuthorizations(3).getFirst();
+    Runnable acceptCaptures = rejectCalls(listingFixture, KindCase.CAPTURE);
+    submitFollowUps(listingFixture, OperationKind.CAPTURE, List.of(authorization));
+    listingFixture.runFor(Duration.ofSeconds(1));
+    setHold(listingFixture);
+    acceptCaptures.run();
+    new LostHistory(listingFixture).sendCapture(authorization, 7);
+    closeUnrecordedBatch(listingFixture, 1, true);
+    searchGap(listingFixture);
+
+    for (Action action : List.of(Action.MARK_FAILED, Action.ADOPT)) {
+      List<SettlementException> exceptions =
+          findOpenExceptions(listingFixture).stream()
+              .filter(exception -> OperatorRemedies.listActions(exception).contains(action))
+              .toList();
+      assertThat(exceptions).as("%s", action).hasSize(1);
+      assertThat(resolveException(listingFixture, exceptions.getFirst(), action)).isEmpty();
+    }
+    releaseHold(listingFixture);
+    listingFixture.closeBatch();
+
+    assertThat(readBalance(listingFixture).getAvailable()).isNotZero();
+    assertBalanceIsSettled(listingFixture);
   }
 
   @Test

@@ -111,6 +111,9 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
     if (kind == ExceptionKind.UNEXPECTED_IN_REPORT && adoptQueuedCapture(exception, batches)) {
       return Remedy.ADOPTED;
     }
+    if (kind == ExceptionKind.UNEXPECTED_IN_REPORT) {
+      settlement.getConcealedCaptures().recordListing(exception);
+    }
     if (kind == ExceptionKind.STRAY_REFUND) {
       adoptQueuedRefund(exception.getTransaction());
     }
@@ -207,9 +210,7 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
     String acquirer = exception.getKey().getAcquirer();
     AcquirerTransaction line = exception.getTransaction();
     if (!VerdictRules.isUnrecorded(settlement.checkTransaction(acquirer, line, true))) {
-      if (existing == null) {
-        settlement.getConcealedCaptures().recordListing(exception);
-      }
+      settlement.getConcealedCaptures().recordListing(exception);
       return;
     }
     settlement.reserveReference(acquirer, line.getReference());

@@ -4,21 +4,23 @@ import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.shard.ShardState;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the line of a payment that the gap search finds captured while its capture is pending (S5).
- * The lost history may have declined that capture and approved another, and the search sees the
- * line only once. It is kept as a closed exception, which opens if the pending capture fails.
+ * Keeps the line of a payment that a gap search or a report shows as captured while its capture is
+ * pending (S5). The lost history may have declined that capture and approved another, and the
+ * search sees the line only once. It is kept as a closed exception, which opens if the pending
+ * capture fails.
  */
 record ConcealedCaptures(ShardSettlement settlement, ShardState shard, ExceptionTable exceptions) {
-  /** Observes a {@code listing} that agrees with the ledger and has no exception yet. */
+  /** Observes a {@code listing} whose line is not unrecorded. */
   void recordListing(SettlementException listing) {
     AcquirerTransaction line = listing.getTransaction();
     if (!shard.hasFormat3()
-        || listing.getBatchId() != 0
         || line.getKind() != TransactionKind.TRANSACTION_KIND_CAPTURE
         || !settlement.isOwnReference(line.getReference())) {
       return;
@@ -26,9 +28,21 @@ record ConcealedCaptures(ShardSettlement settlement, ShardState shard, Exception
     Operation payment = settlement.findRecordedOperation(line.getReference());
     if (payment != null
         && payment.getDecision().getTransactionId() == line.getTransactionId()
-        && settlement.hasPendingCapture(payment)) {
-      exceptions.raiseException(listing.toBuilder().setRemedy(Remedy.RESOLVED).setIsClosed(true));
+        && settlement.precedesGap(payment.getReference())
+        && settlement.hasPendingCapture(payment)
+        && isReplaceable(settlement.findUnrecordedException(payment))) {
+      exceptions.raiseException(
+          listing.toBuilder()
+              .setKey(listing.getKey().toBuilder().setKind(ExceptionKind.UNRECORDED_TRANSACTION))
+              .setRemedy(Remedy.RESOLVED)
+              .setIsClosed(true));
     }
+  }
+
+  /** A line that was open when it was kept can settle afterwards. */
+  private static boolean isReplaceable(@Nullable SettlementException existing) {
+    return existing == null
+        || (existing.getRemedy() == Remedy.RESOLVED && existing.getBatchId() == 0);
   }
 
   void recordOutcome(Operation capture) {
