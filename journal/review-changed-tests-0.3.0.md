@@ -23,3 +23,18 @@ No other file names these changes of expectations:
 | The planted bug `SKIP_RECONCILIATION` | It accepts a second invariant, which is new and is checked first for the same stray |
 
 **What `OutageChecker` still misses.** A payment that is held and then put in doubt is not counted. The limit restarts at the repair of any of two overlapping faults, even an acquirer's.
+
+## From a633293d
+
+Two more models, which wrote none of these changes, read them. No seed, limit or checker was relaxed.
+
+| Change | Verdict |
+| --- | --- |
+| 15 simulated cases that now also refuse the list | As strict. Their assertions are unchanged, and the added fault restores the path under test. Their old versions fail only where they expect a void, a stray or its exception, which the list's approval now prevents. No case covers a served list together with a takeover |
+| `SurvivorAdoptionTest.adoptsTheStandbysLog...` | As strict. Two new assertions require every entry that was committed at the kill |
+| `SurvivorAdoptionTest.admitsTheJournalWithoutAnId...` | **Not as strict, by intent.** A node that the witnesses never saw before the cluster got its id now halts on its own journal, which is the cost of [F10](bug-f10-foreign-directory.md) |
+| `AuthorizationTest.replacedAttemptKeepsItsOwnDeadline` | Narrower, by intent. It asserted [2.7](bug-2.7-late-intents.md), and now has a draining acquirer. Whether the deadline or the drain alone prevents its send was not checked |
+| `FinalReportTest.countsASaleThatFormat2Adopted...` | Narrower. It asserts the totals after the upgrade, where the expected failure asserted them before it |
+| `ReusedKeyTest` | As strict together with `InvalidKeyTest`. No single case covers the gateway and the shard |
+| `LostHistoryTest.reportsARejectedCapture...`, `SimulatedOperator` | As strict. The operator decides a suspended capture as it does a refund |
+| `ArchiverTest`, `ForeignShardFilesTest`, `EchoMonitorTest`, `IsoConnectorTest`, `DistantAcquirerTest`, and the other removed expected failures | As strict or stricter. No case covers the archiver's default timeout for a deposed leader |
