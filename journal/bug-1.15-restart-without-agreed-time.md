@@ -29,6 +29,8 @@ These times are no votes, and a node that already has a time ignores them.
 
 **Test.** `ClockQuorumTest.keepsTheLastAgreedTimeAcrossRestartsOfAllWitnesses` and `keepsTheLastAgreedTimeWhileTheOnlyWitnessThatHasItIsPaused` fail without the fix.
 
+**On real processes.** After three witnesses and then a store had restarted, a payment's date was right within 2 s. Without the fix it was 8 days ahead (one run each). The paused witness was run only in simulation.
+
 **Cost.** One optional field in each report.
 
 **Left, and why it has no fix.** If all remaining nodes are down at once, no monotonic clock spans the outage. They start with two times, T and T + X. Either the first is right, or the outage was X longer and

@@ -23,6 +23,8 @@ A site in that state cannot win the epoch back, so the epoch does not alternate.
 
 **Test.** `TakeoverTest.takesOverFromASiteWithoutAcquirersAlthoughTheStandbysDisksAreSlow` and `takesOverFromASiteWithoutMerchantsAlthoughTheStandbysDisksAreSlow` fail without the fix.
 
+**On real processes.** With fsyncs of 1 s at site b, site a was cut off from its acquirers. Site b took over once, and 170 of 180 payments were approved in 90 s (one run).
+
 **Cost.** The epoch returns to the prompt site once that has recovered.
 
 **Left.** A slow standby does not replace a site that has lost only some acquirers or shards, and so still serves. That was not tried. `takesOverFromASiteWithOneAcquirerAlthoughTheStandbysDisksAreSlow` is expected to fail.

@@ -26,6 +26,6 @@ than the archive. A snapshot in progress continues on its connection.
 
 **Test.** `ArchiverTest.followsAReplacedAuthorityWithoutARestart` fails without the fix.
 
-**On real processes.** One archiver followed a new authority and then a new token. Its age was 0.7 s, and `verify` accepted the archive with only the new authority (one run).
+**On real processes.** One archiver followed a new authority and then a new token. Its age was 1.3 s, and `verify` accepted the archive with only the new authority. Without the fix the age was 19 s, and `verify` refused it (one run each).
 
 **Cost.** None.

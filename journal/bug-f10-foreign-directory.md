@@ -65,9 +65,10 @@ An upgrade ends only when every node has reported, so it lists every disk outsid
 **Tests:** `ForeignShardFilesTest.countsOnlyShardFilesWithACheckpointAsEntriesWithoutAClusterId` and `SurvivorAdoptionTest.refusesAnotherClustersJournalWithoutAnIdAtANodeThatWasDownWhenTheIdWasAssigned` fail without the fixes.
 The earlier guard against a lockout admitted a disk that the witnesses had never seen, which cannot be told from another cluster's. `admitsTheJournalWithoutAnIdOfANodeThatStoppedBeforeItReceivedTheId` replaces it.
 
-**Rerun:** A store halted with another cluster's directory of 0.2.0 after it had missed a `rebuild-witnesses`, and in two starts with that directory's journal corrupt. It joined with its own directory and a corrupt journal (one run).
+**Rerun:** A store halted with another cluster's directory of 0.2.0 after it had missed a `rebuild-witnesses`, and in two starts with that directory's journal corrupt. It joined with its own directory and a corrupt journal. Without the fixes it kept running in all three starts (one run each).
 
 **Cost:** A node also halts on its own directory if that has no id and the witnesses never saw it: a restored store that first starts after the cluster serves, a retired site that missed the upgrade, a node of 0.2.0 that missed a rebuild on this release,
 or a store whose journal became corrupt before it received the id. Its data stays intact. Once the directory is moved aside, the node is rebuilt.
 
 **What remains:** Nothing that 0.2.0 stored names a cluster, and its positions repeat between clusters. Until an upgrade or a rebuild ends, the witnesses must accept such directories, or neither could end. Another cluster's that starts in that time is accepted, as on 0.2.0.
+`refusesAnotherClustersJournalWithoutAnIdThatReportsDuringARebuild` is expected to fail.

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The recovery commands compare every surviving log. The journal checkers fail a test in which a
@@ -222,6 +223,18 @@ class SurvivorAdoptionTest {
     ((ReplicaMachine) findNodes("b-store-1").getFirst()).wipeCheckpoints();
     replaceClusterExceptOneStore();
     rebuildWithoutFirstStandbyStore();
+
+    assertThatThrownBy(this::startAllNodes).hasMessageContaining("belongs to another cluster");
+  }
+
+  @Test
+  @ExpectedToFail("F10: any journal without an id is accepted until the witnesses assign the id")
+  void refusesAnotherClustersJournalWithoutAnIdThatReportsDuringARebuild() {
+    stopPayments();
+    rebuildStoreWithoutClusterId();
+    ((ReplicaMachine) findNodes("b-store-1").getFirst()).wipeCheckpoints();
+    replaceClusterExceptOneStore();
+    rebuildWitnesses(WITNESSES);
 
     assertThatThrownBy(this::startAllNodes).hasMessageContaining("belongs to another cluster");
   }
