@@ -65,6 +65,10 @@ public final class Secrets {
       throw new OperationException(
           getAdminTokenFile() + " must hold at least " + KEY_BYTES + " characters");
     }
+    // The HTTP client's error about an invalid header would contain the token.
+    if (token.chars().anyMatch(character -> character < ' ' || character > '~')) {
+      throw new OperationException(getAdminTokenFile() + " must hold one line of printable ASCII");
+    }
     return token;
   }
 

@@ -112,6 +112,16 @@ class SecretsTest {
   }
 
   @Test
+  void refusesAnAdminTokenOfTwoLinesWithoutShowingIt() throws IOException {
+    String token = secrets.readAdminToken();
+    Files.writeString(secrets.getAdminTokenFile(), token + "\nx\n");
+
+    assertThatThrownBy(secrets::readAdminToken)
+        .hasMessageContaining("admin.token must hold one line")
+        .hasMessageNotContaining(token);
+  }
+
+  @Test
   void hidesSecretsFromOtherUsers() throws IOException {
     for (Path file :
         new Path[] {
