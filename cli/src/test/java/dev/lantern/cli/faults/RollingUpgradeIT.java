@@ -130,8 +130,10 @@ class RollingUpgradeIT extends FaultTestBase {
   private void checkOldReleaseIsRefused(String node) throws IOException {
     injectFaults("stop " + node);
     Files.delete(getMarkerFile(node));
+    // Release 0.1.0 shows the name of the directory's marker, and later ones its format.
     assertThatThrownBy(() -> injectFaults("restart " + node))
-        .hasMessageContaining("by-a-newer-release");
+        .hasMessageFindingMatch(
+            "(by-a-newer-release-in-format-|is in format )" + FormatVersions.CURRENT);
 
     injectFaults("wipe " + node, "restart " + node);
     await().atMost(TIMEOUT).until(() -> getStatus().toString().contains("runs an older release"));
