@@ -8,11 +8,14 @@ public final class FormatVersions {
   /** The version of release 0.3.0. */
   public static final int FORMAT_3 = 3;
 
+  /** The version of release 0.4.0. New commands and messages wait for it. */
+  public static final int FORMAT_4 = 4;
+
   /**
    * The newest version that this release reads and writes. Behavior never depends on a comparison
    * with this value, because stored commands keep the meaning of their own version.
    */
-  public static final int CURRENT = FORMAT_3;
+  public static final int CURRENT = FORMAT_4;
 
   private FormatVersions() {}
 }

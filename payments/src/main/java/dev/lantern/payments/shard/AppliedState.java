@@ -156,6 +156,11 @@ final class AppliedState implements ShardState {
   }
 
   @Override
+  public boolean hasFormat4() {
+    return formatVersion >= FormatVersions.FORMAT_4;
+  }
+
+  @Override
   public long getNextSequence() {
     return operations.getNextSequence();
   }

@@ -32,6 +32,12 @@ public interface ShardState {
    */
   boolean hasFormat3();
 
+  /**
+   * Returns whether the current command has format 4 or later. Otherwise the command must change
+   * the stored state exactly as it does in release 0.3.0.
+   */
+  boolean hasFormat4();
+
   /** Returns a sequence number above that of every operation so far, except tombstones. */
   long getNextSequence();
 

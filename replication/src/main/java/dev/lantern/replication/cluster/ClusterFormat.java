@@ -22,4 +22,9 @@ public final class ClusterFormat {
   public static boolean hasFormat3(ClusterViewOrBuilder view) {
     return view.getFormatVersion() >= FormatVersions.FORMAT_3;
   }
+
+  /** Returns whether every node understands the commands and messages of format 4. */
+  public static boolean hasFormat4(ClusterViewOrBuilder view) {
+    return view.getFormatVersion() >= FormatVersions.FORMAT_4;
+  }
 }
