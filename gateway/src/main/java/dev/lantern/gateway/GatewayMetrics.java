@@ -1,6 +1,6 @@
 package dev.lantern.gateway;
 
-import dev.lantern.gateway.http.MerchantResponse;
+import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.replication.gateway.GatewayWitnessClient;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;

@@ -1,8 +1,8 @@
 package dev.lantern.gateway;
 
 import dev.lantern.common.runtime.Role;
-import dev.lantern.gateway.errors.RefusalReason;
-import dev.lantern.gateway.http.MerchantResponse;
+import dev.lantern.gateway.request.MerchantResponse;
+import dev.lantern.gateway.request.RefusalReason;
 import dev.lantern.replication.proto.ResponseCounts;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.common.Json;
-import dev.lantern.gateway.http.MerchantRequest;
-import dev.lantern.gateway.http.MerchantResponse;
+import dev.lantern.gateway.request.MerchantRequest;
+import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.proto.Operation;

@@ -1,2 +1,2 @@
-/** {@code lantern ledger}, a client of the routes in {@code dev.lantern.gateway.ledger}. */
+/** {@code lantern ledger}, a client of the routes in {@code dev.lantern.gateway.admin.ledger}. */
 package dev.lantern.cli.ledger;

@@ -1,6 +1,6 @@
 package dev.lantern.cli.merchant;
 
-import dev.lantern.gateway.merchants.MerchantAdminApi.MerchantView;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi.MerchantView;
 
 /** The output line that reveals a new API key. The cluster stores only its hash. */
 record IssuedKey(String id, String reference, String name, String apiKey) {

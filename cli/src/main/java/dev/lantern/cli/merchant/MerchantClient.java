@@ -1,18 +1,18 @@
 package dev.lantern.cli.merchant;
 
-import static dev.lantern.gateway.merchants.MerchantAdminApi.PATH;
+import static dev.lantern.gateway.admin.merchants.MerchantAdminApi.PATH;
 
 import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.runtime.Role;
-import dev.lantern.gateway.merchants.MerchantAdminApi;
-import dev.lantern.gateway.merchants.MerchantAdminApi.AddKeyRequest;
-import dev.lantern.gateway.merchants.MerchantAdminApi.CreateRequest;
-import dev.lantern.gateway.merchants.MerchantAdminApi.MerchantList;
-import dev.lantern.gateway.merchants.MerchantAdminApi.MerchantView;
-import dev.lantern.gateway.merchants.MerchantAdminApi.NewMerchant;
-import dev.lantern.gateway.merchants.MerchantAdminApi.OperationRequest;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi.AddKeyRequest;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi.CreateRequest;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi.MerchantList;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi.MerchantView;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi.NewMerchant;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi.OperationRequest;
 import dev.lantern.payments.merchants.ApiKeys;
 import dev.lantern.payments.merchants.MerchantIds;
 import java.net.URLEncoder;

@@ -2,7 +2,7 @@ package dev.lantern.cli.merchant;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.lantern.common.OperationException;
-import dev.lantern.gateway.merchants.MerchantAdminApi;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;

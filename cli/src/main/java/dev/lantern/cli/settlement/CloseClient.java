@@ -1,18 +1,18 @@
 package dev.lantern.cli.settlement;
 
-import static dev.lantern.gateway.settlement.SettlementAdminApi.PATH;
+import static dev.lantern.gateway.admin.settlement.SettlementAdminApi.PATH;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import dev.lantern.common.OperationException;
 import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.admin.AdminException;
-import dev.lantern.gateway.settlement.SettlementAdminApi.AcquirerStatus;
-import dev.lantern.gateway.settlement.SettlementAdminApi.Batch;
-import dev.lantern.gateway.settlement.SettlementAdminApi.CloseRequest;
-import dev.lantern.gateway.settlement.SettlementAdminApi.CloseResponse;
-import dev.lantern.gateway.settlement.SettlementAdminApi.SettledBatchList;
-import dev.lantern.gateway.settlement.SettlementAdminApi.SettledBatchView;
-import dev.lantern.gateway.settlement.SettlementAdminApi.Status;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.AcquirerStatus;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.Batch;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.CloseRequest;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.CloseResponse;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.SettledBatchList;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.SettledBatchView;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.Status;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.lantern.cli.settlement;
 
-import static dev.lantern.gateway.settlement.SettlementAdminApi.PATH;
+import static dev.lantern.gateway.admin.settlement.SettlementAdminApi.PATH;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,8 +10,8 @@ import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.admin.AdminException;
 import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.common.runtime.Role;
-import dev.lantern.gateway.settlement.SettlementAdminApi.AdoptRequest;
-import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionView;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.AdoptRequest;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.ExceptionView;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLEncoder;

@@ -1,16 +1,16 @@
 package dev.lantern.cli.settlement;
 
-import static dev.lantern.gateway.settlement.SettlementAdminApi.PATH;
+import static dev.lantern.gateway.admin.settlement.SettlementAdminApi.PATH;
 
 import dev.lantern.common.Json;
 import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.common.runtime.Role;
-import dev.lantern.gateway.settlement.SettlementAdminApi.AcquirerStatus;
-import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionList;
-import dev.lantern.gateway.settlement.SettlementAdminApi.SearchRequest;
-import dev.lantern.gateway.settlement.SettlementAdminApi.SettledBatchList;
-import dev.lantern.gateway.settlement.SettlementAdminApi.Status;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.AcquirerStatus;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.ExceptionList;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.SearchRequest;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.SettledBatchList;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.Status;
 import io.netty.handler.codec.http.QueryStringEncoder;
 import java.io.IOException;
 import java.io.InputStream;

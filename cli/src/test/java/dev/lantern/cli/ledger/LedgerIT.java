@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lantern.cli.fixture.TestCluster;
 import dev.lantern.common.Json;
-import dev.lantern.gateway.ledger.LedgerAdminApi.AccountBalances;
-import dev.lantern.gateway.ledger.LedgerAdminApi.CheckResult;
-import dev.lantern.gateway.ledger.LedgerAdminApi.ShardCheck;
-import dev.lantern.gateway.ledger.LedgerAdminApi.Timeline;
-import dev.lantern.gateway.ledger.LedgerAdminApi.TimelineEntry;
+import dev.lantern.gateway.admin.ledger.LedgerAdminApi.AccountBalances;
+import dev.lantern.gateway.admin.ledger.LedgerAdminApi.CheckResult;
+import dev.lantern.gateway.admin.ledger.LedgerAdminApi.ShardCheck;
+import dev.lantern.gateway.admin.ledger.LedgerAdminApi.Timeline;
+import dev.lantern.gateway.admin.ledger.LedgerAdminApi.TimelineEntry;
 import dev.lantern.sandbox.scenario.Scenario;
 import java.util.List;
 import java.util.Locale;

@@ -1,12 +1,12 @@
 package dev.lantern.cli.settlement;
 
-import static dev.lantern.gateway.settlement.SettlementAdminApi.PATH;
+import static dev.lantern.gateway.admin.settlement.SettlementAdminApi.PATH;
 import static dev.lantern.sandbox.acquirer.AcquirerEvent.Type.AUTHORIZATION;
 import static dev.lantern.sandbox.acquirer.AcquirerEvent.Type.SETTLED;
 import static dev.lantern.sandbox.verify.Check.APPROVAL_SETTLED_ONCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lantern.gateway.settlement.SettlementAdminApi.Status;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.Status;
 import dev.lantern.sandbox.acquirer.AcquirerEvent;
 import dev.lantern.sandbox.acquirer.SimulatedAcquirers;
 import java.time.Duration;

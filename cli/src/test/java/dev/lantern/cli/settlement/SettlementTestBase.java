@@ -1,6 +1,6 @@
 package dev.lantern.cli.settlement;
 
-import static dev.lantern.gateway.settlement.SettlementAdminApi.PATH;
+import static dev.lantern.gateway.admin.settlement.SettlementAdminApi.PATH;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -9,10 +9,10 @@ import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.admin.AdminException;
 import dev.lantern.common.config.ConfigurationFile;
 import dev.lantern.common.runtime.Role;
-import dev.lantern.gateway.settlement.SettlementAdminApi.AcquirerStatus;
-import dev.lantern.gateway.settlement.SettlementAdminApi.CloseRequest;
-import dev.lantern.gateway.settlement.SettlementAdminApi.CloseResponse;
-import dev.lantern.gateway.settlement.SettlementAdminApi.Status;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.AcquirerStatus;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.CloseRequest;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.CloseResponse;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.Status;
 import dev.lantern.sandbox.acquirer.AcquirerEvent;
 import dev.lantern.sandbox.acquirer.AcquirerLog;
 import dev.lantern.sandbox.scenario.Scenario;

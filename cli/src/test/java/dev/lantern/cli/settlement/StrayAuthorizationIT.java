@@ -1,6 +1,6 @@
 package dev.lantern.cli.settlement;
 
-import static dev.lantern.gateway.settlement.SettlementAdminApi.PATH;
+import static dev.lantern.gateway.admin.settlement.SettlementAdminApi.PATH;
 import static dev.lantern.sandbox.acquirer.AcquirerEvent.Type.AUTHORIZATION;
 import static dev.lantern.sandbox.acquirer.AcquirerEvent.Type.INQUIRY;
 import static dev.lantern.sandbox.acquirer.AcquirerEvent.Type.REFUND;
@@ -15,8 +15,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lantern.common.Json;
-import dev.lantern.gateway.settlement.SettlementAdminApi.CloseResponse;
-import dev.lantern.gateway.settlement.SettlementAdminApi.ExceptionView;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.CloseResponse;
+import dev.lantern.gateway.admin.settlement.SettlementAdminApi.ExceptionView;
 import dev.lantern.sandbox.acquirer.AcquirerEvent;
 import dev.lantern.sandbox.acquirer.SimulatedAcquirers;
 import java.io.IOException;

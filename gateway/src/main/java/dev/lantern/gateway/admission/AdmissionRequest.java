@@ -1,6 +1,6 @@
 package dev.lantern.gateway.admission;
 
-import dev.lantern.gateway.errors.RefusalReason;
+import dev.lantern.gateway.request.RefusalReason;
 
 /** A request that asks for admission. It receives exactly one call, at once or after a wait. */
 public interface AdmissionRequest {

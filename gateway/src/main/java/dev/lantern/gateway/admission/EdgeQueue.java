@@ -1,7 +1,7 @@
 package dev.lantern.gateway.admission;
 
 import dev.lantern.common.runtime.Scheduler;
-import dev.lantern.gateway.errors.RefusalReason;
+import dev.lantern.gateway.request.RefusalReason;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;

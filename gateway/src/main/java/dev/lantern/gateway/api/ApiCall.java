@@ -2,13 +2,13 @@ package dev.lantern.gateway.api;
 
 import dev.lantern.common.JsonDocuments;
 import dev.lantern.gateway.admission.AdmissionRequest.Permit;
-import dev.lantern.gateway.errors.ApiError;
-import dev.lantern.gateway.errors.ApiException;
-import dev.lantern.gateway.errors.RefusalReason;
-import dev.lantern.gateway.http.MerchantRequest;
-import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.parameters.ParameterTree;
 import dev.lantern.gateway.parameters.Parameters;
+import dev.lantern.gateway.request.ApiError;
+import dev.lantern.gateway.request.ApiException;
+import dev.lantern.gateway.request.MerchantRequest;
+import dev.lantern.gateway.request.MerchantResponse;
+import dev.lantern.gateway.request.RefusalReason;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.proto.Operation;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package dev.lantern.gateway.api;
 
-import dev.lantern.gateway.errors.ApiError;
-import dev.lantern.gateway.errors.ApiException;
+import dev.lantern.gateway.request.ApiError;
+import dev.lantern.gateway.request.ApiException;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import java.nio.charset.StandardCharsets;

@@ -2,12 +2,12 @@ package dev.lantern.gateway.api;
 
 import dev.lantern.common.JsonDocuments;
 import dev.lantern.gateway.api.OperationStore.ObjectId;
-import dev.lantern.gateway.errors.ApiError;
-import dev.lantern.gateway.errors.ApiException;
-import dev.lantern.gateway.errors.RefusalReason;
-import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.OperationErrors;
+import dev.lantern.gateway.request.ApiError;
+import dev.lantern.gateway.request.ApiException;
+import dev.lantern.gateway.request.MerchantResponse;
+import dev.lantern.gateway.request.RefusalReason;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;

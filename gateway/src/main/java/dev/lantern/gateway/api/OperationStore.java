@@ -1,11 +1,11 @@
 package dev.lantern.gateway.api;
 
 import com.google.protobuf.ByteString;
-import dev.lantern.gateway.errors.ApiError;
-import dev.lantern.gateway.errors.ApiException;
-import dev.lantern.gateway.errors.RefusalReason;
 import dev.lantern.gateway.objects.EventIds;
 import dev.lantern.gateway.objects.ObjectType;
+import dev.lantern.gateway.request.ApiError;
+import dev.lantern.gateway.request.ApiException;
+import dev.lantern.gateway.request.RefusalReason;
 import dev.lantern.payments.client.PaymentQueries;
 import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.operation.Operations;

@@ -2,12 +2,13 @@ package dev.lantern.gateway.api;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.gateway.api.OperationStore.ObjectId;
-import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.objects.ChargeWriter;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.ObjectDetails;
+import dev.lantern.gateway.request.ApiException;
+import dev.lantern.gateway.request.IdempotencyKeys;
 import dev.lantern.gateway.validation.CommonParameters;
 import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.proto.Listing;

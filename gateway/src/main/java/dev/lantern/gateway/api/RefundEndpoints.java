@@ -1,11 +1,12 @@
 package dev.lantern.gateway.api;
 
 import dev.lantern.gateway.api.OperationStore.ObjectId;
-import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.RefundWriter;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.ObjectDetails;
+import dev.lantern.gateway.request.ApiException;
+import dev.lantern.gateway.request.IdempotencyKeys;
 import dev.lantern.gateway.validation.CommonParameters;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;

@@ -1,7 +1,7 @@
 package dev.lantern.gateway.api;
 
-import dev.lantern.gateway.errors.ApiError;
-import dev.lantern.gateway.errors.ApiException;
+import dev.lantern.gateway.request.ApiError;
+import dev.lantern.gateway.request.ApiException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;

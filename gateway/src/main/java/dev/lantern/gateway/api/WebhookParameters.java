@@ -1,8 +1,8 @@
 package dev.lantern.gateway.api;
 
-import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.MetadataEntry;
+import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.validation.CommonParameters;
 import dev.lantern.gateway.webhook.AddressPolicy;
 import dev.lantern.payments.operation.EventType;

@@ -2,9 +2,9 @@ package dev.lantern.gateway.dispatch;
 
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.admission.RequestBudget;
-import dev.lantern.gateway.errors.RefusalReason;
-import dev.lantern.gateway.http.MerchantRequest;
-import dev.lantern.gateway.http.MerchantResponse;
+import dev.lantern.gateway.request.MerchantRequest;
+import dev.lantern.gateway.request.MerchantResponse;
+import dev.lantern.gateway.request.RefusalReason;
 import dev.lantern.replication.gateway.GatewayMode;
 import java.util.ArrayDeque;
 import java.util.Queue;

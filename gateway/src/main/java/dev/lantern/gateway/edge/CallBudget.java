@@ -1,8 +1,8 @@
 package dev.lantern.gateway.edge;
 
 import dev.lantern.gateway.admission.RequestBudget;
-import dev.lantern.gateway.http.MerchantRequest;
 import dev.lantern.gateway.proto.ForwardResponse;
+import dev.lantern.gateway.request.MerchantRequest;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -7,6 +7,7 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.gateway.proto.GatewayMessage;
 import dev.lantern.gateway.proto.GatewayStatus;
+import dev.lantern.gateway.request.SessionProtocol;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,7 +57,7 @@ final class GatewayPool {
             onMessage.accept(session);
           }
         });
-    scheduler.schedulePeriodically(GatewaySession.TICK_NANOS, this::runTick);
+    scheduler.schedulePeriodically(SessionProtocol.TICK_NANOS, this::runTick);
   }
 
   /** Returns the serving session with the fewest requests in flight, if any has room. */

@@ -8,8 +8,8 @@ import dev.lantern.gateway.proto.EdgeMessage;
 import dev.lantern.gateway.proto.ForwardResponse;
 import dev.lantern.gateway.proto.GatewayMessage;
 import dev.lantern.gateway.proto.GatewayStatus;
+import dev.lantern.gateway.request.SessionProtocol;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * mistaken for it.
  */
 final class GatewaySession {
-  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
   /** Above a round trip and a collection. New requests avoid the gateway from then on. */
   private static final int SUSPECT_TICK_COUNT = 5;
 
@@ -31,8 +29,6 @@ final class GatewaySession {
 
   /** Held requests may exceed the window by this much, so that queued ones cannot starve them. */
   private static final int RELEASE_EXCESS_WEIGHT = 256;
-
-  private static final int BYTES_PER_WEIGHT = 2_048;
 
   /** Receives the end of each attempt. */
   interface Listener {
@@ -69,11 +65,6 @@ final class GatewaySession {
     this.site = site;
     this.sessionId = sessionId;
     this.listener = listener;
-  }
-
-  /** Returns by how much {@code message} advances its session's position. */
-  static int getWeight(EdgeMessage message) {
-    return 1 + message.getRequest().getSerializedSize() / BYTES_PER_WEIGHT;
   }
 
   String getGatewayName() {
@@ -200,7 +191,7 @@ final class GatewaySession {
             .setReadBodyBytes(readBodyBytes)
             .build();
     readBodyBytes = 0;
-    sentPosition += getWeight(message);
+    sentPosition += SessionProtocol.getWeight(message);
     network.send(gateway, message);
   }
 }

@@ -1,10 +1,10 @@
 package dev.lantern.gateway.edge;
 
-import dev.lantern.gateway.dispatch.ForwardingCodec;
-import dev.lantern.gateway.http.MerchantRequest;
-import dev.lantern.gateway.http.MerchantResponse;
 import dev.lantern.gateway.proto.ForwardResponse;
 import dev.lantern.gateway.proto.ForwardedContent;
+import dev.lantern.gateway.request.ForwardingCodec;
+import dev.lantern.gateway.request.MerchantRequest;
+import dev.lantern.gateway.request.MerchantResponse;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

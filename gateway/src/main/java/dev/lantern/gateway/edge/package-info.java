@@ -4,6 +4,6 @@
  * site fails. It decides nothing (I1 to I6 in docs/architecture.md).
  *
  * <p>{@link dev.lantern.gateway.edge.EdgeDispatcher} is the edge's side of one loop, and {@link
- * dev.lantern.gateway.edge.EdgeService} the gateway's. Both are deterministic.
+ * dev.lantern.gateway.dispatch.EdgeService} the gateway's. Both are deterministic.
  */
 package dev.lantern.gateway.edge;

@@ -1,5 +1,8 @@
 package dev.lantern.gateway.http;
 
+import dev.lantern.gateway.request.MerchantHandler;
+import dev.lantern.gateway.request.MerchantRequest;
+import dev.lantern.gateway.request.MerchantResponse;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;

@@ -1,6 +1,9 @@
 package dev.lantern.gateway.http;
 
 import dev.lantern.common.http2.BodyBuffer;
+import dev.lantern.gateway.request.MerchantHandler;
+import dev.lantern.gateway.request.MerchantRequest;
+import dev.lantern.gateway.request.MerchantResponse;
 import io.netty.buffer.ByteBuf;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

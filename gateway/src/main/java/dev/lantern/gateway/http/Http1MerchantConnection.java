@@ -1,5 +1,7 @@
 package dev.lantern.gateway.http;
 
+import dev.lantern.gateway.request.MerchantRequest;
+import dev.lantern.gateway.request.MerchantResponse;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

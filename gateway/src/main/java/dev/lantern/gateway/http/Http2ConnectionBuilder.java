@@ -1,5 +1,6 @@
 package dev.lantern.gateway.http;
 
+import dev.lantern.gateway.request.MerchantResponse;
 import io.netty.handler.codec.http2.AbstractHttp2ConnectionHandlerBuilder;
 import io.netty.handler.codec.http2.DefaultHttp2Connection;
 import io.netty.handler.codec.http2.DefaultHttp2RemoteFlowController;

@@ -1,5 +1,7 @@
 package dev.lantern.gateway.http;
 
+import dev.lantern.gateway.request.MerchantHandler;
+import dev.lantern.gateway.request.MerchantResponse;
 import org.jspecify.annotations.Nullable;
 
 /** A reason to refuse a request at the HTTP level. */

@@ -3,9 +3,9 @@ package dev.lantern.gateway.objects;
 import static dev.lantern.gateway.objects.ObjectFields.writeNullableString;
 
 import dev.lantern.common.money.CurrencyDefinition;
-import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
+import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.validation.ContactFields;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationView;

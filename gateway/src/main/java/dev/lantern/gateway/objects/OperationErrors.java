@@ -1,6 +1,6 @@
 package dev.lantern.gateway.objects;
 
-import dev.lantern.gateway.errors.ApiError;
+import dev.lantern.gateway.request.ApiError;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import org.jspecify.annotations.Nullable;

@@ -5,9 +5,9 @@ import static dev.lantern.gateway.objects.ObjectFields.parseDetails;
 import static dev.lantern.gateway.objects.ObjectFields.writeNullableString;
 
 import dev.lantern.common.money.CurrencyDefinition;
-import dev.lantern.gateway.errors.ApiError;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
+import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.validation.ContactFields;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.PaymentStatus;

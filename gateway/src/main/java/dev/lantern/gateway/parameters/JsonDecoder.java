@@ -1,6 +1,6 @@
 package dev.lantern.gateway.parameters;
 
-import dev.lantern.gateway.errors.ApiException;
+import dev.lantern.gateway.request.ApiException;
 import java.nio.charset.StandardCharsets;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;

@@ -1,6 +1,6 @@
 package dev.lantern.gateway.parameters;
 
-import dev.lantern.gateway.errors.ApiException;
+import dev.lantern.gateway.request.ApiException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

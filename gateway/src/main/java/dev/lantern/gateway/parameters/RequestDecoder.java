@@ -1,7 +1,7 @@
 package dev.lantern.gateway.parameters;
 
-import dev.lantern.gateway.errors.ApiException;
-import dev.lantern.gateway.http.MerchantRequest;
+import dev.lantern.gateway.request.ApiException;
+import dev.lantern.gateway.request.MerchantRequest;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 

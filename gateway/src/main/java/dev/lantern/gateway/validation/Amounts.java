@@ -2,9 +2,9 @@ package dev.lantern.gateway.validation;
 
 import dev.lantern.common.money.Currencies;
 import dev.lantern.common.money.CurrencyDefinition;
-import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.CardBrand;
+import dev.lantern.gateway.request.ApiException;
 import java.util.Locale;
 
 /** Validates currencies, and amounts in the API's units. */

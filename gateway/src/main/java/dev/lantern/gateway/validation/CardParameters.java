@@ -1,10 +1,10 @@
 package dev.lantern.gateway.validation;
 
 import dev.lantern.gateway.card.Card;
-import dev.lantern.gateway.errors.ApiError;
-import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
+import dev.lantern.gateway.request.ApiError;
+import dev.lantern.gateway.request.ApiException;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.lantern.gateway.validation;
 
-import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.Contact;
 import dev.lantern.gateway.proto.MetadataEntry;
+import dev.lantern.gateway.request.ApiException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.lantern.gateway.validation;
 
 import dev.lantern.common.money.CurrencyDefinition;
-import dev.lantern.gateway.errors.ApiError;
-import dev.lantern.gateway.errors.ApiException;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.ObjectDetails;
+import dev.lantern.gateway.request.ApiError;
+import dev.lantern.gateway.request.ApiException;
 import java.util.List;
 import java.util.Set;
 

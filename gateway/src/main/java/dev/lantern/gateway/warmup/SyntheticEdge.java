@@ -3,12 +3,12 @@ package dev.lantern.gateway.warmup;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.gateway.dispatch.EdgeService;
+import dev.lantern.gateway.dispatch.GatewayEdgeHost;
 import dev.lantern.gateway.edge.EdgeDispatcher;
-import dev.lantern.gateway.edge.EdgeService;
-import dev.lantern.gateway.edge.GatewayEdgeHost;
-import dev.lantern.gateway.http.MerchantHandler;
-import dev.lantern.gateway.http.MerchantRequest;
-import dev.lantern.gateway.http.MerchantResponse;
+import dev.lantern.gateway.request.MerchantHandler;
+import dev.lantern.gateway.request.MerchantRequest;
+import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.replication.proto.ClusterView;
 import java.util.function.Consumer;
 

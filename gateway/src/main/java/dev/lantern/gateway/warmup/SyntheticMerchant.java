@@ -1,7 +1,7 @@
 package dev.lantern.gateway.warmup;
 
 import dev.lantern.common.http2.Http2Client;
-import dev.lantern.gateway.http.MerchantResponse;
+import dev.lantern.gateway.request.MerchantResponse;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.gateway.admission.SimulatedTraffic.Figures;
-import dev.lantern.gateway.errors.RefusalReason;
+import dev.lantern.gateway.request.RefusalReason;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -4,7 +4,7 @@ import static dev.lantern.gateway.admission.AdmissionController.ANY_SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.gateway.admission.AdmissionRequest.Permit;
-import dev.lantern.gateway.errors.RefusalReason;
+import dev.lantern.gateway.request.RefusalReason;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

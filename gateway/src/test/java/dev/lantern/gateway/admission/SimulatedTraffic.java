@@ -3,7 +3,7 @@ package dev.lantern.gateway.admission;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.lantern.gateway.errors.RefusalReason;
+import dev.lantern.gateway.request.RefusalReason;
 import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.EnumSet;

@@ -3,7 +3,7 @@ package dev.lantern.gateway.dispatch;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lantern.gateway.http.MerchantRequest;
+import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.replication.gateway.GatewayMode;
 import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;

@@ -7,7 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
-import dev.lantern.gateway.http.MerchantResponse;
+import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.FindOperationResponse;

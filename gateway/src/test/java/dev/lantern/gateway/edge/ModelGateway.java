@@ -1,8 +1,9 @@
 package dev.lantern.gateway.edge;
 
-import dev.lantern.gateway.errors.RefusalReason;
-import dev.lantern.gateway.http.MerchantRequest;
-import dev.lantern.gateway.http.MerchantResponse;
+import dev.lantern.gateway.dispatch.EdgeService;
+import dev.lantern.gateway.request.MerchantRequest;
+import dev.lantern.gateway.request.MerchantResponse;
+import dev.lantern.gateway.request.RefusalReason;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.testkit.SimulatedProcess;
 import java.util.ArrayList;

@@ -2,7 +2,10 @@ package dev.lantern.gateway.http;
 
 import dev.lantern.common.security.TlsContexts;
 import dev.lantern.gateway.TestCertificates;
-import dev.lantern.gateway.errors.ApiError;
+import dev.lantern.gateway.request.ApiError;
+import dev.lantern.gateway.request.MerchantHandler;
+import dev.lantern.gateway.request.MerchantRequest;
+import dev.lantern.gateway.request.MerchantResponse;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;

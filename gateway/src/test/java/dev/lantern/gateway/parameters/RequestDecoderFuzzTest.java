@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import dev.lantern.common.Json;
-import dev.lantern.gateway.errors.ApiException;
+import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.validation.CardParameters;
 import dev.lantern.gateway.validation.PaymentParameters;
 import java.nio.charset.StandardCharsets;

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lantern.common.Json;
-import dev.lantern.gateway.errors.ApiException;
+import dev.lantern.gateway.request.ApiException;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Collections;

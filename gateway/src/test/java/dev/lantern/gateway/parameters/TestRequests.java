@@ -2,7 +2,7 @@ package dev.lantern.gateway.parameters;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.lantern.gateway.http.MerchantRequest;
+import dev.lantern.gateway.request.MerchantRequest;
 import java.util.Map;
 import java.util.TreeMap;
 

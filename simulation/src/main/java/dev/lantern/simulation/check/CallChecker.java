@@ -2,7 +2,7 @@ package dev.lantern.simulation.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.lantern.gateway.http.MerchantResponse;
+import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.Outcome;
 import java.util.concurrent.TimeUnit;

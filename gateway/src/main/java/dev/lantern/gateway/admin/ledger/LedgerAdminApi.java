@@ -1,0 +1,106 @@
+package dev.lantern.gateway.admin.ledger;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The paths and JSON bodies of the ledger routes on a gateway's admin port. */
+public final class LedgerAdminApi {
+  /** GET: length-delimited {@code ExportPage} messages; see {@link LedgerExport}. */
+  public static final String EXPORT_PATH = "/v1/ledger/pages";
+
+  /** GET: {@link Statistics}. */
+  public static final String STATISTICS_PATH = "/v1/ledger/statistics";
+
+  /** POST: {@link CheckResult}. */
+  public static final String CHECK_PATH = "/v1/ledger/check";
+
+  /** GET with {@code id}, or with {@code merchant} and {@code key}: {@link Timeline}. */
+  public static final String TIMELINE_PATH = "/v1/ledger/timeline";
+
+  /** Sums over the shards that answered. */
+  public record Statistics(
+      long operationCount,
+      long openCount,
+      long inDoubtCount,
+      Map<String, Long> inDoubtByAcquirer,
+      List<Integer> unreachableShards) {}
+
+  /** The ledger is consistent if no shard has a violation. */
+  public record CheckResult(List<ShardCheck> shards, List<AccountBalances> balances) {}
+
+  /** One shard, as {@code replicas} stored it at {@code journalIndex}. */
+  public record ShardCheck(
+      int shard,
+      long journalIndex,
+      long recordCount,
+      List<String> replicas,
+      boolean coversBothSites,
+      List<String> violations) {}
+
+  /** Minor units over all shards. Debits are positive, so the four sum to zero. */
+  public record AccountBalances(
+      String acquirer,
+      String currency,
+      long receivable,
+      long cash,
+      long fees,
+      long merchantPayable) {}
+
+  /**
+   * A payment and what happened to it, oldest first.
+   *
+   * @param merchantId null, as is the key, for a transaction that only the acquirer knows
+   * @param formattedAmount in major units, such as {@code 19.99 USD}
+   * @param inDoubt whether the payment, its capture or a refund is in doubt now
+   * @param settled whether the sale or its capture is in a batch that has settled
+   * @param sameKeyPaymentId a second payment whose key is the same text in Latin-1
+   * @param exceptionsComplete false if the shard has more exceptions than a search reads
+   */
+  public record Timeline(
+      String id,
+      @Nullable String merchantId,
+      @Nullable String idempotencyKey,
+      long amount,
+      String currency,
+      String formattedAmount,
+      String status,
+      String outcome,
+      String acquirer,
+      int shard,
+      boolean inDoubt,
+      boolean settled,
+      @Nullable String sameKeyPaymentId,
+      boolean exceptionsComplete,
+      List<TimelineEntry> entries) {}
+
+  /**
+   * An intent, a decision or a settlement exception.
+   *
+   * @param epoch null for an exception
+   * @param operation the kind of the operation or of the exception
+   * @param step {@code intent}, {@code queued} for one that awaits its acquirer, {@code exception},
+   *     or the outcome: approved, declined, not_sent, rejected_by_the_acquirer or voided
+   * @param source for a decision: attempt, late_report or resolution
+   * @param timeInDoubtMs for an operation that is or was in doubt: from its intent until now or
+   *     until its decision
+   * @param remedy for an exception
+   */
+  public record TimelineEntry(
+      long timeMs,
+      @Nullable Long epoch,
+      String operation,
+      String step,
+      String reference,
+      long amount,
+      String formattedAmount,
+      @Nullable Long batchId,
+      boolean settled,
+      @Nullable String transactionId,
+      @Nullable String source,
+      @Nullable String declineReason,
+      @Nullable Long timeInDoubtMs,
+      @Nullable String remedy) {}
+
+  private LedgerAdminApi() {}
+}

@@ -1,0 +1,114 @@
+package dev.lantern.gateway.admin.ledger;
+
+import dev.lantern.common.admin.AdminServer;
+import dev.lantern.common.node.NodeLoop;
+import dev.lantern.common.runtime.Topology;
+import dev.lantern.gateway.admin.ledger.LedgerAdminApi.Statistics;
+import dev.lantern.payments.client.PaymentQueries;
+import dev.lantern.payments.proto.ExportOperations;
+import dev.lantern.payments.proto.ExportPage;
+import dev.lantern.payments.proto.GetShardStatistics;
+import dev.lantern.payments.proto.ShardStatistics;
+import dev.lantern.replication.gateway.ShardClient;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The ledger routes of a gateway's admin port. They need no lease, and work from either site. */
+public final class LedgerRoutes {
+  private static final Duration STATISTICS_TIMEOUT = Duration.ofSeconds(2);
+
+  private record ShardCall<R>(int shard, CompletableFuture<Optional<R>> result) {}
+
+  private final ShardCalls calls;
+  private final TimelineReader timelineReader;
+
+  /** Uses {@code shardClient} on its own {@code loop}: a worker loop, since pages are large. */
+  public LedgerRoutes(NodeLoop loop, ShardClient shardClient, Topology topology) {
+    this.calls = new ShardCalls(loop, shardClient, topology);
+    this.timelineReader =
+        new TimelineReader(
+            new LedgerSearch(loop, new PaymentQueries(shardClient, topology), calls),
+            () -> loop.callAndWait(loop::getWallClockMillis));
+  }
+
+  public void addRoutes(AdminServer server) {
+    server.addStreamRoute(
+        "GET",
+        LedgerAdminApi.EXPORT_PATH,
+        "application/octet-stream",
+        (request, body) -> writeExportPages(body));
+    server.addRoute("GET", LedgerAdminApi.STATISTICS_PATH, request -> readStatistics());
+    server.addRoute(
+        "POST", LedgerAdminApi.CHECK_PATH, request -> new LedgerChecker(calls).checkLedger());
+    server.addRoute("GET", LedgerAdminApi.TIMELINE_PATH, timelineReader::readTimeline);
+  }
+
+  /** Keeps one page of each shard in flight, so a slow reader slows the export and nothing else. */
+  private void writeExportPages(OutputStream body) throws IOException {
+    Queue<ShardCall<ExportPage>> openCalls = new ArrayDeque<>();
+    for (int shard : calls.getShards()) {
+      openCalls.add(requestPage(shard, ExportPage.getDefaultInstance()));
+    }
+    while (!openCalls.isEmpty()) {
+      ShardCall<ExportPage> call = openCalls.remove();
+      ExportPage page = ShardCalls.requireResponse(call.shard(), call.result());
+      if (page.getNextSequence() < page.getEndSequence()) {
+        openCalls.add(requestPage(call.shard(), page));
+      }
+      page.writeDelimitedTo(body);
+    }
+  }
+
+  private ShardCall<ExportPage> requestPage(int shard, ExportPage previousPage) {
+    ExportOperations request =
+        ExportOperations.newBuilder()
+            .setFirstSequence(previousPage.getNextSequence())
+            .setEndSequence(previousPage.getEndSequence())
+            .build();
+    return new ShardCall<>(
+        shard,
+        calls.callLeader(
+            shard, request, ExportPage.getDefaultInstance(), ShardCalls.LEADER_TIMEOUT));
+  }
+
+  private Statistics readStatistics() {
+    List<ShardCall<ShardStatistics>> openCalls =
+        calls.getShards().stream().map(this::requestStatistics).toList();
+    List<ShardStatistics> shards = new ArrayList<>();
+    List<Integer> unreachableShards = new ArrayList<>();
+    for (ShardCall<ShardStatistics> call : openCalls) {
+      call.result().join().ifPresentOrElse(shards::add, () -> unreachableShards.add(call.shard()));
+    }
+    Map<String, Long> inDoubtByAcquirer = new TreeMap<>();
+    for (ShardStatistics shard : shards) {
+      shard
+          .getInDoubtByAcquirerMap()
+          .forEach((acquirer, count) -> inDoubtByAcquirer.merge(acquirer, count, Long::sum));
+    }
+    return new Statistics(
+        shards.stream().mapToLong(ShardStatistics::getOperationCount).sum(),
+        shards.stream().mapToLong(ShardStatistics::getOpenCount).sum(),
+        shards.stream().mapToLong(ShardStatistics::getInDoubtCount).sum(),
+        inDoubtByAcquirer,
+        unreachableShards);
+  }
+
+  private ShardCall<ShardStatistics> requestStatistics(int shard) {
+    return new ShardCall<>(
+        shard,
+        calls.callLeader(
+            shard,
+            GetShardStatistics.getDefaultInstance(),
+            ShardStatistics.getDefaultInstance(),
+            STATISTICS_TIMEOUT));
+  }
+}

@@ -1,2 +1,0 @@
-/** The errors of the merchant API, and the reasons for which a node refuses a request. */
-package dev.lantern.gateway.errors;

@@ -1,5 +1,0 @@
-/**
- * The admin routes that export, check and search the ledger. {@link
- * dev.lantern.gateway.ledger.LedgerRoutes} registers them.
- */
-package dev.lantern.gateway.ledger;

@@ -1,6 +1,0 @@
-/**
- * The admin routes, reports and metrics of settlement. {@link
- * dev.lantern.gateway.settlement.SettlementRoutes} registers them; {@code
- * dev.lantern.payments.closing} closes the batches.
- */
-package dev.lantern.gateway.settlement;
