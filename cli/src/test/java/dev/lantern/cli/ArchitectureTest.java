@@ -7,6 +7,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -18,6 +19,7 @@ import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchitectureTest {
   private static final JavaClasses CLASSES =
@@ -31,6 +33,9 @@ class ArchitectureTest {
               "dev.lantern.payments..",
               "dev.lantern.replication..",
               "dev.lantern.gateway.edge",
+              "dev.lantern.gateway.dispatch",
+              "dev.lantern.gateway.admission",
+              "dev.lantern.common.health",
               "dev.lantern.common.rpc",
               "dev.lantern.common.runtime")
           .and(not(resideInAPackage("..proto")))
@@ -83,6 +88,24 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat(
             resideInAPackage("dev.lantern..").and(not(resideInAnyPackage(allowedPackages))))
+        .check(CLASSES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gateway"})
+  void moduleHasNoPackageCycle(String module) {
+    slices().matching("dev.lantern." + module + ".(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void edgeUsesNoCodeOfTheGatewayProcess() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.lantern.gateway.edge")
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("dev.lantern.gateway..")
+                .and(not(resideInAnyPackage("..edge", "..request", "..admission", "..proto"))))
         .check(CLASSES);
   }
 

@@ -10,20 +10,16 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.admission.RequestBudget;
-import dev.lantern.gateway.api.MerchantApi;
 import dev.lantern.gateway.api.WebhookEndpoints;
 import dev.lantern.gateway.card.CardCipher;
-import dev.lantern.gateway.dispatch.EdgeService;
-import dev.lantern.gateway.dispatch.GatewayEdgeHost;
 import dev.lantern.gateway.dispatch.RequestDispatcher;
-import dev.lantern.gateway.dispatch.RequestForwarder;
+import dev.lantern.gateway.dispatch.RequestPipeline;
 import dev.lantern.gateway.http.ConnectionGroup;
 import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.gateway.webhook.HttpWebhookSender;
 import dev.lantern.gateway.webhook.WebhookSigner;
 import dev.lantern.payments.client.OperationSubmitter;
 import dev.lantern.payments.client.PaymentClient;
-import dev.lantern.payments.client.PaymentQueries;
 import dev.lantern.payments.client.StoppableSubmitter;
 import dev.lantern.payments.closing.GatewaySettlement;
 import dev.lantern.payments.resolution.GatewayPorts;
@@ -57,15 +53,12 @@ public final class GatewayWorker {
   private final NodeLoop loop;
   private final ShardClient shardClient;
   private final Acquirers acquirers;
-  private final AdmissionController admission;
   private final PaymentClient paymentClient;
   private final GatewayPorts ports;
   private final GatewaySettlement settlement;
   private final @Nullable WebhookService webhooks;
   private final WebhookEndpoints webhookEndpoints;
-  private final MerchantApi api;
-  private final RequestDispatcher dispatcher;
-  private final EdgeService edges;
+  private final RequestPipeline pipeline;
   private final ConnectionGroup connections;
   private final LoopActivity activity = new LoopActivity(System.nanoTime());
   private volatile Statistics statistics = new Statistics(0, 0, 0, 0, 0);
@@ -91,19 +84,23 @@ public final class GatewayWorker {
             topology.getNodes(Role.GATEWAY, site).stream()
                 .mapToInt(Topology.Node::workerCount)
                 .sum());
-    int maxRequestCount = RequestBudget.computeMaxCount(runtime.getNode().workerCount());
-    admission = new AdmissionController(loop, topology.getPaymentShardCount(), maxRequestCount);
     paymentClient =
         new PaymentClient(loop, shardClient, topology, lease, acquirers, acquirers.getRouter());
     OperationSubmitter dutySubmitter =
         new StoppableSubmitter(loop, paymentClient, process.getPort()::isExiting);
     ports = new GatewayPorts(loop, topology, shardClient, lease, acquirers, dutySubmitter);
     settlement = new GatewaySettlement(address, ports, runtime.getConfiguration().acquirers());
-    PaymentQueries queries = new PaymentQueries(shardClient, topology);
-    api = new MerchantApi(loop, process.getApiSettings(), paymentClient, queries, admission);
+    pipeline =
+        new RequestPipeline(
+            new RequestPipeline.Context(
+                loop, loop.getNetwork(), loop.getRpc(), topology, lease, shardClient),
+            process.getApiSettings(),
+            paymentClient,
+            RequestBudget.computeMaxCount(runtime.getNode().workerCount()),
+            new DispatchHost(process));
     WebhookSigner signer = new WebhookSigner(runtime.getSecrets().deriveKey("webhook secret"));
     webhookEndpoints = new WebhookEndpoints(loop, shardClient, process.getApiSettings(), signer);
-    webhookEndpoints.addRoutes(api.getRouter());
+    webhookEndpoints.addRoutes(pipeline.getApi().getRouter());
     webhooks =
         loop.equals(runtime.getWorkerLoops().getLast())
             ? new WebhookService(
@@ -113,15 +110,10 @@ public final class GatewayWorker {
                 lease,
                 new HttpWebhookSender(runtime, loop, signer))
             : null;
-    RequestForwarder forwarder =
-        new RequestForwarder(loop, loop.getRpc(), topology, address, cipher, maxRequestCount);
-    dispatcher =
-        new RequestDispatcher(
-            loop, site, lease, api, forwarder, maxRequestCount, new DispatchHost(process));
-    edges =
-        new EdgeService(
-            loop, loop.getNetwork(), new GatewayEdgeHost(dispatcher, admission, queries));
-    connections = process.getPort().addLoop(loop, dispatcher, admission.getRateLimiter());
+    connections =
+        process
+            .getPort()
+            .addLoop(loop, pipeline.getDispatcher(), pipeline.getAdmission().getRateLimiter());
     loop.schedulePeriodically(PUBLISH_PERIOD_NANOS, this::publishStatistics);
   }
 
@@ -159,7 +151,7 @@ public final class GatewayWorker {
 
   /** Callable from any thread. */
   double getMerchantRateLimit() {
-    return admission.getRateLimiter().getRateLimit();
+    return pipeline.getAdmission().getRateLimiter().getRateLimit();
   }
 
   void updateLoopExclusions(Map<String, Set<Integer>> excludedLoopsByAcquirer) {
@@ -168,31 +160,24 @@ public final class GatewayWorker {
 
   void updateView(ClusterView view) {
     shardClient.updateView(view);
-    api.updateView(view);
     webhookEndpoints.updateView(view);
     settlement.updateView(view);
     if (webhooks != null) {
       webhooks.updateView(view);
     }
-    dispatcher.updateEpoch(view.getEpoch());
-    edges.updateView(view);
+    pipeline.updateView(view);
   }
 
   /** Publishes at once, so that a drain is never judged by a count from before it began (E4). */
   void updateMode(GatewayMode mode) {
-    dispatcher.updateMode(mode);
-    edges.publishStatus();
-    if (mode == GatewayMode.STANDBY) {
-      admission.refuseWaitingRequests();
-      paymentClient.abandonWaitingAttempts();
-    } else if (mode == GatewayMode.SERVING) {
-      admission.getRateLimiter().expectTakeoverBacklog();
-    }
+    pipeline.updateMode(mode);
     publishStatistics();
   }
 
   private void publishStatistics() {
     activity.recordTick(System.nanoTime());
+    RequestDispatcher dispatcher = pipeline.getDispatcher();
+    AdmissionController admission = pipeline.getAdmission();
     statistics =
         new Statistics(
             dispatcher.getRequestCount(),

@@ -1,15 +1,11 @@
 package dev.lantern.gateway.warmup;
 
 import dev.lantern.common.node.NodeLoop;
-import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Topology;
-import dev.lantern.gateway.dispatch.EdgeService;
-import dev.lantern.gateway.dispatch.GatewayEdgeHost;
 import dev.lantern.gateway.edge.EdgeDispatcher;
 import dev.lantern.gateway.request.MerchantHandler;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
-import dev.lantern.replication.proto.ClusterView;
 import java.util.function.Consumer;
 
 /**
@@ -23,10 +19,8 @@ final class SyntheticEdge implements MerchantHandler, EdgeDispatcher.Host {
   private final EdgeDispatcher edge;
   private int requestCount;
 
-  SyntheticEdge(NodeLoop loop, Topology topology, GatewayEdgeHost gatewayHost) {
-    gateway = gatewayHost.dispatcher();
-    new EdgeService(loop, loop.getNetwork(), gatewayHost)
-        .updateView(ClusterView.newBuilder().setActiveSite(Location.A.getLabel()).build());
+  SyntheticEdge(NodeLoop loop, Topology topology, MerchantHandler gateway) {
+    this.gateway = gateway;
     edge = new EdgeDispatcher(loop, loop.getNetwork(), topology, MAX_REQUEST_COUNT, this);
   }
 

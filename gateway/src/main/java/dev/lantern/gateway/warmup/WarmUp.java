@@ -9,14 +9,10 @@ import dev.lantern.common.security.CardKeyRing;
 import dev.lantern.common.security.TlsContexts;
 import dev.lantern.common.warmup.WarmUpLoop;
 import dev.lantern.common.warmup.WarmUpRunner;
-import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.admission.RateLimiter;
 import dev.lantern.gateway.api.ApiSettings;
-import dev.lantern.gateway.api.MerchantApi;
-import dev.lantern.gateway.card.CardCipher;
-import dev.lantern.gateway.dispatch.GatewayEdgeHost;
 import dev.lantern.gateway.dispatch.RequestDispatcher;
-import dev.lantern.gateway.dispatch.RequestForwarder;
+import dev.lantern.gateway.dispatch.RequestPipeline;
 import dev.lantern.gateway.http.ConnectionGroup;
 import dev.lantern.gateway.http.HttpLimits;
 import dev.lantern.gateway.http.MerchantListener;
@@ -24,7 +20,6 @@ import dev.lantern.gateway.http.MerchantTls;
 import dev.lantern.gateway.request.MerchantHandler;
 import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.payments.client.PaymentClient;
-import dev.lantern.payments.client.PaymentQueries;
 import dev.lantern.payments.merchants.ApiKeys;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.merchants.proto.ApiKeyRecord;
@@ -160,29 +155,21 @@ public final class WarmUp implements WarmUpRunner.Workload {
     Lease lease = new Lease(loop::getMonotonicNanos);
     lease.renew(1, loop.getMonotonicNanos() + TimeUnit.DAYS.toNanos(1));
     ShardClient shardClient = new ShardClient(loop, loop.getRpc(), topology);
-    shardClient.updateView(createView());
+    ClusterView view = createView();
+    shardClient.updateView(view);
     SyntheticBackend backend = new SyntheticBackend(loop, loop.getRpc(), SHARD_COUNT);
-    AdmissionController admission = new AdmissionController(loop, SHARD_COUNT, MAX_REQUEST_COUNT);
     PaymentClient client = new PaymentClient(loop, shardClient, topology, lease, backend, backend);
-    ApiSettings settings = createSettings();
-    PaymentQueries queries = new PaymentQueries(shardClient, topology);
-    RequestDispatcher dispatcher =
-        new RequestDispatcher(
-            loop,
-            Location.A,
-            lease,
-            new MerchantApi(loop, settings, client, queries, admission),
-            new RequestForwarder(
-                loop,
-                loop.getRpc(),
-                topology,
-                WarmUpLoop.ADDRESS,
-                new CardCipher(settings.cardKeys()),
-                MAX_REQUEST_COUNT),
+    RequestPipeline pipeline =
+        new RequestPipeline(
+            new RequestPipeline.Context(
+                loop, loop.getNetwork(), loop.getRpc(), topology, lease, shardClient),
+            createSettings(),
+            client,
             MAX_REQUEST_COUNT,
             new InertHost());
-    dispatcher.updateMode(GatewayMode.SERVING);
-    return new SyntheticEdge(loop, topology, new GatewayEdgeHost(dispatcher, admission, queries));
+    pipeline.updateView(view);
+    pipeline.updateMode(GatewayMode.SERVING);
+    return new SyntheticEdge(loop, topology, pipeline.getDispatcher());
   }
 
   private ApiSettings createSettings() {
@@ -203,7 +190,10 @@ public final class WarmUp implements WarmUpRunner.Workload {
   }
 
   private static ClusterView createView() {
-    ClusterView.Builder view = ClusterView.newBuilder().setFormatVersion(ClusterFormat.CURRENT);
+    ClusterView.Builder view =
+        ClusterView.newBuilder()
+            .setFormatVersion(ClusterFormat.CURRENT)
+            .setActiveSite(Location.A.getLabel());
     for (int shard = 0; shard <= SHARD_COUNT; shard++) {
       view.addShardsBuilder()
           .setShard(shard)

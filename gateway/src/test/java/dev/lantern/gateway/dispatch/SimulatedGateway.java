@@ -7,15 +7,12 @@ import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.common.security.CardKeyRing;
-import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.api.ApiSettings;
 import dev.lantern.gateway.api.MerchantApi;
-import dev.lantern.gateway.card.CardCipher;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.OperationSubmitter;
-import dev.lantern.payments.client.PaymentQueries;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.merchants.ApiKeys;
 import dev.lantern.payments.merchants.MerchantDirectory;
@@ -63,6 +60,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   final ApiSettings settings;
   final MerchantApi api;
   final RequestDispatcher dispatcher;
+  final RequestPipeline pipeline;
   final List<Operation> submissions = new ArrayList<>();
   final List<MerchantResponse> responses = new ArrayList<>();
   final List<String> fencedKeys = new ArrayList<>();
@@ -88,7 +86,6 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
       boolean isLiveMode,
       MerchantDirectory merchants) {
     this.process = process;
-    AdmissionController admission = new AdmissionController(process, 1, MAX_REQUEST_COUNT);
     this.lease = new Lease(process::getMonotonicNanos);
     Network network = process.getNetwork(1);
     String node = network.getLocalAddress().node();
@@ -122,35 +119,26 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
             new SecretKeySpec(new byte[32], "HmacSHA256"),
             1,
             isLiveMode);
-    api =
-        new MerchantApi(
-            process, settings, this, new PaymentQueries(shardClient, topology), admission);
-    api.updateView(view.build());
-    dispatcher =
-        new RequestDispatcher(
-            process,
-            topology.getNode(node).location(),
-            lease,
-            api,
-            new RequestForwarder(
-                process,
-                rpc,
-                topology,
-                network.getLocalAddress(),
-                new CardCipher(() -> CARD_KEYS),
-                MAX_REQUEST_COUNT),
+    pipeline =
+        new RequestPipeline(
+            new RequestPipeline.Context(process, network, rpc, topology, lease, shardClient),
+            settings,
+            this,
             MAX_REQUEST_COUNT,
             this);
+    pipeline.updateView(view.build());
+    api = pipeline.getApi();
+    dispatcher = pipeline.getDispatcher();
   }
 
   void startServing(long epoch) {
     lease.renew(epoch, process.getMonotonicNanos() + TimeUnit.HOURS.toNanos(1));
-    dispatcher.updateMode(GatewayMode.SERVING);
+    pipeline.updateMode(GatewayMode.SERVING);
   }
 
   void stopServing() {
     lease.release();
-    dispatcher.updateMode(GatewayMode.STANDBY);
+    pipeline.updateMode(GatewayMode.STANDBY);
   }
 
   void sendPayment() {
@@ -210,8 +198,13 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   }
 
   @Override
+  public void abandonWaitingAttempts() {
+    // Every intent commits at once.
+  }
+
+  @Override
   public boolean isReady() {
-    throw new UnsupportedOperationException();
+    return true;
   }
 
   @Override

@@ -34,4 +34,11 @@ public interface OperationSubmitter {
    * that stops submitting leaves nothing in doubt once this reaches 0.
    */
   int getUnfinishedCount();
+
+  /**
+   * Refuses every request that still waits for its intent. A deposed gateway calls this, so that
+   * its merchants retry at the other site at once, and so that its backlog is not retransmitted to
+   * the new leaders in their first second.
+   */
+  void abandonWaitingAttempts();
 }

@@ -82,11 +82,7 @@ public final class PaymentClient implements OperationSubmitter {
     return openSubmissionCount + reporter.getBacklog();
   }
 
-  /**
-   * Refuses every request that still waits for its intent. A deposed gateway calls this, so that
-   * its merchants retry at the other site at once, and so that its backlog is not retransmitted to
-   * the new leaders in their first second.
-   */
+  @Override
   public void abandonWaitingAttempts() {
     shardClient.expireRequests(BeginIntent.class);
   }

@@ -32,4 +32,9 @@ public record StoppableSubmitter(
   public int getUnfinishedCount() {
     return delegate.getUnfinishedCount();
   }
+
+  @Override
+  public void abandonWaitingAttempts() {
+    delegate.abandonWaitingAttempts();
+  }
 }

@@ -1,21 +1,14 @@
 package dev.lantern.simulation.machine;
 
-import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.common.security.CardKeyRing;
-import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.api.ApiSettings;
-import dev.lantern.gateway.api.MerchantApi;
-import dev.lantern.gateway.card.CardCipher;
-import dev.lantern.gateway.dispatch.EdgeService;
-import dev.lantern.gateway.dispatch.GatewayEdgeHost;
 import dev.lantern.gateway.dispatch.RequestDispatcher;
-import dev.lantern.gateway.dispatch.RequestForwarder;
+import dev.lantern.gateway.dispatch.RequestPipeline;
 import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.OperationSubmitter;
 import dev.lantern.payments.client.PaymentClient;
-import dev.lantern.payments.client.PaymentQueries;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.merchants.ApiKeys;
 import dev.lantern.payments.merchants.MerchantDirectory;
@@ -49,10 +42,7 @@ public final class SimulatedApi {
   private final GatewayWitnessClient witness;
   private final PaymentClient payments;
   private final Function<Operation, Consumer<SubmissionResult>> observer;
-  private final AdmissionController admission;
-  private final MerchantApi api;
-  private final RequestDispatcher dispatcher;
-  private final EdgeService edges;
+  private final RequestPipeline pipeline;
 
   /** {@code observer} sees each submission, and returns what sees its result. */
   SimulatedApi(
@@ -65,59 +55,42 @@ public final class SimulatedApi {
     this.witness = witness;
     this.payments = payments;
     this.observer = observer;
-    int shardCount = topology.getPaymentShardCount();
-    Address address = loop.network().getLocalAddress();
-    PaymentQueries queries = new PaymentQueries(shardClient, topology);
-    admission = new AdmissionController(loop.scheduler(), shardCount, MAX_REQUEST_COUNT);
     ApiSettings settings =
         new ApiSettings(
             createMerchants(),
             () -> CARD_KEYS,
             new SecretKeySpec(new byte[32], "HmacSHA256"),
-            shardCount,
+            topology.getPaymentShardCount(),
             /* isLiveMode= */ true);
-    api = new MerchantApi(loop.scheduler(), settings, new ObservedSubmitter(), queries, admission);
-    dispatcher =
-        new RequestDispatcher(
-            loop.scheduler(),
-            topology.getNode(address.node()).location(),
-            witness.getLease(),
-            api,
-            new RequestForwarder(
+    pipeline =
+        new RequestPipeline(
+            new RequestPipeline.Context(
                 loop.scheduler(),
+                loop.network(),
                 loop.rpc(),
                 topology,
-                address,
-                new CardCipher(() -> CARD_KEYS),
-                MAX_REQUEST_COUNT),
+                witness.getLease(),
+                shardClient),
+            settings,
+            new ObservedSubmitter(),
             MAX_REQUEST_COUNT,
             new DispatchHost());
-    edges =
-        new EdgeService(
-            loop.scheduler(), loop.network(), new GatewayEdgeHost(dispatcher, admission, queries));
   }
 
   void updateView(ClusterView view) {
-    api.updateView(view);
-    dispatcher.updateEpoch(view.getEpoch());
-    edges.updateView(view);
+    pipeline.updateView(view);
   }
 
   void updateMode(GatewayMode mode) {
-    dispatcher.updateMode(mode);
-    edges.publishStatus();
-    if (mode == GatewayMode.STANDBY) {
-      admission.refuseWaitingRequests();
-      payments.abandonWaitingAttempts();
-    }
+    pipeline.updateMode(mode);
   }
 
   long getRequestCount() {
-    return dispatcher.getRequestCount();
+    return pipeline.getDispatcher().getRequestCount();
   }
 
   int getOpenRequestCount() {
-    return admission.getOpenRequestCount();
+    return pipeline.getAdmission().getOpenRequestCount();
   }
 
   private static MerchantDirectory createMerchants() {
@@ -147,6 +120,11 @@ public final class SimulatedApi {
     @Override
     public int getUnfinishedCount() {
       return payments.getUnfinishedCount();
+    }
+
+    @Override
+    public void abandonWaitingAttempts() {
+      payments.abandonWaitingAttempts();
     }
   }
 
