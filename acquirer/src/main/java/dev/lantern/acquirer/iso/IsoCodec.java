@@ -12,6 +12,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.acquirer.proto.DeclineReason;
+import dev.lantern.payments.acquirer.proto.NetworkDecline;
 import dev.lantern.payments.acquirer.proto.ReverseCall;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import java.time.LocalDateTime;
@@ -21,10 +22,14 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Translates calls to ISO 8583 requests, and responses to results. */
 public final class IsoCodec {
   private static final String ORIGINAL_INSTITUTION_IDS = "0".repeat(22);
+  private static final Pattern ADVICE_PATTERN =
+      Pattern.compile(IsoCodes.ADVICE_PREFIX + "([0-9]{2})");
 
   private IsoCodec() {}
 
@@ -76,16 +81,31 @@ public final class IsoCodec {
     AcquirerResult.Builder result = AcquirerResult.newBuilder();
     boolean isCapture = response.getType() == IsoCodes.getResponseType(IsoCodes.CAPTURE);
     boolean isPartial = code.equals(IsoCodes.PARTIAL_APPROVAL) && !isCapture;
-    if (isPartial || IsoCodes.APPROVALS.contains(code)) {
+    if (isPartial || IsoCodes.APPROVALS.contains(code) || isUndeclinedRefund(response, code)) {
       return decodeApproval(response, isPartial);
     }
     DeclineReason reason = IsoCodes.findDeclineReason(code);
     if (reason != null) {
-      return result.setStatus(Status.DECLINED).setDeclineReason(reason);
+      return result
+          .setStatus(Status.DECLINED)
+          .setDeclineReason(reason)
+          .setNetworkDecline(decodeNetworkDecline(response, code));
     }
     // For an authorization, 94 does not tell what became of the other copy.
     return result.setStatus(
         isCapture && code.equals(IsoCodes.DUPLICATE) ? Status.DUPLICATE : classifyFailure(code));
+  }
+
+  private static boolean isUndeclinedRefund(IsoMessage response, String code) {
+    return code.equals(IsoCodes.NOT_DECLINED)
+        && response.getUncheckedField(IsoField.PROCESSING_CODE).equals(IsoCodes.PROCESSING_REFUND);
+  }
+
+  private static NetworkDecline.Builder decodeNetworkDecline(IsoMessage response, String code) {
+    Matcher advice = ADVICE_PATTERN.matcher(response.getUncheckedField(IsoField.NETWORK_DATA));
+    return NetworkDecline.newBuilder()
+        .setResponseCode(code)
+        .setAdviceCode(advice.matches() ? advice.group(1) : "");
   }
 
   private static AcquirerResult.Builder decodeApproval(IsoMessage response, boolean isPartial) {
@@ -134,6 +154,12 @@ public final class IsoCodec {
         encodeOperation(type, IsoCodes.PROCESSING_PURCHASE, call.getOperation())
             .setField(IsoField.CARD_NUMBER, call.getCardNumber())
             .setNumber(IsoField.EXPIRY, call.getExpiryYear() % 100 * 100L + call.getExpiryMonth());
+    String descriptor = call.getStatementDescriptor();
+    if (!descriptor.isEmpty()) {
+      request.setField(
+          IsoField.MERCHANT_NAME,
+          descriptor + " ".repeat(IsoField.MERCHANT_NAME.maxLength - descriptor.length()));
+    }
     return call.getCvc().isEmpty() ? request : request.setField(IsoField.CVC, call.getCvc());
   }
 

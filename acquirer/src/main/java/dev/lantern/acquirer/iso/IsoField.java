@@ -72,7 +72,8 @@ public enum IsoField {
   PRIVATE_60(60, 3, 999, false),
   PRIVATE_61(61, 3, 999, false),
   TRANSACTION_ID(62, 3, 20, true),
-  PRIVATE_63(63, 3, 999, false),
+  /** In a decline, it can hold the merchant advice code. */
+  NETWORK_DATA(63, 3, 999, false),
   PRIMARY_MAC(64, 0, 8, false),
   SETTLEMENT_CODE(66, 0, 1, true),
   EXTENDED_PAYMENT_CODE(67, 0, 2, true),

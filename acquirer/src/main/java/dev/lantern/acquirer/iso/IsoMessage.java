@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.netty.buffer.ByteBuf;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,6 +108,11 @@ public final class IsoMessage {
       field.checkValue(value);
     }
     return value;
+  }
+
+  /** Returns the value of {@code field}, which may hold any bytes, or an empty string. */
+  String getUncheckedField(IsoField field) {
+    return Objects.requireNonNullElse(valuesByOrdinal[field.ordinal()], "");
   }
 
   public String getField(IsoField field) {

@@ -11,6 +11,7 @@ import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.acquirer.proto.CloseBatchCall;
 import dev.lantern.payments.acquirer.proto.DeclineReason;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -19,6 +20,9 @@ import tools.jackson.core.JsonToken;
 public final class JsonCodec {
   /** A decoded body; {@code reference} is as in {@link AcquirerLink.Listener#handleResponse}. */
   public record Response(long reference, AcquirerResult.Builder result) {}
+
+  private static final Pattern RESPONSE_CODE_PATTERN = Pattern.compile("[0-9A-Z]{1,4}");
+  private static final Pattern ADVICE_CODE_PATTERN = Pattern.compile("[0-9]{2}");
 
   private JsonCodec() {}
 
@@ -75,6 +79,10 @@ public final class JsonCodec {
           result.setDeclineReason(
               EnumLabels.DECLINE_REASONS.parseLabelOrDefault(
                   json.getString(), DeclineReason.DECLINE_REASON_GENERIC));
+      case "network_decline_code" ->
+          result.getNetworkDeclineBuilder().setResponseCode(readCode(json, RESPONSE_CODE_PATTERN));
+      case "network_advice_code" ->
+          result.getNetworkDeclineBuilder().setAdviceCode(readCode(json, ADVICE_CODE_PATTERN));
       case "transactions" -> result.addAllTransactions(JsonRows.readTransactions(json));
       case "time_ms" -> result.setAcquirerTimeMs(json.getLongValue());
       case "next_cursor" -> result.setNextCursor(json.getLongValue());
@@ -82,6 +90,13 @@ public final class JsonCodec {
       case "totals" -> result.addAllTotals(JsonRows.readTotals(json));
       default -> {}
     }
+  }
+
+  /** Returns an empty string for a malformed code, which must not put its decline in doubt. */
+  private static String readCode(JsonParser json, Pattern pattern) {
+    String code = json.getValueAsString("");
+    json.skipChildren();
+    return pattern.matcher(code).matches() ? code : "";
   }
 
   private static void writeCall(JsonGenerator json, AcquirerCall call) {
@@ -131,6 +146,9 @@ public final class JsonCodec {
     json.writeNumberProperty("expiry_year", call.getExpiryYear());
     if (!call.getCvc().isEmpty()) {
       json.writeStringProperty("cvc", call.getCvc());
+    }
+    if (!call.getStatementDescriptor().isEmpty()) {
+      json.writeStringProperty("statement_descriptor", call.getStatementDescriptor());
     }
   }
 

@@ -9,6 +9,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.DeclineReason;
 import java.time.Instant;
 import java.util.HexFormat;
 import net.jqwik.api.ForAll;
@@ -106,6 +107,53 @@ final class IsoCodecTest {
   @ValueSource(strings = {"01", "03", "04", "13", "14", "15", "57", "58", "61", "62", "63", "65"})
   void treatsAStandardDeclineAsFinal(String code) {
     assertThat(decodeSaleResponse(code).getStatus()).isEqualTo(Status.DECLINED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"70", "72", "79", "82", "83", "1A", "5C", "6P", "9G", "R0", "Z5"})
+  void keepsTheCodeOfACardNetworksDecline(String code) {
+    AcquirerResult result = decodeSaleResponse(code);
+
+    assertThat(result.getStatus()).isEqualTo(Status.DECLINED);
+    assertThat(result.getDeclineReason()).isNotEqualTo(DeclineReason.DECLINE_REASON_INCORRECT_CVC);
+    assertThat(result.getNetworkDecline().getResponseCode()).isEqualTo(code);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"840203,03", "8402XY,''", "84020399,''", "03,''"})
+  void declinesWhateverTheAdviceFieldHolds(String field, String expectedAdviceCode) {
+    IsoMessage response =
+        new IsoMessage(210)
+            .setField(IsoField.RESPONSE_CODE, "83")
+            .setField(IsoField.NETWORK_DATA, field);
+
+    AcquirerResult.Builder result = IsoCodec.decodeResult(response);
+
+    assertThat(result.getStatus()).isEqualTo(Status.DECLINED);
+    assertThat(result.getNetworkDecline().getAdviceCode()).isEqualTo(expectedAdviceCode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200000,APPROVED", "000000,UNKNOWN"})
+  void acceptsNoReasonToDeclineOnlyForARefund(String processingCode, Status expected) {
+    IsoMessage response =
+        new IsoMessage(210)
+            .setField(IsoField.PROCESSING_CODE, processingCode)
+            .setField(IsoField.RESPONSE_CODE, "85")
+            .setNumber(IsoField.TRANSACTION_ID, 7);
+
+    assertThat(IsoCodec.decodeResult(response).getStatus()).isEqualTo(expected);
+  }
+
+  @Test
+  void padsAStatementDescriptor() {
+    AcquirerCall.Builder call = AcquirerCall.newBuilder();
+    call.getAuthorizeBuilder()
+        .setOperation(OPERATION)
+        .setCardNumber("378282246310005")
+        .setStatementDescriptor("SHOP* 42");
+
+    assertThat(formatFrame(call, 8)).endsWith("SHOP* 42" + " ".repeat(32) + "840");
   }
 
   @ParameterizedTest

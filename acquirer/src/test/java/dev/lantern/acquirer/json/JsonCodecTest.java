@@ -9,6 +9,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class JsonCodecTest {
@@ -42,6 +43,29 @@ final class JsonCodecTest {
   void rejectsInvalidResponse(String body) {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> JsonCodec.decodeResponse(body.getBytes(UTF_8)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"\"R1\"|R1", "51|51", "null|''", "\"<b>\"|''", "{\"a\":[1]}|''"})
+  void declinesWhateverTheNetworksCodeHolds(String value, String expectedCode) {
+    String body = "{\"network_decline_code\":" + value + ",\"status\":\"declined\"}";
+
+    var result = JsonCodec.decodeResponse(body.getBytes(UTF_8)).result();
+
+    assertThat(result.getStatus()).isEqualTo(Status.DECLINED);
+    assertThat(result.getNetworkDecline().getResponseCode()).isEqualTo(expectedCode);
+  }
+
+  @Test
+  void sendsAStatementDescriptor() {
+    AcquirerCall.Builder call = AcquirerCall.newBuilder();
+    call.getAuthorizeBuilder().setStatementDescriptor("SHOP* 42");
+
+    assertThat(JsonCodec.encodeCall(call.build()))
+        .asString()
+        .contains("\"statement_descriptor\":\"SHOP* 42\"");
   }
 
   /** Any exception other than IllegalArgumentException fails this test. */

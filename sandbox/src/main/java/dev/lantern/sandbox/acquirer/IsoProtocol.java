@@ -11,7 +11,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
-import dev.lantern.payments.acquirer.proto.DeclineReason;
+import dev.lantern.payments.acquirer.proto.NetworkDecline;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -28,8 +28,6 @@ final class IsoProtocol {
   private static final String PARTIAL_APPROVAL = "10";
   private static final List<String> SYSTEM_ERROR_CODES = List.of("91", "96");
   private static final List<String> APPROVAL_CODES = List.of("00", "08", "11");
-  private static final List<String> ISSUER_DECLINE_CODES =
-      List.of("01", "03", "04", "05", "13", "14", "15", "51", "57", "58", "61", "62", "63", "65");
 
   /** Invalid amount, original not found, and transaction not permitted. */
   private static final List<String> FOLLOW_UP_REJECTION_CODES = List.of("13", "25", "57");
@@ -39,24 +37,6 @@ final class IsoProtocol {
   /** The type, STAN and transmission time at the start of field 90. */
   private static final int TRACE_LENGTH = 20;
 
-  private static final Map<DeclineReason, String> DECLINE_CODES =
-      Map.of(
-          DeclineReason.DECLINE_REASON_PROCESSING_ERROR,
-          "06",
-          DeclineReason.DECLINE_REASON_INVALID_OPERATION,
-          "12",
-          DeclineReason.DECLINE_REASON_STALE_REQUEST,
-          "19",
-          DeclineReason.DECLINE_REASON_LOST_CARD,
-          "41",
-          DeclineReason.DECLINE_REASON_STOLEN_CARD,
-          "43",
-          DeclineReason.DECLINE_REASON_INSUFFICIENT_FUNDS,
-          "51",
-          DeclineReason.DECLINE_REASON_EXPIRED_CARD,
-          "54",
-          DeclineReason.DECLINE_REASON_INCORRECT_CVC,
-          "N7");
   private static final Map<Status, String> REVERSAL_CODES =
       Map.of(
           Status.MATCHED,
@@ -139,13 +119,17 @@ final class IsoProtocol {
       return isAuthorization ? drawCode(APPROVAL_CODES) : IsoCodes.SUCCESS;
     }
     return switch (result.getStatus()) {
-      case DECLINED ->
-          isAuthorization && !Issuer.isTestCard(request.call().getAuthorize().getCardNumber())
-              ? drawCode(ISSUER_DECLINE_CODES)
-              : DECLINE_CODES.getOrDefault(result.getDeclineReason(), "05");
+      case DECLINED -> encodeDecline(result.getNetworkDecline(), response);
       case REJECTED -> request.call().hasAuthorize() ? "30" : drawCode(FOLLOW_UP_REJECTION_CODES);
       default -> IsoCodes.DUPLICATE;
     };
+  }
+
+  private static String encodeDecline(NetworkDecline decline, IsoMessage response) {
+    if (!decline.getAdviceCode().isEmpty()) {
+      response.setField(IsoField.NETWORK_DATA, IsoCodes.ADVICE_PREFIX + decline.getAdviceCode());
+    }
+    return decline.getResponseCode();
   }
 
   private static String drawCode(List<String> codes) {

@@ -56,6 +56,12 @@ final class JsonProtocol {
       } else if (result.getStatus() == Status.DECLINED) {
         json.writeStringProperty(
             "decline_reason", EnumLabels.DECLINE_REASONS.getLabel(result.getDeclineReason()));
+        json.writeStringProperty(
+            "network_decline_code", result.getNetworkDecline().getResponseCode());
+        if (!result.getNetworkDecline().getAdviceCode().isEmpty()) {
+          json.writeStringProperty(
+              "network_advice_code", result.getNetworkDecline().getAdviceCode());
+        }
       }
       if (result.getNextCursor() != 0) {
         json.writeNumberProperty("next_cursor", result.getNextCursor());

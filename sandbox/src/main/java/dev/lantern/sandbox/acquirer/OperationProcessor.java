@@ -5,7 +5,6 @@ import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
-import dev.lantern.payments.acquirer.proto.DeclineReason;
 import dev.lantern.sandbox.acquirer.AcquirerEvent.Type;
 import dev.lantern.sandbox.acquirer.Row.Flag;
 import java.time.Duration;
@@ -85,9 +84,7 @@ final class OperationProcessor {
    */
   static AcquirerResult.Builder describeDecision(RowStore store, Row row) {
     if (!row.hasFlag(Flag.APPROVED)) {
-      return AcquirerResult.newBuilder()
-          .setStatus(Status.DECLINED)
-          .setDeclineReason(row.getDeclineReason());
+      return row.getDecline().createResult();
     }
     Row transaction = row.getType() == Type.CAPTURE ? store.getRow(row.getOriginalIndex()) : row;
     long transactionId = store.getTransactionId(transaction);
@@ -143,20 +140,20 @@ final class OperationProcessor {
 
   private void decideOperation(Request request, List<Row> earlierRows, Row row) {
     AcquirerCall call = request.call();
-    DeclineReason reason;
+    Decline decline;
     if (call.hasCapture()) {
-      reason = applyCapture(call.getCapture().getAuthorizationTransactionId(), row);
+      decline = applyCapture(call.getCapture().getAuthorizationTransactionId(), row);
     } else if (isStale(request, earlierRows, row.getReceivedAtMs())) {
-      reason = DeclineReason.DECLINE_REASON_STALE_REQUEST;
+      decline = Decline.STALE_REQUEST;
     } else if (call.hasRefund()) {
-      reason = checkRefund(call.getRefund().getChargeTransactionId(), row);
+      decline = checkRefund(call.getRefund().getChargeTransactionId(), row);
     } else {
-      reason = Issuer.findDeclineReason(call.getAuthorize().getCardNumber(), row.getReference());
+      decline = Issuer.findDecline(call.getAuthorize().getCardNumber(), row.getReference());
     }
-    if (reason == null) {
+    if (decline == null) {
       row.setFlag(Flag.APPROVED);
     } else {
-      row.setDeclineReason(reason);
+      row.setDecline(decline);
     }
   }
 
@@ -173,24 +170,24 @@ final class OperationProcessor {
     return false;
   }
 
-  private @Nullable DeclineReason applyCapture(long authorizationId, Row capture) {
+  private @Nullable Decline applyCapture(long authorizationId, Row capture) {
     Row original = linkOriginal(authorizationId, capture);
     if (original == null
         || !original.hasFlag(Flag.AUTHORIZATION_ONLY)
         || original.hasFlag(Flag.CAPTURED)) {
-      return DeclineReason.DECLINE_REASON_INVALID_OPERATION;
+      return Decline.INVALID_OPERATION;
     }
     original.setCapturedAmount(capture.getAmount());
     return null;
   }
 
   /** The sum of the refunds is not limited, so that a processor's double refund is recorded. */
-  private @Nullable DeclineReason checkRefund(long chargeId, Row refund) {
+  private @Nullable Decline checkRefund(long chargeId, Row refund) {
     Row original = linkOriginal(chargeId, refund);
     boolean isCharge =
         original != null
             && (original.hasFlag(Flag.CAPTURED) || !original.hasFlag(Flag.AUTHORIZATION_ONLY));
-    return isCharge ? null : DeclineReason.DECLINE_REASON_INVALID_OPERATION;
+    return isCharge ? null : Decline.INVALID_OPERATION;
   }
 
   /** Returns the authorization that {@code row} names, if it is live and covers the amount. */

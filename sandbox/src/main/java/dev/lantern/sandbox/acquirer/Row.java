@@ -1,9 +1,7 @@
 package dev.lantern.sandbox.acquirer;
 
-import dev.lantern.payments.acquirer.proto.DeclineReason;
 import dev.lantern.sandbox.acquirer.AcquirerEvent.Type;
 import java.nio.ByteBuffer;
-import java.util.Objects;
 
 /**
  * A view of one 64-byte record in a {@link RowFile}. A record is both the log entry of a request
@@ -13,7 +11,7 @@ final class Row {
   static final int BYTES = 64;
 
   private static final int TYPE = 0;
-  private static final int DECLINE_REASON = 1;
+  private static final int DECLINE = 1;
   private static final int FLAGS = 2;
   private static final int CURRENCY = 4;
   private static final int CARD_SUFFIX = 6;
@@ -29,6 +27,7 @@ final class Row {
   private static final int CAPTURED_AMOUNT_OR_BATCH_ID = 56;
 
   private static final Type[] TYPES = Type.values();
+  private static final Decline[] DECLINES = Decline.values();
   private static final int LETTER_BITS = 5;
 
   /** The order is part of the file format. */
@@ -112,12 +111,12 @@ final class Row {
     return hasFlag(Flag.APPROVED) && !hasFlag(Flag.REVERSED) && getType() != Type.CAPTURE;
   }
 
-  DeclineReason getDeclineReason() {
-    return Objects.requireNonNull(DeclineReason.forNumber(segment.get(offset + DECLINE_REASON)));
+  Decline getDecline() {
+    return DECLINES[segment.get(offset + DECLINE)];
   }
 
-  void setDeclineReason(DeclineReason reason) {
-    segment.put(offset + DECLINE_REASON, (byte) reason.getNumber());
+  void setDecline(Decline decline) {
+    segment.put(offset + DECLINE, (byte) decline.ordinal());
   }
 
   long getAmount() {

@@ -29,7 +29,7 @@ final class AcquirerModelTest {
   void declinesFivePercentOfOtherCards() {
     long declineCount =
         LongStream.range(0, 100_000)
-            .filter(reference -> Issuer.findDeclineReason("4111111111111111", reference) != null)
+            .filter(reference -> Issuer.findDecline("4111111111111111", reference) != null)
             .count();
 
     assertThat(declineCount).isBetween(4_700L, 5_300L);

@@ -53,6 +53,25 @@ final class SimulatorOperationTest extends SharedFixtureTest {
   }
 
   @EachAcquirer
+  void passesOnTheNetworksCodesInTheResponseAndInAnInquiry(String acquirer) {
+    String card = "5105105105105100";
+    AcquirerOperation sale =
+        Stream.generate(Calls::createOperation)
+            .filter(
+                operation -> Issuer.findDecline(card, operation.getReference()) == Decline.SECURITY)
+            .findFirst()
+            .orElseThrow();
+
+    for (AcquirerCall.Builder call : List.of(createSale(sale, card), createInquiry(sale))) {
+      AcquirerResult result = fixture.sendCall(acquirer, call);
+
+      assertThat(result.getStatus()).isEqualTo(Status.DECLINED);
+      assertThat(result.getNetworkDecline().getResponseCode()).isEqualTo("83");
+      assertThat(result.getNetworkDecline().getAdviceCode()).isEqualTo("03");
+    }
+  }
+
+  @EachAcquirer
   void answersInquiryWithOriginalApproval(String acquirer) {
     AcquirerOperation sale = createOperation().toBuilder().setCurrency("kwd").build();
     AcquirerResult approval = fixture.sendCall(acquirer, createSale(sale));
