@@ -116,7 +116,7 @@ paths:
   /v1/payment_intents/{id}/cancel:
     post:
       operationId: cancelPaymentIntent
-      summary: Release an authorization that is not captured
+      summary: Release an authorization that is not captured, or close a declined or failed payment
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/OptionalKey"

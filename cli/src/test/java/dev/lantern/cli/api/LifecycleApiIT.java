@@ -119,6 +119,26 @@ final class LifecycleApiIT {
   }
 
   @Test
+  void cancelsADeclinedPaymentAndStillReplaysItsDecline() {
+    String key = createKey();
+    Response decline = merchant.post(PAYMENTS, SALE + "_chargeDeclined", key);
+    String path = PAYMENTS + "/" + decline.getText("/error/payment_intent/id");
+
+    Response cancellation = merchant.post(path + "/cancel", "cancellation_reason=abandoned");
+
+    assertThat(cancellation.requireSuccess().getText("/status")).isEqualTo("canceled");
+    assertThat(cancellation.getText("/outcome")).isEqualTo("declined");
+    assertThat(cancellation.getJson("/last_payment_error").isNull()).isTrue();
+    assertThat(merchant.get(path).http().body()).isEqualTo(cancellation.http().body());
+    assertThat(merchant.post(path + "/cancel", "").getJson("/error/payment_intent"))
+        .isEqualTo(cancellation.getJson(""));
+    assertThat(merchant.post(PAYMENTS, SALE + "_chargeDeclined", key).http().body())
+        .isEqualTo(decline.http().body());
+    assertThat(merchant.get("/v1/events?type=payment_intent.*").listTexts("/data/object/status"))
+        .containsExactly("canceled", "requires_payment_method");
+  }
+
+  @Test
   void concurrentRefundsNeverExceedThePayment() {
     String id = merchant.post(PAYMENTS, SALE).getId();
 

@@ -95,8 +95,8 @@ record OperationRequest(
               isRefund
                   ? "Only a PaymentIntent with status succeeded can be refunded. Cancel one that"
                       + " is not captured."
-                  : "Only a PaymentIntent with status requires_capture can be captured or"
-                      + " canceled.");
+                  : "Only a PaymentIntent with status requires_capture can be captured, and only"
+                      + " one with that status or requires_payment_method can be canceled.");
       case AMOUNT_TOO_LARGE ->
           ApiException.ofInvalidParameter(
                   isRefund ? "amount" : "amount_to_capture",

@@ -135,6 +135,10 @@ public final class PaymentWriter {
     boolean hasCharge = ObjectType.CHARGE.existsFor(payment);
     writeNullableString(
         json, "latest_charge", hasCharge ? ObjectType.CHARGE.formatId(payment.getReference()) : "");
+    if (error != null && view.getState().getCancelReference() != 0) {
+      json.writeNullProperty("payment_method").writeRaw(NO_ERROR);
+      return;
+    }
     if (error != null) {
       json.writeNullProperty("payment_method").writeObjectPropertyStart("last_payment_error");
       error.writeProperties(json);

@@ -71,6 +71,11 @@ public final class Operations {
     return operation.getKind() == OperationKind.KEY_CLAIM && hasAdoptedKey(operation);
   }
 
+  /** Returns whether {@code operation} was declined, voided or never sent. */
+  public static boolean isUnsuccessful(Operation operation) {
+    return operation.getOutcome() != Outcome.PENDING && operation.getOutcome() != Outcome.APPROVED;
+  }
+
   /** Returns whether {@code operation} has ledger postings. */
   public static boolean isPosted(Operation operation) {
     return operation.getOutcome() == Outcome.APPROVED

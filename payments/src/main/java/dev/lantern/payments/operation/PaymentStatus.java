@@ -20,7 +20,7 @@ public enum PaymentStatus {
       return PROCESSING;
     }
     if (payment.getOutcome() != Outcome.APPROVED) {
-      return REQUIRES_PAYMENT_METHOD;
+      return state.getCancelReference() == 0 ? REQUIRES_PAYMENT_METHOD : CANCELED;
     }
     if (state.getCapturedAmount() > 0) {
       return SUCCEEDED;

@@ -490,9 +490,7 @@ final class AppliedState implements ShardState {
       addToListing(operation, event);
       eventLog.appendEvent(References.getSequence(operation.getReference()));
     }
-    // Settlement has seen the deciding attempt, and a capture that left its batch needs no void.
-    if (decision.getAttemptReference() == 0
-        && !(intent.getKind() == OperationKind.CAPTURE && outcome == Outcome.VOIDED)) {
+    if (concernsSettlement(operation)) {
       settlement.recordDecision(operation);
     }
     if (intent.getKind() == OperationKind.REFUND && !Attempts.hasParent(intent)) {
@@ -502,6 +500,19 @@ final class AppliedState implements ShardState {
       settlement.recordCaptureOutcome(operation);
     }
     return operation;
+  }
+
+  /**
+   * Settlement has already seen the attempt that decides a deferred operation. A capture that left
+   * its batch needs no void, nor does the cancellation of a payment that holds no funds.
+   */
+  private boolean concernsSettlement(Operation operation) {
+    if (operation.getKind() == OperationKind.CANCEL) {
+      return !Operations.isUnsuccessful(operations.getOperation(operation.getPaymentReference()));
+    }
+    return operation.getDecision().getAttemptReference() == 0
+        && !(operation.getKind() == OperationKind.CAPTURE
+            && operation.getOutcome() == Outcome.VOIDED);
   }
 
   private Decision.Builder addPaymentState(Operation intent, Outcome outcome, Decision decision) {

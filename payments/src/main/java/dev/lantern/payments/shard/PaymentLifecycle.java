@@ -78,6 +78,17 @@ final class PaymentLifecycle {
         || repeatsAdoptedCapture(request, payment, state)) {
       return new Admission.Rejected(Rejection.KEY_ADOPTED);
     }
+    if (request.getKind() == OperationKind.CANCEL
+        && Operations.isUnsuccessful(payment)
+        && state.getCancelReference() == 0
+        && formatVersion >= FormatVersions.FORMAT_4) {
+      return new Admission.Admitted(
+          request.toBuilder()
+              .setAmount(payment.getAmount())
+              .setCurrency(payment.getCurrency())
+              .setAcquirer(payment.getAcquirer())
+              .build());
+    }
     if (payment.getOutcome() != Outcome.APPROVED || state.getCancelReference() != 0) {
       return new Admission.Rejected(Rejection.UNEXPECTED_STATE);
     }

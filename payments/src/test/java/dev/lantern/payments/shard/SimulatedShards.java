@@ -69,6 +69,7 @@ final class SimulatedShards {
   final ShardClient shardClient;
   final Map<Integer, AcquirerUsage> usageByShard = new HashMap<>();
   final ClusterSettings.Builder settings = ClusterSettings.newBuilder();
+  private int formatVersion = ClusterFormat.CURRENT;
   boolean isAtCapacity;
   boolean isRecoveryHold;
   boolean isDraining;
@@ -300,6 +301,11 @@ final class SimulatedShards {
     return shards.stream().mapToInt(TestShardGroup::getCommandCount).sum();
   }
 
+  void setFormatVersion(int version) {
+    formatVersion = version;
+    publishView();
+  }
+
   long getEpoch() {
     return epoch;
   }
@@ -308,7 +314,7 @@ final class SimulatedShards {
     ClusterView.Builder view =
         ClusterView.newBuilder()
             .setSettings(settings)
-            .setFormatVersion(ClusterFormat.CURRENT)
+            .setFormatVersion(formatVersion)
             .setRecoveryId(recoveryId)
             .setRecoveryHold(isRecoveryHold);
     if (isDraining) {
