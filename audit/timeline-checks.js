@@ -13,8 +13,8 @@ const MAX_INQUIRIES_PER_SECOND = 500;
 const MAX_ADDED_LATENCY_MS = 500;
 const MERCHANT_RATE_INTERVAL_MS = 5000;
 const MAX_ACQUIRER_LATENCY_MS = 2000;
-/** An edge waits 60 s for a decision; the rest allows for timer error. */
-const MIN_DECISION_WAIT_MS = 59_000;
+/** An edge waits 50 s for a decision; the rest allows for timer error. */
+const MIN_DECISION_WAIT_MS = 49_000;
 const MAX_PAYMENT_DURATION_MS = MAX_ACQUIRER_LATENCY_MS + MAX_ADDED_LATENCY_MS;
 /** A request that waits longer for anything but its acquirer was held in place of a refusal. */
 const MAX_HOLD_MS = 3000;

@@ -472,7 +472,7 @@ components:
       in: header
       description: >-
         `wait=N` lets an unresolved request wait for its outcome until N seconds after its arrival, at
-        most 70, before it gets 202. The default is 60 for the call that submitted a payment, 10 for a
+        most 70, before it gets 202. The default is 50 for the call that submitted a payment, 10 for a
         capture or refund, and 0 for a repeat or a deferred operation. Only an edge reads it.
       schema: {type: string}
       example: wait=0

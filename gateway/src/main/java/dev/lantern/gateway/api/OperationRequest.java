@@ -31,7 +31,8 @@ record OperationRequest(
     BiConsumer<JsonGenerator, OperationView> writer,
     @Nullable ObjectId target) {
 
-  private static final int PAYMENT_WAIT_SECONDS = 60;
+  /** Active Merchant, Kill Bill and many proxies time out after 60 s, network delays included. */
+  private static final int PAYMENT_WAIT_SECONDS = 50;
 
   /**
    * A capture or refund in doubt is carried out in the end, and no customer waits at a checkout.

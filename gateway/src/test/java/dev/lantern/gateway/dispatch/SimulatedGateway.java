@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.common.rpc.Rpc;
+import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Network;
+import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.common.security.CardKeyRing;
 import dev.lantern.gateway.api.ApiSettings;
@@ -35,13 +37,16 @@ import dev.lantern.replication.gateway.ShardClient;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.testkit.SimulatedProcess;
+import dev.lantern.testkit.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One loop's dispatcher and API, in front of a single shard that approves payments after one
@@ -69,11 +74,18 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   final Map<Long, FindOperationResponse> responsesByReference = new HashMap<>();
   OperationPage readResponse = OperationPage.getDefaultInstance();
   Rejection followUpRejection = Rejection.NOT_REJECTED;
+
+  // The headers of the following requests.
+  @Nullable String idempotencyKey = "key";
+  @Nullable String apiVersion;
+  @Nullable UUID callId;
+
   int submissionCount;
   long submittedAgeNanos;
   int connectionCloseCount;
   boolean isConnectionRetired;
   boolean isStopping;
+  boolean leavesOperationsPending;
   boolean reachesWitnesses = true;
 
   SimulatedGateway(SimulatedProcess process, Topology topology, boolean isLiveMode) {
@@ -131,6 +143,15 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
     dispatcher = pipeline.getDispatcher();
   }
 
+  /** Returns a serving sandbox gateway that is its cluster's only node. */
+  static SimulatedGateway startSingleGateway(SimulatedWorld world) {
+    Topology topology =
+        new Topology(List.of(new Topology.Node("a", Role.GATEWAY, Location.A, 1)), 1);
+    SimulatedGateway gateway = new SimulatedGateway(world.startProcess("a"), topology, false);
+    gateway.startServing(1);
+    return gateway;
+  }
+
   void startServing(long epoch) {
     lease.renew(epoch, process.getMonotonicNanos() + TimeUnit.HOURS.toNanos(1));
     pipeline.updateMode(GatewayMode.SERVING);
@@ -152,7 +173,8 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
 
   void sendRequest(String method, String path, String form) {
     MerchantRequest.Head head =
-        new MerchantRequest.Head(method, path, "Bearer " + API_KEY, "key", null, null);
+        new MerchantRequest.Head(
+            method, path, "Bearer " + API_KEY, idempotencyKey, null, apiVersion, null, callId);
     MerchantRequest request = new MerchantRequest(head, form.getBytes(UTF_8));
     if (isConnectionRetired) {
       dispatcher.handleLastRequest(request, responses::add);
@@ -184,6 +206,10 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
       return;
     }
     onIntent.run();
+    if (leavesOperationsPending) {
+      onAnswer.accept(new SubmissionResult.Pending(Operations.createView(request)));
+      return;
+    }
     Operation approval = request.toBuilder().setOutcome(Outcome.APPROVED).build();
     process.schedule(
         TimeUnit.SECONDS.toNanos(1),
