@@ -23,6 +23,7 @@ import dev.lantern.replication.cluster.LocalSettings;
 import dev.lantern.replication.gateway.GatewayHost;
 import dev.lantern.replication.gateway.GatewayMode;
 import dev.lantern.replication.gateway.GatewayWitnessClient;
+import dev.lantern.replication.gateway.IntentLatencies;
 import dev.lantern.replication.gateway.Lease;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeSettings;
@@ -232,6 +233,11 @@ public final class GatewayProcess {
           .setDecidedAuthorizationCount(acquirerMetrics.getDecidedCount())
           .setUndecidedAuthorizationCount(acquirerMetrics.getUndecidedCount())
           .build();
+    }
+
+    @Override
+    public List<IntentLatencies> getIntentLatencies() {
+      return workers.stream().map(worker -> worker.getShardClient().getIntentLatencies()).toList();
     }
 
     @Override

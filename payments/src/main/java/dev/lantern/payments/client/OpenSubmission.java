@@ -261,6 +261,10 @@ final class OpenSubmission
 
   /** Sets a send deadline that ends within SEND_DEADLINE_NANOS of the intent's application. */
   private void handleGrant(BeginIntentResponse response) {
+    client
+        .shardClient
+        .getIntentLatencies()
+        .recordGrant(shard, client.scheduler.getMonotonicNanos() - requestNanos);
     sendDeadlineNanos = attemptStartNanos + Operations.SEND_DEADLINE_NANOS;
     // A deposed leader can apply an intent long after its successor did.
     if (response.hasTiming()

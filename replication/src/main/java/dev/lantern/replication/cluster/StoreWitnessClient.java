@@ -12,6 +12,7 @@ import dev.lantern.replication.proto.StoreProbeResponse;
 import dev.lantern.replication.proto.StoreReport;
 import dev.lantern.replication.proto.ViewUpdate;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Connects a store or log replica to the witness group. Owned by the control loop. */
@@ -45,6 +46,11 @@ public final class StoreWitnessClient {
   /** Starts to check {@code source}'s settings against the cluster's. */
   public void setSettingsSource(Supplier<NodeSettings> source) {
     link.getSettings().setSource(source);
+  }
+
+  /** Starts to report the stalls of the journal, whose current one {@code source} returns. */
+  public void setDiskWaitSource(LongSupplier source) {
+    link.setDiskWaitSource(source);
   }
 
   /**

@@ -11,11 +11,15 @@ import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.NodeReportResponse;
 import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.ViewUpdate;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * A node's link to the witness group. It addresses every witness, so it needs no knowledge of the
@@ -35,6 +39,9 @@ public final class WitnessLink {
   private final Consumer<ClusterView> onView;
   private final ResponseTracker responses = new ResponseTracker(MAX_UNANSWERED_PERIODS);
   private final SettingsMonitor settings;
+  private final Map<String, ResponseDelay> delaysByWitness = new HashMap<>();
+  private final StallMonitor stalls;
+  private LongSupplier diskWaitNanos = () -> 0;
   private ClusterView view = ClusterView.getDefaultInstance();
 
   /** {@code onResponse} receives (witness, response) for this incarnation's reports only. */
@@ -50,6 +57,8 @@ public final class WitnessLink {
     this.incarnation = scheduler.getRandom().nextLong();
     this.onView = onView;
     this.settings = new SettingsMonitor(topology.getNode(network.getLocalAddress().node()).role());
+    this.stalls =
+        new StallMonitor(scheduler, () -> diskWaitNanos.getAsLong(), this::getMajorityDelayNanos);
     network.register(ViewUpdate.getDefaultInstance(), (_, update) -> applyUpdate(update));
     network.register(
         NodeReportResponse.getDefaultInstance(),
@@ -57,6 +66,8 @@ public final class WitnessLink {
           if (response.getIncarnation() == incarnation
               && topology.getWitnessNames().contains(source.node())) {
             responses.recordResponse(source.node());
+            getDelay(source.node())
+                .recordResponse(response.getSentNanos(), scheduler.getMonotonicNanos());
             adoptAgreedTime(response);
             onResponse.accept(source.node(), response);
           }
@@ -74,6 +85,11 @@ public final class WitnessLink {
     return settings;
   }
 
+  /** {@code source} returns how much longer the open disk write has taken than its size needs. */
+  void setDiskWaitSource(LongSupplier source) {
+    diskWaitNanos = source;
+  }
+
   public int getMajorityCount() {
     return topology.getWitnessNames().size() / 2 + 1;
   }
@@ -85,12 +101,15 @@ public final class WitnessLink {
   /** Adds the common fields to {@code report} and sends it. */
   public void sendReport(NodeReport.Builder report) {
     settings.completeReport(report);
+    long nowNanos = scheduler.getMonotonicNanos();
+    topology.getWitnessNames().forEach(witness -> getDelay(witness).recordReport(nowNanos));
     broadcastMessage(
         report
             .setNode(network.getLocalAddress().node())
             .setIncarnation(incarnation)
             .setFormatVersion(ClusterFormat.CURRENT)
-            .setSentNanos(scheduler.getMonotonicNanos())
+            .setSentNanos(nowNanos)
+            .addAllStalls(stalls.listRecentStalls())
             .setSystemTimeMillis(scheduler.getWallClock().sampleSteadyMillis())
             .setContinuedTimeMillis(scheduler.getWallClock().getContinuedMillis())
             .setViewRevision(view.getRevision())
@@ -102,6 +121,20 @@ public final class WitnessLink {
     topology
         .getWitnessNames()
         .forEach(witness -> network.send(Address.ofControlLoop(witness), message));
+  }
+
+  private ResponseDelay getDelay(String witness) {
+    return delaysByWitness.computeIfAbsent(witness, _ -> new ResponseDelay());
+  }
+
+  /** One slow witness, or a bad link to it, says nothing about this node. */
+  private long getMajorityDelayNanos() {
+    List<String> witnesses = topology.getWitnessNames();
+    long nowNanos = scheduler.getMonotonicNanos();
+    long[] delayNanos = new long[witnesses.size()];
+    Arrays.setAll(delayNanos, index -> getDelay(witnesses.get(index)).getExcessNanos(nowNanos));
+    Arrays.sort(delayNanos);
+    return delayNanos[getMajorityCount() - 1];
   }
 
   private List<String> listSilentWitnesses() {

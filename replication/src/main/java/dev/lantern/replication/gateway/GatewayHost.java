@@ -29,6 +29,11 @@ public interface GatewayHost {
     return false;
   }
 
+  /** Returns the measurements of each worker loop. */
+  default List<IntentLatencies> getIntentLatencies() {
+    return List.of();
+  }
+
   /** Returns the operations that this gateway has admitted and whose outcome is not committed. */
   int getInFlightCount();
 

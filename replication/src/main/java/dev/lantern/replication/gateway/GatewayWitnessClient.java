@@ -137,6 +137,7 @@ public final class GatewayWitnessClient {
                     .addAllUnreachableStores(storeResponses.getSilentNodes())
                     .addAllReachableAcquirers(host.getReachableAcquirers())
                     .setIsSaturated(host.isSaturated())
+                    .setIntents(IntentLatencies.sumLoops(host.getIntentLatencies()))
                     .setResponses(host.getResponseCounts())
                     .setMerchantRequestCount(host.getMerchantRequestCount())));
   }

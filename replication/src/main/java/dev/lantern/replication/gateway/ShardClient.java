@@ -81,6 +81,7 @@ public final class ShardClient {
   private final long[] lastResponseNanosByShard;
   private final long[] highestAnsweredNumbersByShard;
   private final Map<Optional<Address>, TransferQueue> transfersByLeader = new HashMap<>();
+  private final IntentLatencies intentLatencies;
   private long requestCount;
   private boolean isIsolated;
 
@@ -92,6 +93,7 @@ public final class ShardClient {
     this.leaderTerms = new long[leaderAddresses.length];
     this.lastResponseNanosByShard = new long[leaderAddresses.length];
     this.highestAnsweredNumbersByShard = new long[leaderAddresses.length];
+    this.intentLatencies = new IntentLatencies(leaderAddresses.length);
     scheduler.schedulePeriodically(SWEEP_PERIOD_NANOS, this::sweepRequests);
   }
 
@@ -195,6 +197,11 @@ public final class ShardClient {
   /** Returns the term of the leader to which the requests for {@code shard} go. */
   public long getLeaderTerm(int shard) {
     return leaderTerms[shard];
+  }
+
+  /** Callable from any thread. */
+  public IntentLatencies getIntentLatencies() {
+    return intentLatencies;
   }
 
   public Scheduler getScheduler() {

@@ -60,6 +60,7 @@ public final class ReplicaNode {
     this.witness =
         new StoreWitnessClient(
             controlScheduler, control.network(), topology, this::createReport, this::publishView);
+    witness.setDiskWaitSource(journal::getStallNanos);
     SnapshotActivity snapshotActivity = new SnapshotActivity(controlScheduler);
     for (Loop worker : workerLoops) {
       LoopContext context =
