@@ -15,7 +15,7 @@ enum PlantedBug {
       new Edit(
           "replication.shard.Election",
           "switch (evaluateQuorum())",
-          "switch (SealQuorum.CONTINUOUS_MEMBER)")),
+          "switch (SealQuorum.CONTINUOUS_MEMBERS)")),
   /** The term is checked three times: by itself, through the version and through the leader. */
   CAS_WITHOUT_THE_TERM(
       "a set comes from its term's leader",

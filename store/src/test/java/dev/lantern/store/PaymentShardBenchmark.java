@@ -288,6 +288,11 @@ public final class PaymentShardBenchmark implements Leadership {
   }
 
   @Override
+  public void awaitStandbyCopy(Runnable onCopied) {
+    onCopied.run();
+  }
+
+  @Override
   public void confirmLeadership(Runnable onConfirmed) {
     onConfirmed.run();
   }

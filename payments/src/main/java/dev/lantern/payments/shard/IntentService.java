@@ -207,7 +207,7 @@ final class IntentService {
         || isDatedInTerm(reference)
         || !ClusterFormat.hasFormat3(leadership.getClusterView())
         || !settlement.permitsLateSend(intent, /* isRenewed= */ true)) {
-      responder.accept(createGrant(intent));
+      grantIntent(intent, responder);
       return;
     }
     Runnable serveAgain = () -> serveRequest(begin, responder, false);
@@ -435,7 +435,7 @@ final class IntentService {
           } else if (operation.hasDeferral()) {
             responder.accept(createResult(Status.EXISTING, operation));
           } else if (operation.getOutcome() == Outcome.PENDING) {
-            responder.accept(createGrant(operation));
+            grantIntent(operation, responder);
           } else {
             responder.accept(createResult(Status.COMPLETED, operation));
           }
@@ -446,6 +446,12 @@ final class IntentService {
   private Operation addHostTime(Operation request, String acquirer) {
     long hostTimeMs = settlement.findHostTimeMs(acquirer);
     return hostTimeMs == 0 ? request : request.toBuilder().setHostTimeMs(hostTimeMs).build();
+  }
+
+  /** An intent can commit through the third location, but only a standby's copy permits a send. */
+  private void grantIntent(Operation intent, Consumer<Message> responder) {
+    BeginIntentResponse grant = createGrant(intent);
+    leadership.awaitStandbyCopy(() -> responder.accept(grant));
   }
 
   private BeginIntentResponse createGrant(Operation intent) {

@@ -192,6 +192,11 @@ final class TestShardGroup {
     }
 
     @Override
+    public void awaitStandbyCopy(Runnable onCopied) {
+      onCopied.run();
+    }
+
+    @Override
     public void confirmLeadership(Runnable onConfirmed) {
       confirmations.add(onConfirmed);
     }

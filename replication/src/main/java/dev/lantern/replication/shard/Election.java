@@ -159,7 +159,7 @@ final class Election implements ShardRole {
           case INSUFFICIENT -> false;
           case RESTARTED_MEMBERS ->
               graceTicks >= RESTART_GRACE_TICKS || getUnsealedNodes().isEmpty();
-          case CONTINUOUS_MEMBER -> true;
+          case CONTINUOUS_MEMBERS -> true;
         };
     if (!isSealed || !sealedLogs.containsKey(context.getSelf())) {
       return;

@@ -192,6 +192,11 @@ final class Leader implements ShardRole, Leadership {
   }
 
   @Override
+  public void awaitStandbyCopy(Runnable onCopied) {
+    onCopied.run();
+  }
+
+  @Override
   public void confirmLeadership(Runnable onConfirmed) {
     if (!isStopped) {
       pendingReads.add(new PendingRead(followers.getRound() + 1, onConfirmed));

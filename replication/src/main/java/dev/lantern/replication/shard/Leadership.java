@@ -35,6 +35,13 @@ public interface Leadership {
    */
   void confirmLeadership(Runnable onConfirmed);
 
+  /**
+   * Runs {@code onCopied} once a standby member has fsynced every entry that has been applied, or
+   * the witnesses have recorded the standby as absent (P1). That can be within this call. It never
+   * runs if the term ends first.
+   */
+  void awaitStandbyCopy(Runnable onCopied);
+
   /** Serves {@link ShardClient} requests of the type of {@code prototype} until the term ends. */
   <M extends Message> void registerHandler(M prototype, RequestHandler<M> handler);
 

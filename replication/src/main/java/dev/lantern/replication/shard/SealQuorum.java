@@ -12,10 +12,16 @@ import java.util.Set;
 public enum SealQuorum {
   /** No proof: a new term must not start. */
   INSUFFICIENT,
-  /** Restarted members at two locations, or an operator's order to adopt the survivors' log. */
+  /**
+   * Members that block every commit path even without the restarted ones of any one location, or an
+   * operator's order to adopt the survivors' log.
+   */
   RESTARTED_MEMBERS,
-  /** A member that has run since it joined, or a shard that has never committed an entry. */
-  CONTINUOUS_MEMBER;
+  /**
+   * Members that have run since they joined and block every commit path, or a shard that has never
+   * committed an entry.
+   */
+  CONTINUOUS_MEMBERS;
 
   /**
    * Evaluates the processes in {@code lastTermsByProcess}, each with the term of its last entry.
@@ -26,24 +32,37 @@ public enum SealQuorum {
   public static SealQuorum evaluate(
       ShardConfiguration configuration, Map<Member, Long> lastTermsByProcess, Topology topology) {
     if (configuration.getInSyncCount() == 0) {
-      return CONTINUOUS_MEMBER;
+      return CONTINUOUS_MEMBERS;
     }
     if (configuration.getAdoptSurvivors() && !lastTermsByProcess.isEmpty()) {
       return RESTARTED_MEMBERS;
     }
+    Set<Location> continuousLocations = EnumSet.noneOf(Location.class);
     Set<Location> restartedLocations = EnumSet.noneOf(Location.class);
     for (Member member : configuration.getInSyncList()) {
-      if (lastTermsByProcess.containsKey(member)) {
-        return CONTINUOUS_MEMBER;
-      }
+      Location location = topology.getNode(member.getNode()).location();
       lastTermsByProcess.forEach((process, lastTerm) -> {
-        if (process.getNode().equals(member.getNode())
+        if (process.equals(member)) {
+          continuousLocations.add(location);
+        } else if (process.getNode().equals(member.getNode())
             && process.getDiskId() == member.getDiskId()
             && lastTerm >= configuration.getInstalledTerm()) {
-          restartedLocations.add(topology.getNode(member.getNode()).location());
+          restartedLocations.add(location);
         }
       });
     }
-    return restartedLocations.size() >= 2 ? RESTARTED_MEMBERS : INSUFFICIENT;
+    CommitQuorum quorum = CommitQuorum.fromConfiguration(configuration, topology);
+    if (quorum.isBlockedBy(continuousLocations)) {
+      return CONTINUOUS_MEMBERS;
+    }
+    for (Location staleLocation : Location.values()) {
+      Set<Location> trustedLocations = EnumSet.copyOf(restartedLocations);
+      trustedLocations.remove(staleLocation);
+      trustedLocations.addAll(continuousLocations);
+      if (!quorum.isBlockedBy(trustedLocations)) {
+        return INSUFFICIENT;
+      }
+    }
+    return RESTARTED_MEMBERS;
   }
 }

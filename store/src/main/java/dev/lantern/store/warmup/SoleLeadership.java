@@ -69,6 +69,11 @@ final class SoleLeadership implements Leadership {
   }
 
   @Override
+  public void awaitStandbyCopy(Runnable onCopied) {
+    onCopied.run();
+  }
+
+  @Override
   public void confirmLeadership(Runnable onConfirmed) {
     loop.execute(() -> {
       if (!isStopped) {
