@@ -114,8 +114,12 @@ class StrayAuthorizationIT extends SettlementTestBase {
     assertThat(exceptions)
         .hasSameSizeAs(strays)
         .allMatch(view -> view.kind().equals("stray_charge") && view.remedy().equals("refunded"));
-    assertThat(readMetrics())
-        .containsPattern("lantern_settlement_open_exceptions\\{acquirer=\"d\"} [1-9]");
+    // The gateways poll these gauges every 2 s.
+    await()
+        .atMost(Duration.ofSeconds(5))
+        .untilAsserted(() ->
+            assertThat(readMetrics())
+                .containsPattern("lantern_settlement_open_exceptions\\{acquirer=\"d\"} [1-9]"));
     cluster.runCommand("settlement", "close-exception", exceptions.getFirst().id());
     assertThat(listExceptions()).hasSize(exceptions.size() - 1);
     checkReports();

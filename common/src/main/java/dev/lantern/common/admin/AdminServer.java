@@ -35,12 +35,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's admin port: HTTPS, with the admin token required on every request. Each request has its
- * own virtual thread, so routes may block.
+ * A node's admin port: HTTPS, with a token required on every request: the admin token, or for the
+ * metrics also the metrics token. Each request has its own virtual thread, so routes may block.
  */
 public final class AdminServer implements AutoCloseable {
   /** Answers on every node: with 503 if clients should prefer another, and otherwise with 200. */
   static final String PING_PATH = "/v1/ping";
+
+  /** The only path that also accepts the metrics token. */
+  public static final String METRICS_PATH = "/metrics";
 
   private static final Logger LOG = LoggerFactory.getLogger(AdminServer.class);
   private static final String JSON_TYPE = "application/json";
@@ -175,7 +178,8 @@ public final class AdminServer implements AutoCloseable {
       sendError(exchange, e.getStatus(), e);
     } catch (OperationException | IllegalArgumentException e) {
       sendError(exchange, HTTP_BAD_REQUEST, e);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | InternalError | StackOverflowError | LinkageError e) {
+      // An admin thread owns no state. The JVM's memory beans throw InternalError now and then.
       LOG.error("Admin request failed: path={}", exchange.getRequestURI().getRawPath(), e);
       sendError(exchange, HTTP_INTERNAL_ERROR, e);
     }
@@ -184,14 +188,21 @@ public final class AdminServer implements AutoCloseable {
     exchange.getResponseBody().close();
   }
 
-  /** Returns the admin token that the client presented. */
+  /** Returns the token that the client presented. */
   private String authenticateClient(HttpExchange exchange) {
     String token = parseToken(exchange);
-    if (!MessageDigest.isEqual(Secrets.hashAdminToken(token), tokenHash)) {
+    if (!MessageDigest.isEqual(Secrets.hashAdminToken(token), tokenHash)
+        && !isMetricsRequest(exchange, token)) {
       exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Lantern\"");
       throw new AdminException(HTTP_UNAUTHORIZED, "The admin token is missing or wrong");
     }
     return token;
+  }
+
+  private boolean isMetricsRequest(HttpExchange exchange, String token) {
+    return exchange.getRequestURI().getPath().equals(METRICS_PATH)
+        && MessageDigest.isEqual(
+            token.getBytes(UTF_8), Secrets.deriveMetricsToken(tokenHash).getBytes(UTF_8));
   }
 
   /** Browsers resend Basic credentials on cross-site requests, so those permit only reading. */
@@ -227,7 +238,7 @@ public final class AdminServer implements AutoCloseable {
         HTTP_NOT_FOUND, "This node has no route " + exchange.getRequestMethod() + " " + path);
   }
 
-  private static void sendError(HttpExchange exchange, int status, RuntimeException error)
+  private static void sendError(HttpExchange exchange, int status, Throwable error)
       throws IOException {
     if (exchange.getResponseCode() > 0) {
       throw new IOException("The response has already started", error);

@@ -113,7 +113,7 @@ public final class NodeRuntime implements AutoCloseable {
         .register(metrics);
     adminServer.addStreamRoute(
         "GET",
-        "/metrics",
+        AdminServer.METRICS_PATH,
         PrometheusTextFormatWriter.CONTENT_TYPE,
         (_, body) -> PrometheusTextFormatWriter.create().write(body, metrics.scrape()));
   }

@@ -83,6 +83,14 @@ public final class Secrets {
     return Sha256.createDigest().digest(token.getBytes(UTF_8));
   }
 
+  /**
+   * Returns the token that permits only reading metrics. It follows from the admin token's hash, so
+   * nodes need no further file, and it reveals neither the hash nor the admin token.
+   */
+  public static String deriveMetricsToken(byte[] adminTokenHash) {
+    return HexFormat.of().formatHex(deriveBytes(adminTokenHash, "metrics token", KEY_BYTES));
+  }
+
   /** Returns an HMAC-SHA-256 key that is the same on every node and differs for each purpose. */
   public SecretKey deriveKey(String purpose) {
     return new SecretKeySpec(
@@ -121,6 +129,10 @@ public final class Secrets {
 
   public Path getAdminTokenFile() {
     return directory.resolve("admin.token");
+  }
+
+  Path getMetricsTokenFile() {
+    return directory.resolve("metrics.token");
   }
 
   Path getAdminTokenHashFile() {

@@ -29,7 +29,8 @@ public final class SecretsInitializer {
 
   /**
    * Creates the keys of a new cluster, and the certificates that {@code configuration} lacks.
-   * Derives the nodes' hash of the admin token again, in case an operator has replaced the token.
+   * Derives the nodes' hash of the admin token and the metrics token again, in case an operator has
+   * replaced the admin token.
    *
    * @return the certificates that were issued
    */
@@ -43,8 +44,9 @@ public final class SecretsInitializer {
       issuedFiles.add(secrets.getCaCertificateFile());
     }
     if (Files.exists(secrets.getAdminTokenFile())) {
-      writeSecret(
-          secrets.getAdminTokenHashFile(), HexFormat.of().formatHex(secrets.readAdminTokenHash()));
+      byte[] tokenHash = secrets.readAdminTokenHash();
+      writeSecret(secrets.getAdminTokenHashFile(), HexFormat.of().formatHex(tokenHash));
+      writeSecret(secrets.getMetricsTokenFile(), Secrets.deriveMetricsToken(tokenHash));
     }
     for (NodeConfiguration node : configuration.nodes()) {
       TlsIdentity identity = secrets.getNodeIdentity(node.name());

@@ -372,10 +372,41 @@ class AdminServerTest {
     assertThat(getPingStatus("POST", "Bearer " + token)).isEqualTo(200);
   }
 
+  @Test
+  void limitsMetricsTokenToMetrics() throws Exception {
+    runtime.getAdminServer().addRoute("POST", "/v1/ping", _ -> Map.of());
+    String authorization =
+        "Bearer "
+            + Files.readString(configuration.secretsDirectory().resolve("metrics.token")).strip();
+
+    assertThat(getStatus("GET", "/metrics", authorization)).isEqualTo(200);
+    assertThat(getStatus("GET", "/metrics", authorization + "0")).isEqualTo(401);
+    assertThat(getPingStatus("GET", authorization)).isEqualTo(401);
+    assertThat(getPingStatus("POST", authorization)).isEqualTo(401);
+  }
+
+  @Test
+  void failsOnlyTheRequestWhenTheJvmThrowsInternalError() throws Exception {
+    runtime
+        .getAdminServer()
+        .addRoute(
+            "GET",
+            "/v1/pools",
+            _ -> {
+              throw new InternalError("Memory Pool not found");
+            });
+
+    assertThat(getStatus("GET", "/v1/pools", "Bearer " + token)).isEqualTo(500);
+  }
+
   private int getPingStatus(String method, String authorization) throws Exception {
+    return getStatus(method, "/v1/ping", authorization);
+  }
+
+  private int getStatus(String method, String path, String authorization) throws Exception {
     HttpRequest request =
         HttpRequest.newBuilder(
-                URI.create("https://" + runtime.getNode().admin().advertised() + "/v1/ping"))
+                URI.create("https://" + runtime.getNode().admin().advertised() + path))
             .method(method, HttpRequest.BodyPublishers.noBody())
             .header("Authorization", authorization)
             .build();

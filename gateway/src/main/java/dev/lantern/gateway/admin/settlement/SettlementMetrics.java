@@ -1,25 +1,31 @@
 package dev.lantern.gateway.admin.settlement;
 
 import dev.lantern.common.admin.AdminException;
-import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.gateway.admin.settlement.SettlementAdminApi.AcquirerStatus;
-import dev.lantern.payments.resolution.GatewayPorts;
-import dev.lantern.replication.gateway.Lease;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The cluster-wide recovery and settlement gauges, read from the shard leaders at each scrape.
- * Every gateway with a lease exports the same values, so queries aggregate them with {@code max}.
+ * The cluster-wide recovery and settlement gauges. A background thread polls the shard leaders, so
+ * a scrape never waits for a shard. Every gateway with a lease exports the same values, so queries
+ * aggregate them with {@code max}.
  */
-record SettlementMetrics(
-    GatewayPorts ports, SettlementReader reader, List<AcquirerProfile> profiles)
-    implements MultiCollector {
+final class SettlementMetrics implements MultiCollector, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SettlementMetrics.class);
+  private static final Duration POLL_PERIOD = Duration.ofSeconds(2);
+
   private record Gauge(String name, String help, ToDoubleFunction<AcquirerStatus> value) {}
 
   private static final List<Gauge> GAUGES =
@@ -57,10 +63,27 @@ record SettlementMetrics(
               "Differences from the acquirer that need an operator or await a void.",
               AcquirerStatus::openExceptionCount));
 
+  private final ScheduledExecutorService poller =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+  private final Supplier<List<AcquirerStatus>> statusReader;
+  private volatile List<AcquirerStatus> lastStatuses = List.of();
+
+  /** {@code statusReader} may block, and throws an {@link AdminException} after its timeout. */
+  SettlementMetrics(Supplier<List<AcquirerStatus>> statusReader) {
+    this.statusReader = statusReader;
+    poller.scheduleWithFixedDelay(
+        this::pollStatuses, 0, POLL_PERIOD.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void close() {
+    poller.shutdownNow();
+  }
+
   @Override
   public MetricSnapshots collect() {
     MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
-    List<AcquirerStatus> statuses = readStatuses();
+    List<AcquirerStatus> statuses = lastStatuses;
     for (Gauge gauge : GAUGES) {
       GaugeSnapshot.Builder snapshot =
           GaugeSnapshot.builder().name("lantern_settlement_" + gauge.name()).help(gauge.help());
@@ -76,15 +99,15 @@ record SettlementMetrics(
     return snapshots.build();
   }
 
-  /** A shard without a leader must not fail the scrape of the gateway's other metrics. */
-  private List<AcquirerStatus> readStatuses() {
-    if (ports.lease().getValidEpoch() == Lease.NO_EPOCH) {
-      return List.of();
-    }
+  /** The gauges are absent while a shard has no leader, because a partial sum would mislead. */
+  private void pollStatuses() {
     try {
-      return reader.readStatus(profiles).acquirers();
+      lastStatuses = statusReader.get();
     } catch (AdminException timeout) {
-      return List.of();
+      lastStatuses = List.of();
+    } catch (RuntimeException e) {
+      lastStatuses = List.of();
+      LOG.error("Cannot read the settlement status", e);
     }
   }
 }

@@ -24,6 +24,7 @@ import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.SettledBatch;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
+import dev.lantern.replication.gateway.Lease;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
@@ -59,7 +60,13 @@ public final class SettlementRoutes {
     SettlementRoutes routes =
         new SettlementRoutes(ports, runtime.getConfiguration().acquirers(), merchants);
     routes.addRoutes(runtime.getAdminServer());
-    runtime.getMetrics().register(new SettlementMetrics(ports, routes.reader, routes.profiles));
+    SettlementMetrics metrics =
+        new SettlementMetrics(() ->
+            ports.lease().getValidEpoch() == Lease.NO_EPOCH
+                ? List.of()
+                : routes.reader.readStatus(routes.profiles).acquirers());
+    runtime.getMetrics().register(metrics);
+    runtime.addShutdownHook(metrics::close);
   }
 
   private void addRoutes(AdminServer server) {
