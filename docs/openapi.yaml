@@ -165,16 +165,16 @@ paths:
   /v1/payment_methods:
     post:
       operationId: createPaymentMethod
-      summary: Store a card, without its CVC
+      summary: Store a card, without its CVC, or copy a stored one under a new id
       parameters:
         - $ref: "#/components/parameters/OptionalKey"
       requestBody:
         required: true
         content:
           application/x-www-form-urlencoded:
-            schema: {$ref: "#/components/schemas/PaymentMethodRequest"}
+            schema: {$ref: "#/components/schemas/StoredCardRequest"}
           application/json:
-            schema: {$ref: "#/components/schemas/PaymentMethodRequest"}
+            schema: {$ref: "#/components/schemas/StoredCardRequest"}
       responses:
         "200": {$ref: "#/components/responses/PaymentMethod"}
         "402": {$ref: "#/components/responses/CardError"}
@@ -692,6 +692,14 @@ components:
         billing_details: {$ref: "#/components/schemas/BillingDetails"}
         metadata: {$ref: "#/components/schemas/Metadata"}
         allow_redisplay: {type: string, description: Has no effect.}
+    StoredCardRequest:
+      oneOf:
+        - $ref: "#/components/schemas/PaymentMethodRequest"
+        - type: object
+          additionalProperties: false
+          required: [payment_method]
+          properties:
+            payment_method: {type: string, description: The stored card to copy.}
     CaptureRequest:
       type: object
       additionalProperties: false

@@ -13,6 +13,8 @@ import dev.lantern.gateway.admin.merchants.MerchantAdminApi.MerchantList;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.MerchantView;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.NewMerchant;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.OperationRequest;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi.Options;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi.OptionsRequest;
 import dev.lantern.payments.merchants.ApiKeys;
 import dev.lantern.payments.merchants.MerchantIds;
 import java.net.URLEncoder;
@@ -71,6 +73,13 @@ final class MerchantClient implements AutoCloseable {
         new AddKeyRequest(
             createOperationId(), MerchantAdminApi.formatKeyHash(apiKey), revokeOthers);
     return admin.post(formatPath(id, "keys"), request, MerchantView.class);
+  }
+
+  MerchantView setOptions(String id, Options options) {
+    return admin.post(
+        formatPath(id, "options"),
+        new OptionsRequest(createOperationId(), options),
+        MerchantView.class);
   }
 
   /** Posts to the route below the merchant whose path consists of {@code segments}. */

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "merchant",
     description = "Manage merchants and their API keys.",
-    subcommands = MerchantImportCommand.class)
+    subcommands = {MerchantImportCommand.class, MerchantConfigureCommand.class})
 public final class MerchantCommand {
   private static final String ID_HELP = "The merchant id, such as acct_000000042.";
 
@@ -135,7 +135,7 @@ public final class MerchantCommand {
     }
   }
 
-  private static void printLine(Object value) {
+  static void printLine(Object value) {
     System.out.println(Json.MAPPER.writeValueAsString(value));
   }
 }

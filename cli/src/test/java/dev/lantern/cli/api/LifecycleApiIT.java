@@ -314,6 +314,31 @@ final class LifecycleApiIT {
   }
 
   @Test
+  void aStoredCardIsFoundOnlyByItsWholeId() {
+    String id = merchant.post("/v1/payment_methods", CARD).getId();
+    String otherId = merchant.post("/v1/payment_methods", CARD).getId();
+    String paymentId = merchant.post(PAYMENTS, SALE.replace("pm_card_visa", id)).getId();
+    int secretIndex = paymentId.length();
+
+    assertThat(id).matches("pm_[0-9A-Z]{12}[0-9a-z]{25}");
+    for (String derivedId :
+        List.of(
+            id.substring(0, secretIndex),
+            id.substring(0, id.length() - 1),
+            id + "0",
+            id.substring(0, secretIndex) + otherId.substring(secretIndex),
+            paymentId.replace("pi_", "pm_"))) {
+      assertThat(merchant.get("/v1/payment_methods/" + derivedId).describeError())
+          .isEqualTo("404 resource_missing id");
+      assertThat(merchant.post(PAYMENTS, SALE.replace("pm_card_visa", derivedId)).describeError())
+          .isEqualTo("400 resource_missing payment_method");
+      assertThat(
+              merchant.post("/v1/payment_methods", "payment_method=" + derivedId).describeError())
+          .isEqualTo("400 resource_missing payment_method");
+    }
+  }
+
+  @Test
   void anIdOfTheWrongKindOrShardFindsNothing() {
     Response sale = merchant.post(PAYMENTS, SALE);
     String suffix = sale.getId().substring("pi_".length());

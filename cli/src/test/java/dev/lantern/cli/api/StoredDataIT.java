@@ -34,6 +34,7 @@ final class StoredDataIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration CHECKPOINT_WAIT = Duration.ofSeconds(11);
   private static final String EXPECTED_FILE = "expected.json";
+  private static final int SHORT_ID_LENGTH = 15;
   private static final String CARD =
       "type=card&card[number]=4242424242424242&card[exp_month]=12&card[exp_year]=2045";
 
@@ -75,9 +76,7 @@ final class StoredDataIT {
       assertThat(replay.getHeader("Idempotent-Replayed")).as("%s", exchange).isEqualTo("true");
     }
     assertThat(exportLedger()).containsExactlyInAnyOrderElementsOf(expected.ledger());
-    merchant
-        .post(PAYMENTS, SALE.replace("pm_card_visa", expected.paymentMethodId()))
-        .requireSuccess();
+    checkStoredCard(merchant, expected.paymentMethodId());
     cluster.runCommand("ledger", "check");
     if (!release.endsWith(RELEASE_WITHOUT_BACKUP)) {
       cluster.runCommand("backup", "verify", cluster.getDirectory().resolve("archive").toString());
@@ -121,6 +120,34 @@ final class StoredDataIT {
         "secrets/card-keys",
         cluster.getSandbox().getDirectory().getMerchantsFile().getFileName().toString(),
         EXPECTED_FILE);
+  }
+
+  /** The card pays, and survives the upgrade step that retires the ids without a secret. */
+  private void checkStoredCard(MerchantClient merchant, String id) {
+    String key = MerchantClient.createKey();
+    String form = SALE.replace("pm_card_visa", id);
+    Response payment = merchant.post(PAYMENTS, form, key).requireSuccess();
+    if (id.length() > SHORT_ID_LENGTH) {
+      return;
+    }
+    String newId = merchant.post("/v1/payment_methods", "payment_method=" + id).getId();
+
+    cluster.runCommand("merchant", "configure", "--all", "--refuse-short-card-ids", "true");
+
+    await()
+        .atMost(TIMEOUT)
+        .until(() -> merchant.get("/v1/payment_methods/" + id).getStatus() == 404);
+    // The other gateways can be a poll behind the one that has answered.
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> merchant.post(PAYMENTS, form).describeError(),
+            "400 resource_missing payment_method"::equals);
+    assertThat(merchant.post(PAYMENTS, form, key).http().body()).isEqualTo(payment.http().body());
+    assertThat(
+            merchant.post(PAYMENTS, SALE.replace("pm_card_visa", newId)).getText("/payment_method"))
+        .isEqualTo(newId)
+        .hasSizeGreaterThan(SHORT_ID_LENGTH);
   }
 
   private void recordLifecycle(MerchantClient merchant) {

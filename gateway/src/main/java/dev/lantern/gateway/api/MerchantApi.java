@@ -16,9 +16,9 @@ import dev.lantern.payments.client.PaymentQueries;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.operation.KeyHash;
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * The merchant API on one event loop: authentication, admission, decoding and routing, in that
@@ -32,7 +32,7 @@ public final class MerchantApi {
   private final KeyHash keyHash = new KeyHash();
   private final Router router = new Router();
   private final SubmissionService submissions;
-  private boolean hasFormat2;
+  private final ApiFormat format = new ApiFormat();
 
   public MerchantApi(
       Scheduler scheduler,
@@ -53,9 +53,10 @@ public final class MerchantApi {
             store,
             new RequestFingerprinter(settings.fingerprintKey()),
             admission);
-    CardCipher cipher = new CardCipher(settings.cardKeys());
-    new CardEndpoints(
-            submissions, store, cipher, scheduler::getWallClockMillis, () -> hasFormat2, isLiveMode)
+    StoredCards cards = new StoredCards(submissions, store, new CardCipher(settings.cardKeys()));
+    LongSupplier wallClock = scheduler::getWallClockMillis;
+    new NewPaymentEndpoint(submissions, cards, format, wallClock, isLiveMode).addRoutes(router);
+    new PaymentMethodEndpoints(submissions, store, cards, format, wallClock, isLiveMode)
         .addRoutes(router);
     new PaymentIntentEndpoints(submissions, store, isLiveMode).addRoutes(router);
     new RefundEndpoints(submissions, store).addRoutes(router);
@@ -64,7 +65,7 @@ public final class MerchantApi {
   }
 
   public void updateView(ClusterView view) {
-    hasFormat2 = ClusterFormat.hasFormat2(view);
+    format.updateView(view);
   }
 
   /** Returns the router, to which further endpoints can be added. */

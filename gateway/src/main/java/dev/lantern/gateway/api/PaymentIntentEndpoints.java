@@ -22,7 +22,9 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import tools.jackson.core.JsonGenerator;
 
-/** The endpoints of existing PaymentIntents and Charges. {@link CardEndpoints} creates them. */
+/**
+ * The endpoints of existing PaymentIntents and Charges. {@link NewPaymentEndpoint} creates them.
+ */
 final class PaymentIntentEndpoints {
   private static final List<String> CANCELLATION_REASONS =
       List.of("abandoned", "duplicate", "fraudulent", "requested_by_customer");

@@ -65,9 +65,7 @@ public final class ChargeWriter {
 
   private static void writeMethod(
       JsonGenerator json, Operation payment, PaymentMethodDetails method) {
-    json.writeStringProperty(
-        "payment_method",
-        ObjectType.PAYMENT_METHOD.formatId(PaymentWriter.getMethodReference(payment, method)));
+    json.writeStringProperty("payment_method", PaymentMethodIds.formatId(payment, method));
     ObjectFields.writeContact(
         json, "billing_details", method.getBillingDetails(), ContactFields.BILLING);
     json.writeObjectPropertyStart("payment_method_details").writeStringProperty("type", "card");

@@ -7,8 +7,6 @@ import dev.lantern.payments.operation.Event;
  * capture continues the indexes of its payment, so that its event keeps its id in an adoption.
  */
 public final class EventIds {
-  private static final int OPERATION_ID_LENGTH = ObjectType.EVENT.formatId(0).length();
-
   private EventIds() {}
 
   public static String formatId(Event event) {
@@ -21,10 +19,5 @@ public final class EventIds {
 
   public static String formatCaptureEventId(long paymentReference) {
     return ObjectType.EVENT.formatId(paymentReference) + 1;
-  }
-
-  /** Returns {@code id} without its index. */
-  static String getOperationId(String id) {
-    return id.substring(0, Math.min(id.length(), OPERATION_ID_LENGTH));
   }
 }

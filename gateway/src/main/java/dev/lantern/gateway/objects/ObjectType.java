@@ -34,9 +34,16 @@ public enum ObjectType {
     return References.formatId(idPrefix, reference);
   }
 
-  /** Returns the reference in {@code id}, or nothing if it is not an id of this type. */
+  /**
+   * Returns the reference in {@code id}, or nothing if it is not an id of this type. The caller
+   * verifies what follows the reference: an event's index, or a payment method's secret.
+   */
   public OptionalLong parseId(String id) {
-    return References.parseId(idPrefix, this == EVENT ? EventIds.getOperationId(id) : id);
+    int length =
+        this == EVENT || this == PAYMENT_METHOD
+            ? Math.min(id.length(), idPrefix.length() + References.ID_DIGIT_COUNT)
+            : id.length();
+    return References.parseId(idPrefix, id.substring(0, length));
   }
 
   /** Returns whether an object of this type exists for {@code operation}. */

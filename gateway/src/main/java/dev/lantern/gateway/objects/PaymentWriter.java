@@ -101,7 +101,7 @@ public final class PaymentWriter {
     ObjectFields.startObject(
         json,
         ObjectType.PAYMENT_METHOD,
-        getMethodReference(operation, method),
+        PaymentMethodIds.formatId(operation, method),
         method.getStoredReference() == 0 ? operation.getCreatedAtMs() : method.getStoredAtMs());
     json.writeStringProperty("type", "card")
         .writeBooleanProperty("livemode", isLiveMode)
@@ -150,7 +150,7 @@ public final class PaymentWriter {
     if (isExpanded) {
       writePaymentMethod(json, payment, method);
     } else {
-      json.writeString(ObjectType.PAYMENT_METHOD.formatId(getMethodReference(payment, method)));
+      json.writeString(PaymentMethodIds.formatId(payment, method));
     }
     writeCaptureError(json, view.getOperation());
   }
@@ -205,11 +205,5 @@ public final class PaymentWriter {
       return "manual";
     }
     return details.getIsCaptureAsync() ? "automatic_async" : "automatic";
-  }
-
-  static long getMethodReference(Operation operation, PaymentMethodDetails method) {
-    return method.getStoredReference() == 0
-        ? operation.getReference()
-        : method.getStoredReference();
   }
 }

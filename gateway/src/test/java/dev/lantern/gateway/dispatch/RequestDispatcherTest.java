@@ -391,6 +391,7 @@ final class RequestDispatcherTest {
         .getViewBuilder()
         .getOperationBuilder()
         .setKind(OperationKind.PAYMENT_METHOD)
+        .setReference(References.parseId("pi_", PAYMENT_ID).orElseThrow())
         .setEncryptedCard(
             new CardCipher(() -> SimulatedGateway.CARD_KEYS).encryptNumber("4242424242424242"))
         .setDetails(details.build().toByteString());

@@ -162,6 +162,10 @@ public final class MerchantRegistry {
             merchant.setIsDisabled(update.getSetDisabled());
             yield REJECTION_REASON_NONE;
           }
+          case SET_OPTIONS -> {
+            merchant.mergeOptions(update.getSetOptions());
+            yield REJECTION_REASON_NONE;
+          }
           case CHANGE_NOT_SET ->
               throw new IllegalStateException(
                   "operationId=" + command.getOperationId() + " needs a newer version of Lantern");

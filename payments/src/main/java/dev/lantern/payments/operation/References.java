@@ -9,7 +9,7 @@ import java.util.OptionalLong;
  */
 public final class References {
   public static final int SHARD_BITS = 12;
-  private static final int ID_DIGIT_COUNT = 12;
+  public static final int ID_DIGIT_COUNT = 12;
 
   private References() {}
 

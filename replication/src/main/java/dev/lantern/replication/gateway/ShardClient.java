@@ -7,6 +7,7 @@ import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.ShardConfiguration;
 import java.util.ArrayList;
@@ -84,6 +85,7 @@ public final class ShardClient {
   private final IntentLatencies intentLatencies;
   private long requestCount;
   private boolean isIsolated;
+  private boolean hasFormat4;
 
   public ShardClient(Scheduler scheduler, Rpc rpc, Topology topology) {
     this.scheduler = scheduler;
@@ -99,6 +101,7 @@ public final class ShardClient {
 
   /** Adopts the leaders of {@code view}. A leader counts once it has installed its in-sync set. */
   public void updateView(ClusterView view) {
+    hasFormat4 = ClusterFormat.hasFormat4(view);
     isIsolated = view.getIsolatedGatewaysList().contains(rpc.getLocalAddress().node());
     for (ShardConfiguration configuration : view.getShardsList()) {
       int shard = configuration.getShard();
@@ -202,6 +205,11 @@ public final class ShardClient {
   /** Callable from any thread. */
   public IntentLatencies getIntentLatencies() {
     return intentLatencies;
+  }
+
+  /** Returns whether every replica can apply a command of format 4. */
+  public boolean hasFormat4() {
+    return hasFormat4;
   }
 
   public Scheduler getScheduler() {

@@ -3,9 +3,11 @@ package dev.lantern.gateway.admin.merchants;
 import com.google.protobuf.ByteString;
 import dev.lantern.payments.merchants.ApiKeys;
 import dev.lantern.payments.merchants.MerchantIds;
+import dev.lantern.payments.merchants.proto.MerchantOptions;
 import dev.lantern.payments.merchants.proto.MerchantRecord;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,22 @@ public final class MerchantAdminApi {
   /** The body of a change that its path describes completely. */
   public record OperationRequest(String operationId) {}
 
+  /** A merchant's options. In a request, null leaves an option unchanged. */
+  public record Options(@Nullable Boolean refuseShortCardIds) {
+    static Options fromMessage(MerchantOptions options) {
+      return new Options(options.getRefusesShortCardIds());
+    }
+
+    MerchantOptions toMessage() {
+      MerchantOptions.Builder options = MerchantOptions.newBuilder();
+      Optional.ofNullable(refuseShortCardIds).ifPresent(options::setRefusesShortCardIds);
+      return options.build();
+    }
+  }
+
+  /** Sets the {@code options} that are not null. */
+  public record OptionsRequest(String operationId, @Nullable Options options) {}
+
   /** The public part of an API key. */
   public record KeyView(String id, long createdAtMs) {}
 
@@ -60,7 +78,8 @@ public final class MerchantAdminApi {
       String email,
       boolean disabled,
       long createdAtMs,
-      List<KeyView> apiKeys) {
+      List<KeyView> apiKeys,
+      Options options) {
     static MerchantView fromRecord(MerchantRecord record) {
       return new MerchantView(
           MerchantIds.formatId(record.getNumber()),
@@ -71,7 +90,8 @@ public final class MerchantAdminApi {
           record.getCreatedAtMs(),
           record.getApiKeysList().stream()
               .map(key -> new KeyView(ApiKeys.formatKeyId(key.getHash()), key.getCreatedAtMs()))
-              .toList());
+              .toList(),
+          Options.fromMessage(record.getOptions()));
     }
   }
 

@@ -19,6 +19,7 @@ import dev.lantern.gateway.admin.merchants.MerchantAdminApi.MerchantList;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.MerchantView;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.NewMerchant;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.OperationRequest;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi.OptionsRequest;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.merchants.MerchantIds;
@@ -27,6 +28,7 @@ import dev.lantern.payments.merchants.proto.ApiKeyRecord;
 import dev.lantern.payments.merchants.proto.ChunkResult;
 import dev.lantern.payments.merchants.proto.CreateMerchants;
 import dev.lantern.payments.merchants.proto.MerchantCommand;
+import dev.lantern.payments.merchants.proto.MerchantOptions;
 import dev.lantern.payments.merchants.proto.MerchantRecord;
 import dev.lantern.payments.merchants.proto.UpdateMerchant;
 import dev.lantern.replication.gateway.ShardClient;
@@ -63,6 +65,7 @@ public final class MerchantRoutes {
     server.addRoute("POST", PATH, this::createMerchants);
     server.addRoute("GET", PATH + "/{id}", this::getMerchant);
     server.addRoute("POST", PATH + "/{id}/keys", this::addKey);
+    server.addRoute("POST", PATH + "/{id}/options", this::setOptions);
     server.addRoute(
         "POST",
         PATH + "/{id}/keys/{key}/revoke",
@@ -138,6 +141,24 @@ public final class MerchantRoutes {
         request,
         body.operationId(),
         body.revokeOthers() ? update.setReplacementKeyHash(hash) : update.setAddKeyHash(hash));
+  }
+
+  private MerchantView setOptions(AdminRequest request) throws IOException {
+    OptionsRequest body = request.readJson(OptionsRequest.class);
+    MerchantOptions options =
+        body.options() == null ? MerchantOptions.getDefaultInstance() : body.options().toMessage();
+    if (options.equals(MerchantOptions.getDefaultInstance())) {
+      throw new AdminException(HTTP_BAD_REQUEST, "options must have at least one known option");
+    }
+    boolean hasFormat4 =
+        LoopCalls.<Boolean>awaitResult(
+            loop, COMMAND_TIMEOUT, onResult -> onResult.accept(shardClient.hasFormat4()));
+    if (!hasFormat4) {
+      throw new AdminException(
+          HTTP_UNAVAILABLE, "Merchant options need cluster format 4; upgrade every node first");
+    }
+    return submitUpdate(
+        request, body.operationId(), UpdateMerchant.newBuilder().setSetOptions(options));
   }
 
   private MerchantView updateMerchant(AdminRequest request, UpdateMerchant.Builder update)

@@ -1,0 +1,33 @@
+package dev.lantern.gateway.api;
+
+import dev.lantern.gateway.request.ApiError;
+import dev.lantern.gateway.request.ApiException;
+import dev.lantern.replication.cluster.ClusterFormat;
+import dev.lantern.replication.proto.ClusterView;
+
+/**
+ * The cluster's format, as one loop knows it. A request's retry can reach a gateway of the previous
+ * release, so the API stores nothing that it would misread until the format is raised.
+ */
+final class ApiFormat {
+  private ClusterView view = ClusterView.getDefaultInstance();
+
+  void updateView(ClusterView newView) {
+    view = newView;
+  }
+
+  boolean hasFormat2() {
+    return ClusterFormat.hasFormat2(view);
+  }
+
+  boolean hasFormat4() {
+    return ClusterFormat.hasFormat4(view);
+  }
+
+  /** Refuses with a retryable error, during an upgrade, a request that uses {@code feature}. */
+  void requireFormat4(String feature) {
+    if (!hasFormat4()) {
+      throw new ApiException(ApiError.ofUpgrade("It uses " + feature + "."));
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.lantern.gateway.api;
+
+import dev.lantern.gateway.card.Card;
+import dev.lantern.gateway.card.TestCards;
+import dev.lantern.gateway.objects.ObjectType;
+import dev.lantern.gateway.objects.PaymentWriter;
+import dev.lantern.gateway.parameters.Parameters;
+import dev.lantern.gateway.request.IdempotencyKeys;
+import dev.lantern.gateway.validation.Amounts;
+import dev.lantern.gateway.validation.CardParameters;
+import dev.lantern.gateway.validation.CommonParameters;
+import dev.lantern.gateway.validation.PaymentParameters;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import java.util.function.LongSupplier;
+
+/** {@code POST /v1/payment_intents}, which creates and confirms a PaymentIntent. */
+final class NewPaymentEndpoint {
+  private final SubmissionService submissions;
+  private final StoredCards cards;
+  private final ApiFormat format;
+  private final LongSupplier wallClockMillis;
+  private final boolean isLiveMode;
+  private final PaymentWriter writer;
+
+  NewPaymentEndpoint(
+      SubmissionService submissions,
+      StoredCards cards,
+      ApiFormat format,
+      LongSupplier wallClockMillis,
+      boolean isLiveMode) {
+    this.submissions = submissions;
+    this.cards = cards;
+    this.format = format;
+    this.wallClockMillis = wallClockMillis;
+    this.isLiveMode = isLiveMode;
+    this.writer = new PaymentWriter(isLiveMode);
+  }
+
+  void addRoutes(Router router) {
+    router.addOperationRoute("/v1/payment_intents", submissions.addKeyCheck(this::createPayment));
+  }
+
+  private void createPayment(ApiCall call) {
+    String key = IdempotencyKeys.requireKey(call.getHead());
+    Parameters parameters = call.getParameters();
+    boolean isExpanded = CommonParameters.isExpanded(parameters, "payment_method");
+    OperationRequest submission =
+        new OperationRequest(
+            call, key, ObjectType.PAYMENT_INTENT, writer.getIntentWriter(isExpanded), null);
+    submissions.runOrReplay(submission, () -> selectCard(submission, parameters));
+  }
+
+  private void selectCard(OperationRequest submission, Parameters parameters) {
+    PaymentParameters payment = PaymentParameters.parsePayment(parameters, format.hasFormat2());
+    Parameters methodData = parameters.findObject("payment_method_data");
+    if (methodData != null) {
+      if (parameters.findText(StoredCards.ID_PARAMETER) != null) {
+        throw parameters.createError(
+            StoredCards.ID_PARAMETER, "it cannot be combined with payment_method_data");
+      }
+      submitPayment(
+          submission,
+          payment,
+          CardParameters.parsePaymentMethod(methodData, wallClockMillis.getAsLong()));
+      return;
+    }
+    String methodId = parameters.requireText(StoredCards.ID_PARAMETER);
+    Card testCard = isLiveMode ? null : TestCards.findCard(methodId);
+    if (testCard == null) {
+      cards.loadCard(submission, methodId, method -> submitPayment(submission, payment, method));
+    } else {
+      submitPayment(
+          submission, payment, new CardParameters(testCard, testCard.createSummary().build()));
+    }
+  }
+
+  private void submitPayment(
+      OperationRequest submission, PaymentParameters payment, CardParameters method) {
+    Amounts.checkBrandLimit(payment.amount(), method.details().getBrand());
+    Operation.Builder operation =
+        cards
+            .createOperation(method, payment.details())
+            .setKind(payment.isManualCapture() ? OperationKind.AUTHORIZATION : OperationKind.SALE)
+            .setAmount(payment.currency().toMinorUnits(payment.amount()))
+            .setCurrency(payment.currency().code());
+    submissions.submitOperation(submission, operation, method.card().toAuthorizeCall());
+  }
+}
