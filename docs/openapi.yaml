@@ -787,6 +787,17 @@ components:
         payment_intent: {type: string, pattern: "^pi_"}
         failure_code: {$ref: "#/components/schemas/Text"}
         failure_message: {$ref: "#/components/schemas/Text"}
+        outcome:
+          type: object
+          additionalProperties: false
+          required: [type, network_status, reason, advice_code, network_decline_code, network_advice_code]
+          properties:
+            type: {enum: [authorized, issuer_declined]}
+            network_status: {enum: [approved_by_network, declined_by_network]}
+            reason: {$ref: "#/components/schemas/Text"}
+            advice_code: {enum: [confirm_card_data, do_not_try_again, try_again_later, null]}
+            network_decline_code: {$ref: "#/components/schemas/Text"}
+            network_advice_code: {$ref: "#/components/schemas/Text"}
         amount: {$ref: "#/components/schemas/Amount"}
         amount_captured: {type: integer, minimum: 0}
         amount_refunded: {type: integer, minimum: 0, description: Without pending refunds.}
@@ -994,6 +1005,9 @@ components:
         message: {type: string}
         code: {type: string}
         decline_code: {type: string}
+        advice_code: {enum: [confirm_card_data, do_not_try_again, try_again_later]}
+        network_decline_code: {type: string}
+        network_advice_code: {type: string}
         param: {type: string}
         payment_intent: {$ref: "#/components/schemas/PaymentIntent"}
         payment_method: {$ref: "#/components/schemas/PaymentMethod"}

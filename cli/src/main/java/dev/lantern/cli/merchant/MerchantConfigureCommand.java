@@ -18,7 +18,7 @@ final class MerchantConfigureCommand implements Runnable {
   /** Each change takes a round trip between the sites, and concurrent ones share it. */
   private static final int MAX_OPEN_REQUEST_COUNT = 32;
 
-  @Mixin private final ClusterOptions cluster = new ClusterOptions();
+  @Mixin private ClusterOptions cluster = new ClusterOptions();
 
   @Parameters(paramLabel = "ID", description = "Merchant ids, such as acct_000000042.")
   private List<String> ids = new ArrayList<>();
