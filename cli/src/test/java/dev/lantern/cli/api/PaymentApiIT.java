@@ -135,21 +135,25 @@ final class PaymentApiIT {
 
   @ParameterizedTest
   @CsvSource({
-    "pm_card_visa_chargeDeclined, card_declined, generic_decline",
-    "pm_card_visa_chargeDeclinedInsufficientFunds, card_declined, insufficient_funds",
-    "pm_card_visa_chargeDeclinedLostCard, card_declined, lost_card",
-    "pm_card_visa_chargeDeclinedStolenCard, card_declined, stolen_card",
-    "pm_card_chargeDeclinedExpiredCard, expired_card, expired_card",
-    "pm_card_chargeDeclinedIncorrectCvc, incorrect_cvc, incorrect_cvc",
-    "pm_card_chargeDeclinedProcessingError, processing_error, processing_error"
+    "pm_card_visa_chargeDeclined, card_declined, generic_decline, 05, try_again_later",
+    "pm_card_visa_chargeDeclinedInsufficientFunds, card_declined, insufficient_funds, 51, try_again_later",
+    "pm_card_visa_chargeDeclinedLostCard, card_declined, lost_card, 41, do_not_try_again",
+    "pm_card_visa_chargeDeclinedStolenCard, card_declined, stolen_card, 43, do_not_try_again",
+    "pm_card_chargeDeclinedExpiredCard, expired_card, expired_card, 54, confirm_card_data",
+    "pm_card_chargeDeclinedIncorrectCvc, incorrect_cvc, incorrect_cvc, N7, confirm_card_data",
+    "pm_card_chargeDeclinedProcessingError, processing_error, processing_error, 06, try_again_later"
   })
-  void declinesTestCardsAndReplaysTheDecline(String token, String code, String declineCode) {
+  void declinesTestCardsAndReplaysTheDecline(
+      String token, String code, String declineCode, String networkCode, String advice) {
     String key = createKey();
     Response decline = merchant.post(PAYMENTS, SALE.replace("pm_card_visa", token), key);
     Response replay = merchant.post(PAYMENTS, SALE.replace("pm_card_visa", token), key);
 
     assertThat(decline.describeError()).isEqualTo("402 " + code);
     assertThat(decline.getText("/error/decline_code")).isEqualTo(declineCode);
+    assertThat(decline.getText("/error/network_decline_code")).isEqualTo(networkCode);
+    assertThat(decline.getText("/error/payment_intent/last_payment_error/advice_code"))
+        .isEqualTo(advice);
     assertThat(decline.getText("/error/payment_intent/outcome")).isEqualTo("declined");
     assertThat(replay.getStatus()).isEqualTo(402);
     assertThat(replay.http().body()).isEqualTo(decline.http().body());

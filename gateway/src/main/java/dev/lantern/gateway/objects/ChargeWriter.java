@@ -37,6 +37,7 @@ public final class ChargeWriter {
     writeNullableString(
         json, "failure_code", error == null ? "" : Objects.requireNonNull(error.code()));
     writeNullableString(json, "failure_message", error == null ? "" : error.message());
+    ChargeOutcomes.writeOutcome(json, error);
     writeAmounts(json, view);
     writeMethod(json, payment, details.getPaymentMethod());
     PaymentWriter.writeMerchantFields(json, details);

@@ -14,7 +14,8 @@ public record ApiError(
     @Nullable String code,
     @Nullable String declineCode,
     @Nullable String parameter,
-    String message) {
+    String message,
+    DeclineAdvice advice) {
   public static final String API_ERROR = "api_error";
   public static final String CARD_ERROR = "card_error";
   public static final String INVALID_REQUEST_ERROR = "invalid_request_error";
@@ -61,6 +62,17 @@ public record ApiError(
               + " data recovery may have lost.");
   public static final ApiError INTERNAL =
       new ApiError(500, API_ERROR, null, null, null, "An internal error occurred." + RETRY_ADVICE);
+
+  /** Creates an error that is no decline by an acquirer. */
+  public ApiError(
+      int status,
+      String type,
+      @Nullable String code,
+      @Nullable String declineCode,
+      @Nullable String parameter,
+      String message) {
+    this(status, type, code, declineCode, parameter, message, DeclineAdvice.NONE);
+  }
 
   /** Returns an error that has no code and names no parameter. */
   public static ApiError ofStatus(int status, String message) {
@@ -125,6 +137,7 @@ public record ApiError(
     if (declineCode != null) {
       json.writeStringProperty("decline_code", declineCode);
     }
+    advice.writeProperties(json);
     if (parameter != null) {
       json.writeStringProperty("param", parameter);
     }

@@ -107,6 +107,9 @@ final class OutcomeService {
                     .setApprovalCode(result.getApprovalCode())
                     .setDeclineReason(result.getDeclineReason())
                     .setSource(source));
+    if (outcome == Outcome.DECLINED && ClusterFormat.hasFormat4(leadership.getClusterView())) {
+      command.getDecisionBuilder().setNetworkDecline(result.getNetworkDecline());
+    }
     OpenOperation open = operations.findOpenOperation(reference);
     if (result.getStatus() == AcquirerResult.Status.REJECTED
         && open != null

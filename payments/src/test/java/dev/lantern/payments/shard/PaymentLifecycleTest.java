@@ -9,6 +9,7 @@ import static dev.lantern.payments.shard.SimulatedShards.createPayment;
 import static dev.lantern.payments.shard.SimulatedShards.createSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.DeclineReason;
 import dev.lantern.payments.client.SubmissionResult;
@@ -318,6 +319,18 @@ final class PaymentLifecycleTest {
     assertThat(sale.getOutcome()).isEqualTo(Outcome.NOT_SENT);
     assertThat(sale.getDecision().getDeclineReason())
         .isEqualTo(DeclineReason.DECLINE_REASON_INVALID_OPERATION);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FormatVersions.FORMAT_3, FormatVersions.FORMAT_4})
+  void storesTheNetworksDeclineFromFormat4(int formatVersion) {
+    cluster.setFormatVersion(formatVersion);
+    cluster.acquirers.nextStatus = () -> Status.DECLINED;
+
+    Operation sale = cluster.completeOperation(createSale("pay", 1_000)).getOperation();
+
+    assertThat(sale.getDecision().hasNetworkDecline())
+        .isEqualTo(formatVersion == FormatVersions.FORMAT_4);
   }
 
   @Test
