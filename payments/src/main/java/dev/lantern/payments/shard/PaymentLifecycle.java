@@ -78,20 +78,33 @@ final class PaymentLifecycle {
         || repeatsAdoptedCapture(request, payment, state)) {
       return new Admission.Rejected(Rejection.KEY_ADOPTED);
     }
-    if (request.getKind() == OperationKind.CANCEL
-        && Operations.isUnsuccessful(payment)
-        && state.getCancelReference() == 0
-        && formatVersion >= FormatVersions.FORMAT_4) {
-      return new Admission.Admitted(
-          request.toBuilder()
-              .setAmount(payment.getAmount())
-              .setCurrency(payment.getCurrency())
-              .setAcquirer(payment.getAcquirer())
-              .build());
+    if (Operations.isUnsuccessful(payment)) {
+      return checkUnsuccessfulPayment(request, payment, state, formatVersion);
     }
     if (payment.getOutcome() != Outcome.APPROVED || state.getCancelReference() != 0) {
       return new Admission.Rejected(Rejection.UNEXPECTED_STATE);
     }
+    return checkApprovedPayment(request, payment, state, formatVersion);
+  }
+
+  /** It can only be canceled, which releases nothing and so names no transaction. */
+  private static Admission checkUnsuccessfulPayment(
+      Operation request, Operation payment, PaymentState state, int formatVersion) {
+    if (request.getKind() != OperationKind.CANCEL
+        || state.getCancelReference() != 0
+        || formatVersion < FormatVersions.FORMAT_4) {
+      return new Admission.Rejected(Rejection.UNEXPECTED_STATE);
+    }
+    return new Admission.Admitted(
+        request.toBuilder()
+            .setAmount(payment.getAmount())
+            .setCurrency(payment.getCurrency())
+            .setAcquirer(payment.getAcquirer())
+            .build());
+  }
+
+  private Admission checkApprovedPayment(
+      Operation request, Operation payment, PaymentState state, int formatVersion) {
     boolean isCaptured = state.getCapturedAmount() > 0;
     if (!isCaptured && state.getCaptureReference() != 0) {
       return new Admission.Busy();
