@@ -61,10 +61,14 @@ class DeploymentIT {
   }
 
   @Test
-  void gatewayStartsWithItsWholeHeapResident() {
-    assertThat(installation.readJvmFlags("gateway", "-Xmx" + (1536 << 20)))
-        .containsPattern("InitialHeapSize += " + (1536 << 20))
-        .containsPattern("AlwaysPreTouch += true");
+  void everyRoleKeepsItsWholeHeapResident() {
+    for (String role : List.of("edge", "gateway", "store", "log-replica", "witness")) {
+      assertThat(installation.readJvmFlags(role, "-Xmx" + (192 << 20)))
+          .as(role)
+          .containsPattern("InitialHeapSize += " + (192 << 20))
+          .containsPattern("MaxHeapFreeRatio += 100")
+          .containsPattern("AlwaysPreTouch += true");
+    }
   }
 
   @Test

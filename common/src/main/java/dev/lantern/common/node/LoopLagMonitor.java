@@ -21,7 +21,7 @@ public final class LoopLagMonitor {
   public LoopLagMonitor(Scheduler scheduler, LongConsumer listener) {
     this.scheduler = scheduler;
     this.listener = listener;
-    scheduler.schedule(SAMPLE_INTERVAL_NANOS, this::startSample);
+    scheduler.schedulePeriodically(SAMPLE_INTERVAL_NANOS, this::startSample);
     scheduler.schedulePeriodically(WINDOW_NANOS, this::startWindow);
   }
 
@@ -39,7 +39,6 @@ public final class LoopLagMonitor {
   private void finishSample(long lagNanos) {
     maxLagNanos = Math.max(maxLagNanos, lagNanos);
     listener.accept(lagNanos);
-    scheduler.schedule(SAMPLE_INTERVAL_NANOS, this::startSample);
   }
 
   private void startWindow() {

@@ -6,6 +6,7 @@ import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.WallClock;
+import dev.lantern.common.transport.PeriodicTimer;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.security.SecureRandom;
@@ -82,10 +83,7 @@ public final class NodeLoop implements Scheduler {
 
   @Override
   public Cancellable schedulePeriodically(long periodNanos, Runnable task) {
-    Future<?> timer =
-        eventLoop.scheduleWithFixedDelay(
-            () -> FatalErrors.runOrHalt(task), periodNanos, periodNanos, TimeUnit.NANOSECONDS);
-    return () -> timer.cancel(false);
+    return PeriodicTimer.start(eventLoop, periodNanos, task);
   }
 
   @Override

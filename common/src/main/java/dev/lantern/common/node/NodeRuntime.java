@@ -11,11 +11,13 @@ import dev.lantern.common.runtime.WallClock;
 import dev.lantern.common.security.Secrets;
 import dev.lantern.common.security.TlsIdentity;
 import dev.lantern.common.transport.PacedIoHandler;
+import dev.lantern.common.transport.PacedIoHandler.Pacing;
 import dev.lantern.common.transport.PeerDirectory;
 import dev.lantern.common.transport.PeerTransport;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -42,19 +44,14 @@ import org.slf4j.LoggerFactory;
  * metrics. A role attaches itself between the constructor and {@link #start}.
  */
 public final class NodeRuntime implements AutoCloseable {
-  /** For worker loops. The control loop is never delayed. */
-  private static final Duration MAX_POLL_PERIOD = Duration.ofMillis(1);
-
-  /** A payment passes through worker loops about 15 times, so only busy ones trade latency. */
-  private static final double MIN_PACED_UTILIZATION = 0.5;
-
   /**
-   * A payment waits for a gateway's loop only three times, and each iteration there costs a dozen
-   * socket calls. So it is paced earlier, and for longer (journal/gateway-cost.md).
+   * For the worker loops of edges and gateways, where each iteration costs a dozen socket calls.
+   * The control loop is never delayed. See journal/polling-periods.md.
    */
-  private static final Duration MAX_GATEWAY_POLL_PERIOD = Duration.ofMillis(2);
+  private static final Pacing REQUEST_PACING = new Pacing(Duration.ofMillis(3), 0.05, 0.25);
 
-  private static final double MIN_PACED_GATEWAY_UTILIZATION = 0.3;
+  /** Shorter, because each of a payment's two commits waits for a replica's loop several times. */
+  private static final Pacing REPLICA_PACING = new Pacing(Duration.ofNanos(1_500_000), 0.05, 0.25);
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
   private static final long REFRESH_PERIOD_MILLIS = 1_000;
@@ -233,11 +230,10 @@ public final class NodeRuntime implements AutoCloseable {
 
   private EventLoop createLoop(int index) {
     String threadName = index == 0 ? "control" : "worker-" + index;
+    Pacing pacing =
+        node.role() == Role.GATEWAY || node.role() == Role.EDGE ? REQUEST_PACING : REPLICA_PACING;
     IoHandlerFactory ioHandlers =
-        index > 0 && node.role() == Role.GATEWAY
-            ? PacedIoHandler.newFactory(MAX_GATEWAY_POLL_PERIOD, MIN_PACED_GATEWAY_UTILIZATION)
-            : PacedIoHandler.newFactory(
-                index == 0 ? Duration.ZERO : MAX_POLL_PERIOD, MIN_PACED_UTILIZATION);
+        index == 0 ? EpollIoHandler.newFactory() : PacedIoHandler.newFactory(pacing);
     return new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory(threadName, true), ioHandlers)
         .next();

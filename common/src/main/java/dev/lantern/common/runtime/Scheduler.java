@@ -27,7 +27,10 @@ public interface Scheduler extends Executor {
   /** Runs {@code task} on this loop after at least {@code delayNanos}. */
   Cancellable schedule(long delayNanos, Runnable task);
 
-  /** Runs {@code task} repeatedly, {@code periodNanos} after the previous run ended. */
+  /**
+   * Runs {@code task} at most once in each {@code periodNanos} on average, with at least half a
+   * period before each run. Runs that a pause has missed are skipped.
+   */
   Cancellable schedulePeriodically(long periodNanos, Runnable task);
 
   /** Returns a fast generator that is not suitable for secrets. */

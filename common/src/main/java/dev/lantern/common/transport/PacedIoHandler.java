@@ -17,40 +17,48 @@ import java.util.concurrent.locks.LockSupport;
  *
  * <p>A loop that reacts to every message pays a wake-up and a socket write for each. With a minimum
  * period between polls, messages share both. The period grows with the loop's CPU utilization, so a
- * loop with time to spare adds no latency. See journal/throughput.md.
+ * nearly idle loop adds no latency. A loop that has work left does not wait, so work that is done
+ * in slices keeps its throughput. See journal/polling-periods.md.
  */
 public final class PacedIoHandler implements IoHandler {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** The period grows from zero to its maximum over this much utilization. */
-  private static final double UTILIZATION_RANGE = 0.4;
-
   /** A shorter sleep costs more than it saves. */
   private static final long MIN_SLEEP_NANOS = TimeUnit.MICROSECONDS.toNanos(50);
 
+  /**
+   * The period is zero up to {@code minUtilization} of a core, and grows linearly to {@code
+   * maxPeriod} at {@code fullUtilization}.
+   */
+  public record Pacing(Duration maxPeriod, double minUtilization, double fullUtilization) {
+    long computePeriodNanos(double utilization) {
+      double share = (utilization - minUtilization) / (fullUtilization - minUtilization);
+      return (long) (maxPeriod.toNanos() * Math.clamp(share, 0, 1));
+    }
+  }
+
   private final IoHandler delegate;
-  private final long maxPeriodNanos;
-  private final double minUtilization;
+  private final Pacing pacing;
   private long periodNanos;
   private long lastPollNanos = System.nanoTime();
   private long sampleStartNanos = lastPollNanos;
   private long sampleStartCpuNanos;
 
-  private PacedIoHandler(IoHandler delegate, long maxPeriodNanos, double minUtilization) {
+  private PacedIoHandler(IoHandler delegate, Pacing pacing) {
     this.delegate = delegate;
-    this.minUtilization = minUtilization;
-    this.maxPeriodNanos = maxPeriodNanos;
+    this.pacing = pacing;
   }
 
-  /**
-   * Returns a factory of epoll handlers that delay an event by at most {@code maxPeriod}, and not
-   * at all while their loop uses less than {@code minUtilization} of a core.
-   */
-  public static IoHandlerFactory newFactory(Duration maxPeriod, double minUtilization) {
+  /** Returns a factory of epoll handlers that delay an event by at most the pacing's period. */
+  public static IoHandlerFactory newFactory(Pacing pacing) {
     IoHandlerFactory epoll = EpollIoHandler.newFactory();
-    return executor ->
-        new PacedIoHandler(epoll.newHandler(executor), maxPeriod.toNanos(), minUtilization);
+    return executor -> new PacedIoHandler(epoll.newHandler(executor), pacing);
+  }
+
+  /** Like {@link #newFactory(Pacing)}, for a period that grows over 40% of a core. */
+  public static IoHandlerFactory newFactory(Duration maxPeriod, double minUtilization) {
+    return newFactory(new Pacing(maxPeriod, minUtilization, minUtilization + 0.4));
   }
 
   @Override
@@ -60,7 +68,7 @@ public final class PacedIoHandler implements IoHandler {
       updatePeriod(nowNanos);
     }
     long sleepNanos = lastPollNanos + periodNanos - nowNanos;
-    if (sleepNanos >= MIN_SLEEP_NANOS) {
+    if (sleepNanos >= MIN_SLEEP_NANOS && context.canBlock()) {
       LockSupport.parkNanos(sleepNanos);
       nowNanos = System.nanoTime();
     }
@@ -101,8 +109,7 @@ public final class PacedIoHandler implements IoHandler {
   private void updatePeriod(long nowNanos) {
     long cpuNanos = THREADS.getCurrentThreadCpuTime();
     double utilization = (double) (cpuNanos - sampleStartCpuNanos) / (nowNanos - sampleStartNanos);
-    double share = (utilization - minUtilization) / UTILIZATION_RANGE;
-    long targetNanos = (long) (maxPeriodNanos * Math.clamp(share, 0, 1));
+    long targetNanos = pacing.computePeriodNanos(utilization);
     // Averaging damps the feedback, since a longer period lowers the utilization.
     periodNanos = (periodNanos + targetNanos) / 2;
     sampleStartNanos = nowNanos;

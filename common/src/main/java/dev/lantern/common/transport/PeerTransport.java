@@ -1,6 +1,5 @@
 package dev.lantern.common.transport;
 
-import dev.lantern.common.FatalErrors;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.runtime.Address;
@@ -203,9 +202,7 @@ public final class PeerTransport {
   }
 
   private static void scheduleTicks(LoopNetwork network, Runnable task) {
-    network
-        .getEventLoop()
-        .scheduleWithFixedDelay(
-            () -> FatalErrors.runOrHalt(task), 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    network.executeTask(task);
+    PeriodicTimer.start(network.getEventLoop(), TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS), task);
   }
 }

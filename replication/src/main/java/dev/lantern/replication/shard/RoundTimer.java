@@ -7,22 +7,19 @@ import java.util.function.LongSupplier;
  * Decides when a leader runs the two parts of a replication round.
  *
  * <p>The remote part, the appends to other locations, runs at the end of the loop's iteration. A
- * busy shard waits for up to 2 ms more, and a very busy one 4 ms, because every round costs each
- * follower a wake-up and an fsync. The local part, the leader's own fsync and the appends within
- * its site, has slack, since a commit waits for the round trip anyway.
+ * busy shard waits for up to 4 ms more, because every round costs each follower a wake-up and an
+ * fsync. The local part, the leader's own fsync and the appends within its site, has slack, since a
+ * commit waits for the round trip anyway.
  *
  * <p>A part that waits runs at multiples of a period that is a power of two, which makes all shards
- * of a node share one socket write and one fsync. See journal/replica-cost.md.
+ * of a node share one socket write and one fsync. See journal/polling-periods.md.
  */
 final class RoundTimer {
-  /** In one tick: 5,000 commands and reads a second. */
-  static final int BUSY_REQUEST_COUNT = 250;
+  /** In one tick: 500 commands and reads a second, from which a period saves half of the rounds. */
+  static final int BUSY_REQUEST_COUNT = 25;
 
-  /** In one tick: 15,000 a second. The remote period is then twice as long. */
-  static final int VERY_BUSY_REQUEST_COUNT = 750;
-
-  private static final int REMOTE_PERIODS_PER_ROUND_TRIP = 24;
-  private static final long MAX_REMOTE_PERIOD_NANOS = 1 << 21;
+  private static final int REMOTE_PERIODS_PER_ROUND_TRIP = 6;
+  private static final long MAX_REMOTE_PERIOD_NANOS = 1 << 22;
   private static final int LOCAL_PERIODS_PER_ROUND_TRIP = 3;
   private static final long MAX_LOCAL_PERIOD_NANOS = 1 << 24;
   private static final long MIN_PERIOD_NANOS = 1 << 21;
@@ -32,7 +29,7 @@ final class RoundTimer {
   private final Runnable remotePart;
   private final Runnable localPart;
   private int requestCount;
-  private int remotePeriodFactor;
+  private boolean isBusy;
   private boolean isRemotePartScheduled;
   private boolean isLocalPartScheduled;
 
@@ -55,11 +52,7 @@ final class RoundTimer {
     }
     isRemotePartScheduled = true;
     long delayNanos =
-        remotePeriodFactor == 0
-            ? 0
-            : computeDelayNanos(
-                REMOTE_PERIODS_PER_ROUND_TRIP / remotePeriodFactor,
-                MAX_REMOTE_PERIOD_NANOS * remotePeriodFactor);
+        isBusy ? computeDelayNanos(REMOTE_PERIODS_PER_ROUND_TRIP, MAX_REMOTE_PERIOD_NANOS) : 0;
     if (delayNanos == 0) {
       scheduler.execute(this::runRemotePart);
     } else {
@@ -68,11 +61,7 @@ final class RoundTimer {
   }
 
   void handleTick() {
-    if (requestCount >= VERY_BUSY_REQUEST_COUNT) {
-      remotePeriodFactor = 2;
-    } else {
-      remotePeriodFactor = requestCount >= BUSY_REQUEST_COUNT ? 1 : 0;
-    }
+    isBusy = requestCount >= BUSY_REQUEST_COUNT;
     requestCount = 0;
   }
 

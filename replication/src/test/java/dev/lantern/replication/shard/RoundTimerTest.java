@@ -47,37 +47,27 @@ class RoundTimerTest {
     Shard shard = new Shard(61);
     Shard otherShard = new Shard(68);
 
-    runTick(50, shard, otherShard);
-    runTick(50, shard, otherShard);
+    runTick(20, shard, otherShard);
+    runTick(20, shard, otherShard);
 
-    assertThat(shard.remoteTimes).hasSize(100);
+    assertThat(shard.remoteTimes).hasSize(40);
     assertThat(shard.localTimes).hasSizeBetween(5, 6).isEqualTo(otherShard.localTimes);
   }
 
-  @Test
-  void delaysTheRemotePartOnlyAfterABusyTick() {
-    Shard shard = new Shard(61);
+  @ParameterizedTest
+  @ValueSource(ints = {30, 61})
+  void delaysTheRemotePartOnlyAfterABusyTick(int roundTripMillis) {
+    Shard shard = new Shard(roundTripMillis);
     runTick(RoundTimer.BUSY_REQUEST_COUNT, shard);
     shard.remoteTimes.clear();
 
-    runTick(100, shard);
-    assertThat(shard.remoteTimes).hasSizeBetween(23, 24);
-
-    world.runFor(MILLISECONDS.toNanos(3));
-    shard.remoteTimes.clear();
-    runTick(100, shard);
-    assertThat(shard.remoteTimes).hasSize(100);
-  }
-
-  @Test
-  void doublesTheRemotePeriodAfterAVeryBusyTick() {
-    Shard shard = new Shard(61);
-    runTick(RoundTimer.VERY_BUSY_REQUEST_COUNT, shard);
-    shard.remoteTimes.clear();
-
-    runTick(100, shard);
-
+    runTick(20, shard);
     assertThat(shard.remoteTimes).hasSizeBetween(11, 12);
+
+    world.runFor(MILLISECONDS.toNanos(5));
+    shard.remoteTimes.clear();
+    runTick(20, shard);
+    assertThat(shard.remoteTimes).hasSize(20);
   }
 
   @Test
@@ -90,7 +80,7 @@ class RoundTimerTest {
 
     shard.timer.requestRound();
 
-    world.runFor(MILLISECONDS.toNanos(3));
+    world.runFor(MILLISECONDS.toNanos(5));
     assertThat(shard.remoteTimes).hasSize(1);
     world.runFor(MILLISECONDS.toNanos(17));
     assertThat(shard.localTimes).hasSize(1);

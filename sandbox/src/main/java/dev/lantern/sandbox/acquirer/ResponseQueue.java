@@ -20,15 +20,20 @@ final class ResponseQueue {
 
   private final Long2ObjectHashMap<List<Runnable>> tasksByTick = new Long2ObjectHashMap<>();
   private final Set<Channel> unflushedChannels = new HashSet<>();
-  private long nextTick = getMonotonicMs() / TICK_MS;
+  private final EventLoop eventLoop;
+  private long nextTick;
+  private boolean isTimerPending;
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the loop.
   ResponseQueue(EventLoop eventLoop) {
-    eventLoop.scheduleAtFixedRate(this::runDueTasks, TICK_MS, TICK_MS, MILLISECONDS);
+    this.eventLoop = eventLoop;
   }
 
   /** Runs {@code task} after at least {@code delayMs}, then flushes {@code channel}. */
   void scheduleWrite(Channel channel, int delayMs, Runnable task) {
+    if (!isTimerPending) {
+      nextTick = getMonotonicMs() / TICK_MS;
+      startTimer();
+    }
     long tick = (getMonotonicMs() + delayMs) / TICK_MS + 1;
     tasksByTick
         .computeIfAbsent(tick, (long unusedTick) -> new ArrayList<>())
@@ -47,6 +52,17 @@ final class ResponseQueue {
     }
     unflushedChannels.forEach(Channel::flush);
     unflushedChannels.clear();
+    isTimerPending = false;
+    if (!tasksByTick.isEmpty()) {
+      startTimer();
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the loop.
+  private void startTimer() {
+    isTimerPending = true;
+    eventLoop.schedule(
+        this::runDueTasks, TICK_MS - Math.floorMod(getMonotonicMs(), TICK_MS), MILLISECONDS);
   }
 
   private static long getMonotonicMs() {

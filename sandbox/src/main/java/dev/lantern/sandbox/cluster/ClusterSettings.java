@@ -82,8 +82,9 @@ public record ClusterSettings(
         /* logReplicaCount= */ 2,
         /* shardCount= */ Math.min(coreCount, ClusterConfiguration.DEFAULT_PAYMENT_SHARD_COUNT),
         /* replicasPerSite= */ 2,
-        /* gatewayWorkerCount= */ Math.clamp(coreCount / 5, 1, 16),
-        /* storeWorkerCount= */ Math.clamp(coreCount / 16, 1, 4),
+        // Few busy loops cost less than many idle ones (journal/polling-periods.md).
+        /* gatewayWorkerCount= */ Math.clamp(coreCount / 12, 1, 16),
+        /* storeWorkerCount= */ Math.clamp(coreCount / 24, 1, 4),
         /* standInThreadCount= */ Math.clamp(coreCount / 8, 1, 8),
         heapMb,
         heapMb,

@@ -31,6 +31,14 @@ final class ProcessTable {
   private static final List<String> RESIDENT_HEAP_OPTIONS =
       List.of("-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch");
 
+  /** Overrides the launcher's resident heaps, so that many clusters fit into one machine. */
+  private static final List<String> ON_DEMAND_HEAP_OPTIONS =
+      List.of(
+          "-Xms64m",
+          "-XX:MaxHeapFreeRatio=70",
+          "-XX:-UseTransparentHugePages",
+          "-XX:-AlwaysPreTouch");
+
   /** A JVM sizes its collector as if it had the machine to itself. */
   private static final List<String> FULL_JAVA_OPTIONS =
       List.of("-XX:ConcGCThreads=2", "-XX:ParallelGCThreads=4");
@@ -166,7 +174,7 @@ final class ProcessTable {
           case GATEWAY, EDGE -> createHeapOptions(settings.gatewayHeapMb());
           case STORE -> createHeapOptions(settings.storeHeapMb());
           case LOG_REPLICA -> createHeapOptions(Math.max(128, settings.storeHeapMb() / 2));
-          case WITNESS -> List.of();
+          case WITNESS -> settings.lightJvm() ? ON_DEMAND_HEAP_OPTIONS : List.of();
         };
     Path configurationFile =
         settings.directLinks() && node.location() != Location.THIRD
@@ -191,12 +199,9 @@ final class ProcessTable {
    */
   private List<String> createHeapOptions(int heapMb) {
     return settings.lightJvm()
-        ? List.of(
-            "-Xms64m",
-            "-Xmx" + heapMb + "m",
-            "-XX:+UseG1GC",
-            "-XX:-UseTransparentHugePages",
-            "-XX:-AlwaysPreTouch")
+        ? Stream.concat(
+                ON_DEMAND_HEAP_OPTIONS.stream(), Stream.of("-Xmx" + heapMb + "m", "-XX:+UseG1GC"))
+            .toList()
         : List.of("-Xmx" + heapMb + "m");
   }
 
