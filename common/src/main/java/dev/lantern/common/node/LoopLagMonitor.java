@@ -19,9 +19,13 @@ public final class LoopLagMonitor {
 
   /** Starts to pass each sample, in nanoseconds, to {@code listener} on the loop. */
   public LoopLagMonitor(Scheduler scheduler, LongConsumer listener) {
+    this(scheduler, SAMPLE_INTERVAL_NANOS, listener);
+  }
+
+  LoopLagMonitor(Scheduler scheduler, long sampleIntervalNanos, LongConsumer listener) {
     this.scheduler = scheduler;
     this.listener = listener;
-    scheduler.schedulePeriodically(SAMPLE_INTERVAL_NANOS, this::startSample);
+    scheduler.schedulePeriodically(sampleIntervalNanos, this::startSample);
     scheduler.schedulePeriodically(WINDOW_NANOS, this::startWindow);
   }
 

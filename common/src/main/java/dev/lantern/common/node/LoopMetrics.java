@@ -9,9 +9,13 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** Exports the lag and the CPU time of each worker loop of a node. */
 final class LoopMetrics {
+  /** Every worker loop has other timers at multiples of this, so sampling adds no wake-up. */
+  private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private record MeteredLoop(String label, long threadId, LoopLagMonitor monitor) {}
 
   private LoopMetrics() {}
@@ -51,7 +55,8 @@ final class LoopMetrics {
   private static MeteredLoop startSampling(
       NodeLoop loop, String label, DistributionDataPoint iterations) {
     LoopLagMonitor monitor =
-        new LoopLagMonitor(loop, lagNanos -> iterations.observe(lagNanos / 1e9));
+        new LoopLagMonitor(
+            loop, SAMPLE_INTERVAL_NANOS, lagNanos -> iterations.observe(lagNanos / 1e9));
     return new MeteredLoop(label, Thread.currentThread().threadId(), monitor);
   }
 

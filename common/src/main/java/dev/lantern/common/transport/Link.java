@@ -31,6 +31,7 @@ final class Link implements Dialer.Listener {
 
   private final LoopNetwork network;
   private final Address destination;
+  private final PeerTraffic traffic;
   private final Deque<Batch> batches = new ArrayDeque<>();
 
   /** Connection attempts that have not started TLS, and those that have. */
@@ -46,7 +47,8 @@ final class Link implements Dialer.Listener {
   private long connectionCount;
   private long pongCount;
 
-  Link(LoopNetwork network, Address destination) {
+  Link(LoopNetwork network, Address destination, PeerTraffic traffic) {
+    this.traffic = traffic;
     this.network = network;
     this.destination = destination;
   }
@@ -95,6 +97,7 @@ final class Link implements Dialer.Listener {
   }
 
   void flushFrames() {
+    traffic.recordSent();
     if (channel == null || !channel.isActive() || isStale || batches.isEmpty()) {
       return;
     }

@@ -154,7 +154,7 @@ final class LoopNetwork implements Network {
           ReadingLoops.selectReader(transport.getTopology(), localAddress, destination);
       link = linksByDestination.get(reader);
       if (link == null) {
-        link = new Link(this, reader);
+        link = new Link(this, reader, transport.getTraffic(reader.node()));
         linksByDestination.put(reader, link);
         connectIfReachable(link);
       }

@@ -185,6 +185,7 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
     private final SslHandler tls;
     private final FrameRelay relay;
     private @Nullable Address source;
+    private @Nullable PeerTraffic traffic;
 
     FrameHandler(Preamble preamble, LoopNetwork network, SslHandler tls) {
       this.preamble = preamble;
@@ -198,6 +199,7 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
         throws IOException {
       if (source == null) {
         source = authenticateSource(typeId, payload);
+        traffic = transport.getTraffic(source.node());
         unauthenticated.remove(context.channel());
         // Responses take the link in the other direction, so open it before the first request.
         network.getLink(source);
@@ -211,6 +213,9 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+      if (traffic != null) {
+        traffic.recordReceived();
+      }
       relay.flushFrames();
       super.channelReadComplete(context);
     }

@@ -8,27 +8,27 @@ import org.slf4j.LoggerFactory;
  *
  * <p>After a silent cut, TCP's retransmission backoff can outlast the cut by seconds. So while the
  * peer is silent, a new connection is probed on every tick, and the old one is kept in case the
- * peer was only slow. Silence is counted in ticks, so a pause of this process is not mistaken for
- * it.
+ * peer was only slow.
  */
 final class PeerMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
-  private static final int MISSED_PING_LIMIT = 3;
 
   /** How long a failure lasts before it is logged, in units of the silence limit. */
   private static final int LOG_DELAY_FACTOR = 2;
 
   private final Link link;
+  private final PeerTraffic traffic;
+  private final PingSchedule pings = new PingSchedule();
   private long seenPongCount;
   private long seenConnectionCount;
-  private int ticksSincePing;
-  private int silentTicks;
-  private int ticksSincePong;
+  private long tickCount;
+  private int ticksAwaitingPong;
   private boolean isReportedUnreachable;
   private volatile boolean isReachable;
 
-  PeerMonitor(Link link) {
+  PeerMonitor(Link link, PeerTraffic traffic) {
     this.link = link;
+    this.traffic = traffic;
   }
 
   /** Returns whether the peer answers on the control link. Callable from any thread. */
@@ -41,20 +41,26 @@ final class PeerMonitor {
     boolean isNewConnection = link.getConnectionCount() != seenConnectionCount;
     seenPongCount = link.getPongCount();
     seenConnectionCount = link.getConnectionCount();
-    silentTicks = hasPong || isNewConnection ? 0 : silentTicks + 1;
-    ticksSincePong = hasPong ? 0 : ticksSincePong + 1;
-
-    int silenceLimitTicks = MISSED_PING_LIMIT * pingIntervalTicks;
-    isReachable = link.isConnected() && silentTicks < silenceLimitTicks;
+    pings.advanceTick(
+        new PingSchedule.Observation(
+            hasPong || isNewConnection, traffic.clearSent(), traffic.clearReceived()));
+    isReachable = link.isConnected() && !pings.isSilent(pingIntervalTicks);
     // A peer that has never answered is probed less often, since all nodes may be starting.
-    if (!isReachable && (seenConnectionCount > 0 || silentTicks % pingIntervalTicks == 1)) {
+    if (!isReachable && (seenConnectionCount > 0 || tickCount % pingIntervalTicks == 0)) {
       link.probePeer();
     }
-    if (++ticksSincePing >= pingIntervalTicks || isNewConnection) {
-      ticksSincePing = 0;
+    tickCount++;
+    if (isNewConnection || pings.isPingDue(pingIntervalTicks)) {
+      pings.recordPing();
       link.sendPing();
     }
-    logTransition(ticksSincePong >= LOG_DELAY_FACTOR * silenceLimitTicks);
+    if (hasPong) {
+      ticksAwaitingPong = 0;
+    } else if (pings.isAwaitingPong() || !isReachable) {
+      ticksAwaitingPong++;
+    }
+    logTransition(
+        ticksAwaitingPong >= LOG_DELAY_FACTOR * PingSchedule.MISSED_PING_LIMIT * pingIntervalTicks);
   }
 
   private void logTransition(boolean isUnreachable) {

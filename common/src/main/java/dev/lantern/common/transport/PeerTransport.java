@@ -48,6 +48,7 @@ public final class PeerTransport {
   private final PeerAcceptor acceptor;
   private final List<LoopNetwork> networks = new ArrayList<>();
   private final Map<String, PeerMonitor> monitorsByPeer = new ConcurrentHashMap<>();
+  private final Map<String, PeerTraffic> trafficByPeer = new ConcurrentHashMap<>();
   private final LongAdder sentBytes = new LongAdder();
   private final LongAdder droppedMessageCount = new LongAdder();
   private final AtomicInteger requiredPeerFormat = new AtomicInteger();
@@ -167,6 +168,10 @@ public final class PeerTransport {
     return monitor != null && monitor.isReachable();
   }
 
+  PeerTraffic getTraffic(String peer) {
+    return trafficByPeer.computeIfAbsent(peer, _ -> new PeerTraffic());
+  }
+
   void countSentBytes(int byteCount) {
     sentBytes.add(byteCount);
   }
@@ -195,7 +200,9 @@ public final class PeerTransport {
         monitorsByPeer
             .computeIfAbsent(
                 peer.name(),
-                name -> new PeerMonitor(networks.getFirst().getLink(Address.ofControlLoop(name))))
+                name ->
+                    new PeerMonitor(
+                        networks.getFirst().getLink(Address.ofControlLoop(name)), getTraffic(name)))
             .checkPeer(pingIntervalTicks);
       }
     }
