@@ -117,7 +117,8 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
             router.getInFlightCount(acquirer)));
   }
 
-  private boolean isReachable(String acquirer) {
+  @Override
+  public boolean isReachable(String acquirer) {
     AcquirerConnector connector = connectors.get(acquirer);
     return connector != null && connector.isReachable();
   }

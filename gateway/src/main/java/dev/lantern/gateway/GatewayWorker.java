@@ -22,6 +22,7 @@ import dev.lantern.payments.client.OperationSubmitter;
 import dev.lantern.payments.client.PaymentClient;
 import dev.lantern.payments.client.StoppableSubmitter;
 import dev.lantern.payments.closing.GatewaySettlement;
+import dev.lantern.payments.resolution.FailoverPort;
 import dev.lantern.payments.resolution.GatewayPorts;
 import dev.lantern.payments.webhook.WebhookService;
 import dev.lantern.replication.gateway.GatewayMode;
@@ -54,6 +55,7 @@ public final class GatewayWorker {
   private final ShardClient shardClient;
   private final Acquirers acquirers;
   private final PaymentClient paymentClient;
+  private final FailoverPort failoverPort;
   private final GatewayPorts ports;
   private final GatewaySettlement settlement;
   private final @Nullable WebhookService webhooks;
@@ -88,7 +90,10 @@ public final class GatewayWorker {
         new PaymentClient(loop, shardClient, topology, lease, acquirers, acquirers.getRouter());
     OperationSubmitter dutySubmitter =
         new StoppableSubmitter(loop, paymentClient, process.getPort()::isExiting);
-    ports = new GatewayPorts(loop, topology, shardClient, lease, acquirers, dutySubmitter);
+    failoverPort =
+        new FailoverPort(
+            loop, loop.getRpc(), topology, acquirers, runtime.getConfiguration().acquirers());
+    ports = new GatewayPorts(loop, topology, shardClient, lease, failoverPort, dutySubmitter);
     settlement = new GatewaySettlement(address, ports, runtime.getConfiguration().acquirers());
     pipeline =
         new RequestPipeline(
@@ -161,6 +166,7 @@ public final class GatewayWorker {
   void updateView(ClusterView view) {
     shardClient.updateView(view);
     webhookEndpoints.updateView(view);
+    failoverPort.updateView(view);
     settlement.updateView(view);
     if (webhooks != null) {
       webhooks.updateView(view);

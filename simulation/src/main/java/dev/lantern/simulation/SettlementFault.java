@@ -29,7 +29,9 @@ public enum SettlementFault {
   /** The cluster starts with the format of release 0.1.0. */
   UPGRADE(15),
   /** A terminal-capture acquirer never accepts the totals of its first batch. */
-  REFUSED_BATCH(10);
+  REFUSED_BATCH(10),
+  /** The active site loses an acquirer until after the cutoff. The standby may lose another. */
+  SITE_LINK(25);
 
   private final int percent;
 

@@ -1,6 +1,7 @@
 package dev.lantern.simulation;
 
 import dev.lantern.common.config.AcquirerProfile.CaptureKind;
+import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
@@ -43,6 +44,7 @@ final class SettlementFaultInjector {
   private final List<Runnable> repairs = new ArrayList<>();
   private final Map<KindCase, ModelAcquirer> outageTriggers = new EnumMap<>(KindCase.class);
   private boolean hasGatewayLinkFault;
+  private boolean hasSiteLinkFault;
 
   SettlementFaultInjector(SimulatedCluster cluster, Merchants merchants, FaultHistory history) {
     this.cluster = cluster;
@@ -99,6 +101,7 @@ final class SettlementFaultInjector {
         }
       }
       case GATEWAY_LINK -> cutGatewayLinks(acquirer);
+      case SITE_LINK -> cutSiteLinks(acquirer);
       case BACKLOG -> {
         OperationKind kind = random.nextBoolean() ? OperationKind.CANCEL : OperationKind.CAPTURE;
         cluster.addTrace("Backlog of kind " + kind);
@@ -111,6 +114,7 @@ final class SettlementFaultInjector {
   /** Ends every fault that is not permanent. */
   void endTransientFaults() {
     outageTriggers.clear();
+    hasSiteLinkFault = false;
     List.copyOf(repairs).forEach(this::runRepair);
   }
 
@@ -151,6 +155,26 @@ final class SettlementFaultInjector {
               (isGateway.test(from) && isStore.test(to))
                   || (isStore.test(from) && isGateway.test(to)));
     }
+  }
+
+  /** One site reaches each acquirer, so this is no outage in the {@link FaultHistory}. */
+  private void cutSiteLinks(ModelAcquirer acquirer) {
+    String activeSite = cluster.getView().getActiveSite();
+    if (hasSiteLinkFault || activeSite.isEmpty()) {
+      return;
+    }
+    hasSiteLinkFault = true;
+    Location site = Location.parseLabel(activeSite);
+    closeSiteLinks(site, acquirer);
+    ModelAcquirer other = pickElement(cluster.getAcquirerLinks().getAcquirers());
+    if (!other.equals(acquirer)) {
+      closeSiteLinks(site.getOtherSite(), other);
+    }
+  }
+
+  private void closeSiteLinks(Location site, ModelAcquirer acquirer) {
+    cluster.addTrace("Site " + site.getLabel() + " loses " + acquirer.getProfile().name());
+    repairs.add(cluster.getAcquirerLinks().closeLinks(node -> node.location() == site, acquirer));
   }
 
   private Predicate<Topology.Node> pickAtEachSite(Topology topology, Role role) {

@@ -28,6 +28,7 @@ import dev.lantern.replication.witness.WitnessNode;
 import dev.lantern.simulation.acquirer.AcquirerLinks;
 import dev.lantern.simulation.acquirer.ModelProfiles;
 import dev.lantern.simulation.check.CheckedStateMachine;
+import dev.lantern.simulation.check.ForwardingChecker;
 import dev.lantern.simulation.check.JournalChecker;
 import dev.lantern.simulation.check.PaymentChecker;
 import dev.lantern.simulation.check.ProtocolChecker;
@@ -75,6 +76,7 @@ final class SimulatedCluster {
   private final AcquirerLinks acquirerLinks;
   private final ProtocolChecker protocolChecker;
   private final PaymentChecker paymentChecker = new PaymentChecker();
+  private final ForwardingChecker forwardingChecker = new ForwardingChecker(paymentChecker);
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Map<Integer, AcquirerUsage>> usageByStore = new HashMap<>();
   private List<AcquirerProfile> storeProfiles;
@@ -126,6 +128,8 @@ final class SimulatedCluster {
     this.protocolChecker = new ProtocolChecker(topology);
     world.setLinkModel((source, destination, message) -> {
       protocolChecker.observeMessage(topology.getNode(source.node()), message);
+      forwardingChecker.observeMessage(
+          destination.node(), message, () -> getLeaseEpoch(source.node()), world.getNowNanos());
       messageObserver.accept(message);
       return network.getDelaysNanos(source, destination, message);
     });
@@ -266,8 +270,18 @@ final class SimulatedCluster {
   }
 
   private void observeCall(GatewayMachine gateway, AcquirerCall call) {
-    paymentChecker.checkSend(call, gateway.getLeaseEpoch());
+    if (!forwardingChecker.consumeRequest(gateway.getNode().name(), call, world.getNowNanos())) {
+      paymentChecker.checkSend(call, gateway.getLeaseEpoch());
+    }
     callObserver.accept(gateway, call);
+  }
+
+  private long getLeaseEpoch(String gateway) {
+    return getMachines(GatewayMachine.class).stream()
+        .filter(machine -> machine.getNode().name().equals(gateway))
+        .findFirst()
+        .orElseThrow()
+        .getLeaseEpoch();
   }
 
   /** Makes each node report its settings to the witnesses from its next start. */

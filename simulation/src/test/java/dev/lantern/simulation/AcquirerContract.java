@@ -36,16 +36,26 @@ enum AcquirerContract {
   }
 
   AcquirerProfile createProfile(LocalTime cutoffTimeUtc, Recovery recoveryLimits) {
+    return createProfile(ACQUIRER_NAME, 1, cutoffTimeUtc, recoveryLimits);
+  }
+
+  /** Returns a profile with the weight 0. */
+  AcquirerProfile createUnusedProfile(String name, LocalTime cutoffTimeUtc) {
+    return createProfile(name, 0, cutoffTimeUtc, recovery);
+  }
+
+  private AcquirerProfile createProfile(
+      String name, int weight, LocalTime cutoffTimeUtc, Recovery recoveryLimits) {
     Endpoint endpoint = new Endpoint("localhost", 1);
     return new AcquirerProfile(
-        ACQUIRER_NAME,
-        1,
+        name,
+        weight,
         2_000,
         isHostCapture() ? 60_000 : 0,
         new AcquirerProfile.Connection(
             AcquirerProfile.Protocol.HTTP_JSON,
             Map.of(Location.A, endpoint, Location.B, endpoint),
-            ACQUIRER_NAME,
+            name,
             Path.of("unused")),
         recoveryLimits,
         new AcquirerProfile.Settlement(

@@ -72,6 +72,11 @@ enum PlantedBug {
       new Edit(
           "payments.resolution.AcquirerDuty", "candidates.remove(exclusion.getGateway());", "")),
 
+  FORWARD_NO_CALL(
+      "site_link",
+      "a stray is voided before the cutoff",
+      new Edit("payments.resolution.FailoverPort", "directory.startPolling();", "")),
+
   HIDE_A_REFUSED_VOID(
       "permanent_rejections,outage",
       "every stray is voided",

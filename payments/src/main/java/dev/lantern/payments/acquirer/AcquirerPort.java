@@ -28,6 +28,11 @@ public interface AcquirerPort {
    */
   void send(AcquirerCall call, BooleanSupplier sendGuard, Consumer<AcquirerResult> onResult);
 
+  /** Returns whether {@code acquirer} has recently answered on a connection of this loop. */
+  default boolean isReachable(String acquirer) {
+    return true;
+  }
+
   /** Returns the network's usual round trip to {@code acquirer}, or 0 if it is unknown. */
   default long getRoundTripNanos(String acquirer) {
     return 0;

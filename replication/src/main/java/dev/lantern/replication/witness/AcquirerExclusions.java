@@ -1,8 +1,11 @@
 package dev.lantern.replication.witness;
 
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.AcquirerExclusion;
 import dev.lantern.replication.proto.ClusterView;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,12 +46,13 @@ final class AcquirerExclusions {
     Set<AcquirerExclusion> current = Set.copyOf(next.getAcquirerExclusionsList());
     Set<String> acquirers = new TreeSet<>();
     gateways.forEach(gateway -> acquirers.addAll(getReachableAcquirers.apply(gateway)));
+    next.getSettings().getAcquirersList().forEach(it -> acquirers.add(it.getIdentity().getName()));
     current.forEach(exclusion -> acquirers.add(exclusion.getAcquirer()));
     Map<AcquirerExclusion, Long> previousStartMillis = changeStartMillis;
     changeStartMillis = new HashMap<>();
     next.clearAcquirerExclusions();
     for (String acquirer : acquirers) {
-      List<String> bestGateways = findBestGateways(acquirer, gateways, countUnreachableLeaders);
+      List<String> bestGateways = findBestGateways(acquirer, next, countUnreachableLeaders);
       List<AcquirerExclusion> exclusions = new ArrayList<>();
       for (String gateway : gateways) {
         AcquirerExclusion pair =
@@ -72,17 +76,22 @@ final class AcquirerExclusions {
     }
   }
 
-  /** Without the acquirer a gateway can serve no shard, so that link outranks the stores. */
+  /**
+   * From format 4 a peer forwards the calls of a gateway that lacks the acquirer, and nothing
+   * replaces a link to a store. Before it, a gateway without the acquirer can serve no shard.
+   */
   private List<String> findBestGateways(
-      String acquirer, List<String> gateways, ToLongFunction<String> countUnreachableLeaders) {
-    List<String> connectedGateways =
-        gateways.stream()
-            .filter(gateway -> getReachableAcquirers.apply(gateway).contains(acquirer))
-            .toList();
-    List<String> candidates = connectedGateways.isEmpty() ? gateways : connectedGateways;
-    long bestCount = candidates.stream().mapToLong(countUnreachableLeaders).min().orElse(0);
-    return candidates.stream()
-        .filter(gateway -> countUnreachableLeaders.applyAsLong(gateway) == bestCount)
+      String acquirer, ClusterView.Builder view, ToLongFunction<String> countUnreachableLeaders) {
+    Comparator<String> byStores = Comparator.comparingLong(countUnreachableLeaders);
+    Comparator<String> byAcquirer =
+        Comparator.comparing(gateway -> !getReachableAcquirers.apply(gateway).contains(acquirer));
+    Comparator<String> order =
+        ClusterFormat.hasFormat4(view)
+            ? byStores.thenComparing(byAcquirer)
+            : byAcquirer.thenComparing(byStores);
+    List<String> gateways = view.getLiveGatewaysList();
+    return gateways.stream()
+        .filter(gateway -> order.compare(gateway, Collections.min(gateways, order)) == 0)
         .toList();
   }
 }

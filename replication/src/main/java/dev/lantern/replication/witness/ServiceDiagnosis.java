@@ -59,6 +59,7 @@ record ServiceDiagnosis(
     if (isOutage) {
       return new Payments(Payments.NOT_SERVED, causes, unservedPercent);
     }
+    causes.addAll(listCutAcquirerLinks(activeSite));
     // Overload, and acquirers that answer only heartbeats, show nowhere else.
     if (causes.isEmpty() && unservedPercent > MAX_UNSERVED_PERCENT) {
       causes.add("most requests are refused or pending, or fail");
@@ -112,6 +113,29 @@ record ServiceDiagnosis(
       outages.add(subject + " reaches no acquirer");
     }
     return outages;
+  }
+
+  /** The standby forwards inquiries, voids and batches to these acquirers, but no operation. */
+  private List<String> listCutAcquirerLinks(Location activeSite) {
+    Location standby = activeSite.getOtherSite();
+    List<String> acquirers = new ArrayList<>(listReachableAcquirers(standby));
+    acquirers.removeAll(listReachableAcquirers(activeSite));
+    return acquirers.stream()
+        .map(acquirer ->
+            ("the link from site %s to acquirer %s is down while site %s reaches it, so its"
+                    + " captures and refunds wait for a repair or a switchover")
+                .formatted(activeSite.getLabel(), acquirer, standby.getLabel()))
+        .toList();
+  }
+
+  /** Returns the sorted names of the acquirers that any live gateway of {@code site} reaches. */
+  List<String> listReachableAcquirers(Location site) {
+    return health.getLiveGateways(site).stream()
+        .map(gateway -> health.getNode(gateway).getReport().getGateway())
+        .flatMap(report -> report.getReachableAcquirersList().stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private boolean hasWorkingLeader(ShardConfiguration shard) {

@@ -49,7 +49,7 @@ record StatusReporter(
         witnessLeader,
         view.getFormatVersion(),
         new FormatUpgrade(topology, health).findBlockingNodes(view),
-        Stream.of(Location.A, Location.B).map(site -> describeSite(view, site)).toList(),
+        Stream.of(Location.A, Location.B).map(site -> describeSite(view, diagnosis, site)).toList(),
         topology.getNodes().stream().map(node -> describeNode(state, node)).toList(),
         shards.stream().map(shard -> describeShard(shard, standbySite)).toList(),
         state.getEpochHistoryList().stream().map(ClusterStatus.Takeover::fromChange).toList(),
@@ -93,19 +93,15 @@ record StatusReporter(
         .map(member -> topology.getNode(member.getNode()));
   }
 
-  private ClusterStatus.Site describeSite(ClusterView view, Location site) {
+  private ClusterStatus.Site describeSite(
+      ClusterView view, ServiceDiagnosis diagnosis, Location site) {
     SiteAssessment assessment = controller.assessSite(view, site);
     return new ClusterStatus.Site(
         site.getLabel(),
         health.getLiveGateways(site).size(),
         assessment.isIngressReachable() && !health.areAllEdgesDown(),
         assessment.acquirerCount(),
-        health.getLiveGateways(site).stream()
-            .map(gateway -> health.getNode(gateway).getReport().getGateway())
-            .flatMap(report -> report.getReachableAcquirersList().stream())
-            .distinct()
-            .sorted()
-            .toList(),
+        diagnosis.listReachableAcquirers(site),
         assessment.servableShards().cardinality());
   }
 

@@ -2,6 +2,7 @@ package dev.lantern.replication.witness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.replication.proto.ClusterView;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,23 @@ final class AcquirerExclusionsTest {
     acquirersByGateway.put("g2", List.of("x"));
 
     assertThat(runFor(1_100)).containsExactly("x g1", "y g2");
+  }
+
+  @Test
+  void prefersTheGatewayThatReachesEveryLeaderOnceCallsCanBeForwarded() {
+    view.setFormatVersion(FormatVersions.FORMAT_4);
+    unreachableLeaderCounts.put("g1", 1L);
+    acquirersByGateway.put("g2", List.of("x"));
+
+    assertThat(runFor(1_100)).containsExactly("x g1", "y g1");
+  }
+
+  @Test
+  void excludesAGatewayThatMissesALeaderFromAnAcquirerThatOnlyTheStandbyMayReach() {
+    view.getSettingsBuilder().addAcquirersBuilder().getIdentityBuilder().setName("z");
+    unreachableLeaderCounts.put("g1", 1L);
+
+    assertThat(runFor(1_100)).contains("z g1");
   }
 
   @Test

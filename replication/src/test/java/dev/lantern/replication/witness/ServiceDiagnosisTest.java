@@ -33,6 +33,17 @@ class ServiceDiagnosisTest {
   }
 
   @Test
+  void namesAnAcquirerLinkThatOnlyTheActiveSiteLacks() {
+    cluster.getGateways("a").forEach(it -> it.reachableAcquirers = List.of("a", "b", "c", "d"));
+    cluster.getGateways("b").forEach(it -> it.reachableAcquirers = List.of("a", "b", "c", "e"));
+
+    assertPayments(
+        Payments.PARTLY_SERVED,
+        "the link from site a to acquirer e is down while site b reaches it, so its captures and"
+            + " refunds wait for a repair or a switchover");
+  }
+
+  @Test
   void reportsAnOutageWhenNeitherMerchantAddressResponds() {
     for (String witness : cluster.findNodes("witness")) {
       cluster.getWitness(witness).setIngressReachable(Location.A, false);

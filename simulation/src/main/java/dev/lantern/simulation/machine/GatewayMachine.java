@@ -10,6 +10,7 @@ import dev.lantern.payments.client.PaymentClient;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.closing.GatewaySettlement;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.resolution.FailoverPort;
 import dev.lantern.payments.resolution.GatewayPorts;
 import dev.lantern.replication.gateway.GatewayHost;
 import dev.lantern.replication.gateway.GatewayMode;
@@ -95,6 +96,7 @@ public final class GatewayMachine extends Machine {
     private final GatewayWitnessClient witness;
     private final ShardClient shardClient;
     private final PaymentClient payments;
+    private final FailoverPort failoverPort;
     private final GatewaySettlement settlement;
     private final Supplier<NodeSettings> settings = createSettingsSource();
     private final @Nullable SimulatedApi api;
@@ -112,10 +114,14 @@ public final class GatewayMachine extends Machine {
       Lease lease = witness.getLease();
       this.payments =
           new PaymentClient(worker.scheduler(), shardClient, topology, lease, port, this);
+      this.failoverPort =
+          new FailoverPort(
+              worker.scheduler(), worker.rpc(), topology, port, acquirerLinks.getProfiles());
       this.settlement =
           new GatewaySettlement(
               worker.network().getLocalAddress(),
-              new GatewayPorts(worker.scheduler(), topology, shardClient, lease, port, payments),
+              new GatewayPorts(
+                  worker.scheduler(), topology, shardClient, lease, failoverPort, payments),
               acquirerLinks.getProfiles());
       this.api =
           topology.getNodes(Role.EDGE).isEmpty()
@@ -135,6 +141,7 @@ public final class GatewayMachine extends Machine {
           .scheduler()
           .execute(() -> {
             shardClient.updateView(view);
+            failoverPort.updateView(view);
             settlement.updateView(view);
             if (api != null) {
               api.updateView(view);
