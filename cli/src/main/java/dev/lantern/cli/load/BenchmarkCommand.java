@@ -42,6 +42,16 @@ abstract class BenchmarkCommand implements Callable<Integer> {
 
   private static final int RATE_PER_STORE_HEAP_MB = 20;
 
+  /** Requests a second for each of a node's loops, in the default topology. */
+  private static final int RATE_PER_GATEWAY_WORKER = 12_000;
+
+  private static final int RATE_PER_STORE_WORKER = 40_000;
+
+  /** More loops would compete with the other processes for cores. */
+  private static final int CORES_PER_GATEWAY_WORKER = 5;
+
+  private static final int CORES_PER_STORE_WORKER = 16;
+
   @Spec private CommandSpec spec;
 
   @Option(
@@ -75,6 +85,11 @@ abstract class BenchmarkCommand implements Callable<Integer> {
   /** Checks and completes the options before the cluster is sized. */
   void prepareOptions() {}
 
+  /** Returns the requests a second for which the nodes' loops are sized. */
+  long estimatePeakRate(int paymentRate) {
+    return (long) paymentRate + spec.findOption("--storm-rate").<Integer>getValue();
+  }
+
   /** Sets an option unless the command line does. */
   final void changeDefault(String optionName, Object value) {
     if (!spec.commandLine().getParseResult().hasMatchedOption(optionName)) {
@@ -89,6 +104,7 @@ abstract class BenchmarkCommand implements Callable<Integer> {
     scaleAcquirerLimits();
     scaleEdges();
     scaleHeaps();
+    scaleLoops();
     PrintWriter progress = spec.commandLine().getErr();
     BenchmarkResult result;
     try (TemporaryCluster temporary = TemporaryCluster.prepare(keptDirectory, settings)) {
@@ -125,22 +141,38 @@ abstract class BenchmarkCommand implements Callable<Integer> {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
     int gatewayAndEdgeCount = 2 * shape.gatewaysPerSite() + shape.edgeCount();
     int replicaProcessCount = 2 * shape.storesPerSite() + shape.logReplicaCount();
-    growHeap(
+    growOption(
         "--gateway-heap-mb",
         shape.gatewayHeapMb(),
         Math.min(
             profile.getRate() / RATE_PER_GATEWAY_HEAP_MB,
             memoryMb * 45 / 100 / gatewayAndEdgeCount));
-    growHeap(
+    growOption(
         "--store-heap-mb",
         shape.storeHeapMb(),
         Math.min(profile.getRate() / RATE_PER_STORE_HEAP_MB, memoryMb / 4 / replicaProcessCount));
   }
 
-  private void growHeap(String optionName, int defaultMb, long scaledMb) {
+  /** Unless specified, loops grow with the rate, since a loop costs least when it is busy. */
+  private void scaleLoops() {
+    ClusterSettings shape = settings.applyToDefaults();
+    long rate = estimatePeakRate(profile.getRate());
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    growOption(
+        "--gateway-workers",
+        shape.gatewayWorkerCount(),
+        Math.min(
+            Math.ceilDiv(rate, RATE_PER_GATEWAY_WORKER), coreCount / CORES_PER_GATEWAY_WORKER));
+    growOption(
+        "--store-workers",
+        shape.storeWorkerCount(),
+        Math.min(Math.ceilDiv(rate, RATE_PER_STORE_WORKER), coreCount / CORES_PER_STORE_WORKER));
+  }
+
+  private void growOption(String optionName, int defaultValue, long scaledValue) {
     OptionSpec option = spec.findOption(optionName);
-    if (option.getValue() == null && scaledMb > defaultMb) {
-      option.setValue(Math.toIntExact(scaledMb));
+    if (option.getValue() == null && scaledValue > defaultValue) {
+      option.setValue(Math.toIntExact(scaledValue));
     }
   }
 

@@ -27,6 +27,9 @@ final class IncidentCommand extends BenchmarkCommand {
   /** The edges then run out of connections before the generator does. */
   private static final double CONNECTION_HEADROOM = 1.5;
 
+  /** A backlog, its retries or a heavy merchant multiply the rate of requests. */
+  private static final long PEAK_RATE_FACTOR = 4;
+
   @Parameters(
       paramLabel = "NAME",
       description = "One of ${COMPLETION-CANDIDATES}.",
@@ -56,6 +59,11 @@ final class IncidentCommand extends BenchmarkCommand {
     if (incident == Incident.HEAVY_MERCHANT) {
       changeDefault("--duration", HEAVY_MERCHANT_SECONDS);
     }
+  }
+
+  @Override
+  long estimatePeakRate(int paymentRate) {
+    return PEAK_RATE_FACTOR * paymentRate;
   }
 
   @Override

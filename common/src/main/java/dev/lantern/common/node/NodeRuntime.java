@@ -48,10 +48,13 @@ public final class NodeRuntime implements AutoCloseable {
    * For the worker loops of edges and gateways, where each iteration costs a dozen socket calls.
    * The control loop is never delayed. See journal/polling-periods.md.
    */
-  private static final Pacing REQUEST_PACING = new Pacing(Duration.ofMillis(3), 0.05, 0.25);
+  private static final Pacing REQUEST_PACING = new Pacing(Duration.ofMillis(2), 0.05, 0.25);
 
-  /** Shorter, because each of a payment's two commits waits for a replica's loop several times. */
-  private static final Pacing REPLICA_PACING = new Pacing(Duration.ofNanos(1_500_000), 0.05, 0.25);
+  /**
+   * A replica's input already arrives in batches, and a payment waits for its loop about ten times.
+   * So it trades latency only when it is short of CPU time.
+   */
+  private static final Pacing REPLICA_PACING = new Pacing(Duration.ofMillis(1), 0.5, 0.9);
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
   private static final long REFRESH_PERIOD_MILLIS = 1_000;
