@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.lantern</groupId>
   <artifactId>lantern</artifactId>
-  <version>0.3.0</version>
+  <version>0.4.0</version>
   <packaging>pom</packaging>
   <description>A card payment processor that runs on two sites</description>
 
@@ -28,7 +28,8 @@
     <protobuf.version>4.37.1</protobuf.version>
     <!-- Only for a module whose tests use simulated time, which the machine's speed cannot affect. -->
     <test.parallel>false</test.parallel>
-    <test.jvm.options>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djqwik.reporting.onlyFailures=true</test.jvm.options>
+    <!-- Several test JVMs run at once, and each would otherwise grow to a quarter of the memory. -->
+    <test.jvm.options>-Xmx8g --add-opens java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djqwik.reporting.onlyFailures=true</test.jvm.options>
   </properties>
 
   <dependencyManagement>
@@ -166,6 +167,17 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <plugin>
+          <artifactId>maven-failsafe-plugin</artifactId>
+          <version>3.6.1</version>
+          <configuration>
+            <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          </configuration>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <groupId>io.github.ascopes</groupId>

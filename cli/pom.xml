@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.lantern</groupId>
     <artifactId>lantern</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>lantern-cli</artifactId>
   <description>The lantern command and the distribution</description>
@@ -84,6 +84,7 @@
 
   <properties>
     <distribution.formats>dir</distribution.formats>
+    <lantern.testGroup>failsafe</lantern.testGroup>
     <lantern.testsPerCore>0.1</lantern.testsPerCore>
   </properties>
 
@@ -135,10 +136,9 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.6.1</version>
         <configuration>
+          <summaryFile>${project.build.directory}/failsafe-reports/${lantern.testGroup}-summary.xml</summaryFile>
           <argLine>${test.jvm.options}</argLine>
-          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables>
             <JAVA_HOME>${java.home}</JAVA_HOME>
             <LANTERN_SANDBOX_SHARE_SESSION>true</LANTERN_SANDBOX_SHARE_SESSION>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.lantern</groupId>
     <artifactId>lantern</artifactId>
-    <version>0.3.0</version>
+    <version>0.4.0</version>
   </parent>
   <artifactId>lantern-payments</artifactId>
   <description>Payment, resolution, ledger and settlement state machines</description>
