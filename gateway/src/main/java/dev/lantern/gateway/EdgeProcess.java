@@ -8,6 +8,7 @@ import dev.lantern.common.runtime.Topology;
 import dev.lantern.common.warmup.ClassPreloader;
 import dev.lantern.gateway.admission.RequestBudget;
 import dev.lantern.gateway.edge.EdgeDispatcher;
+import dev.lantern.gateway.edge.GatewayHealth;
 import dev.lantern.gateway.http.ConnectionGroup;
 import dev.lantern.gateway.http.OverloadControl;
 import dev.lantern.gateway.request.MerchantResponse;
@@ -19,10 +20,16 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Assembles an edge: an {@link EdgeDispatcher} on each worker loop, and its health reports. */
 public final class EdgeProcess {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EdgeProcess.class);
+
   private static final long PUBLISH_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final MerchantPort port;
@@ -67,6 +74,13 @@ public final class EdgeProcess {
         .toList();
   }
 
+  private static List<String> listSlowGateways(EdgeDispatcher.Statistics statistics) {
+    return statistics.servingGateways().stream()
+        .filter(gateway -> gateway.weight() == 0)
+        .map(GatewayHealth::name)
+        .toList();
+  }
+
   private long sumStatistics(ToLongFunction<EdgeDispatcher.Statistics> value) {
     return workers.stream().map(worker -> worker.statistics).mapToLong(value).sum();
   }
@@ -88,6 +102,21 @@ public final class EdgeProcess {
         "waiting_requests",
         "Requests that wait for the decision on an operation in doubt",
         () -> sumStatistics(EdgeDispatcher.Statistics::waitingCount));
+    registerGauge(
+        registry,
+        "slow_loops",
+        "Loops that lag far more than other edges, and send their merchants there",
+        () -> sumStatistics(statistics -> statistics.isSlow() ? 1 : 0));
+    registerGatewayGauge(
+        registry,
+        "gateway_delay_seconds",
+        "Time until a serving gateway reads and acknowledges a message",
+        gateway -> gateway.delayNanos() / 1e9);
+    registerGatewayGauge(
+        registry,
+        "gateway_weight",
+        "Share of its usual requests that a serving gateway gets; 0 for a slow one",
+        GatewayHealth::weight);
     GaugeWithCallback.builder()
         .name("lantern_edge_reachable_gateways")
         .help("Gateways of a site that respond")
@@ -111,6 +140,26 @@ public final class EdgeProcess {
         .register(registry);
   }
 
+  /** Registers, for each gateway, the mean over the loops that have measured it lately. */
+  private void registerGatewayGauge(
+      PrometheusRegistry registry,
+      String name,
+      String help,
+      ToDoubleFunction<GatewayHealth> value) {
+    GaugeWithCallback.builder()
+        .name("lantern_edge_" + name)
+        .help(help)
+        .labelNames("gateway")
+        .callback(gauge ->
+            workers.stream()
+                .flatMap(worker -> worker.statistics.servingGateways().stream())
+                .filter(gateway -> value.applyAsDouble(gateway) >= 0)
+                .collect(
+                    Collectors.groupingBy(GatewayHealth::name, Collectors.averagingDouble(value)))
+                .forEach((gateway, mean) -> gauge.call(mean, gateway)))
+        .register(registry);
+  }
+
   private static void registerGauge(
       PrometheusRegistry registry, String name, String help, LongSupplier value) {
     GaugeWithCallback.builder()
@@ -131,7 +180,20 @@ public final class EdgeProcess {
       connections = port.addLoop(loop, dispatcher, OverloadControl.NONE);
       statistics = dispatcher.getStatistics();
       loop.schedulePeriodically(
-          PUBLISH_PERIOD_NANOS, () -> statistics = dispatcher.getStatistics());
+          PUBLISH_PERIOD_NANOS, () -> publishStatistics(dispatcher.getStatistics()));
+    }
+
+    private void publishStatistics(EdgeDispatcher.Statistics latest) {
+      if (latest.isSlow() != statistics.isSlow()) {
+        LOGGER.warn(
+            "The loop {} merchants to other edges: meanLagMillis={}",
+            latest.isSlow() ? "sends its" : "no longer sends",
+            TimeUnit.NANOSECONDS.toMillis(latest.lagNanos()));
+      }
+      if (!listSlowGateways(latest).equals(listSlowGateways(statistics))) {
+        LOGGER.warn("The loop avoids slowGateways={}", listSlowGateways(latest));
+      }
+      statistics = latest;
     }
 
     @Override
@@ -142,6 +204,11 @@ public final class EdgeProcess {
     @Override
     public void closeConnections() {
       connections.closeConnections();
+    }
+
+    @Override
+    public void evictConnections() {
+      connections.evictConnections();
     }
 
     @Override

@@ -22,6 +22,9 @@ import java.util.function.ToDoubleFunction;
  * recovering -> ejected     as from normal; a repeat doubles the ejection
  * </pre>
  *
+ * <p>In the comparison, an ejected peer counts with at least a quarter of the latency that ejected
+ * it. Between its stalls it would otherwise make a peer with far shorter ones look slow.
+ *
  * <p>An overload that follows an ejection makes the remaining peers slower than the idle one, and
  * ejects them too. While every measured peer is ejected, none counts as an outlier.
  *
@@ -108,13 +111,16 @@ public final class OutlierDetector<K> {
 
   private boolean isWorseThanPeers(Peer peer) {
     return exceedsMedian(
-            peer, other -> (double) other.latencyNanos, (double) policy.latencyMargin().toNanos())
-        || exceedsMedian(peer, other -> other.errorRatio, policy.errorMargin());
+            peer,
+            (double) peer.latencyNanos,
+            Peer::getReferenceLatencyNanos,
+            (double) policy.latencyMargin().toNanos())
+        || exceedsMedian(peer, peer.errorRatio, other -> other.errorRatio, policy.errorMargin());
   }
 
   /** Exceeding the lower median is the same as exceeding at least half of the other peers. */
-  private boolean exceedsMedian(Peer peer, ToDoubleFunction<Peer> measure, double margin) {
-    double value = measure.applyAsDouble(peer);
+  private boolean exceedsMedian(
+      Peer peer, double value, ToDoubleFunction<Peer> measure, double margin) {
     int otherCount = 0;
     int exceededCount = 0;
     for (Peer other : measuredPeers) {
@@ -141,10 +147,21 @@ public final class OutlierDetector<K> {
     private long ejectionNanos;
 
     private long ejectionEndNanos;
+
+    /** The highest latency of the degraded time so far, and of that which last ejected the peer. */
+    private long peakLatencyNanos;
+
+    private long ejectingLatencyNanos;
     private double weight = 1;
+
+    private double getReferenceLatencyNanos() {
+      return (double) (isEjected ? Math.max(latencyNanos, ejectingLatencyNanos / 4) : latencyNanos);
+    }
 
     private void updateState(boolean isDegradedNow, long elapsedNanos, long nowNanos) {
       isDegraded = isDegradedNow;
+      peakLatencyNanos =
+          Math.max(degradedNanos == 0 ? 0 : peakLatencyNanos, isDegraded ? latencyNanos : 0);
       long confirmationNanos = policy.confirmation().toNanos();
       degradedNanos =
           isDegraded
@@ -171,6 +188,7 @@ public final class OutlierDetector<K> {
                 ? Math.min(2 * ejectionNanos, maxEjectionNanos)
                 : Math.max(1, policy.minEjection().toNanos());
       }
+      ejectingLatencyNanos = peakLatencyNanos;
       ejectionEndNanos = nowNanos + ejectionNanos;
     }
   }

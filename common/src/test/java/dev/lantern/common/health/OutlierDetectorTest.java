@@ -69,9 +69,11 @@ class OutlierDetectorTest {
 
   @Test
   void marksNobodyOnceEveryPeerIsEjected() {
-    runWithLatencies(200, 100, 10);
+    runWithLatencies(200, 400, 10);
     runWithLatencies(200, 10, 100);
+    assertThat(detector.listOutliers()).as("while the second is far better").containsExactly(0);
 
+    runWithLatencies(200, 10, 400);
     assertThat(detector.listOutliers()).isEmpty();
     assertThat(detector.getWeight(0)).isOne();
     assertThat(detector.getWeight(1)).isOne();

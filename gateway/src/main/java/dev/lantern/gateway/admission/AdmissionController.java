@@ -20,18 +20,23 @@ public final class AdmissionController {
 
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  private final Scheduler scheduler;
+  private final IntentLatency intentLatency;
   private final RateLimiter rateLimiter;
   private final RequestBudget budget;
   private final List<ShardQueue> queues;
 
   /** Half of {@code maxRequestCount} may wait for the shards; the rest is for started requests. */
   public AdmissionController(Scheduler scheduler, int paymentShardCount, int maxRequestCount) {
+    this.scheduler = scheduler;
+    intentLatency = new IntentLatency(scheduler.getMonotonicNanos());
     rateLimiter = new RateLimiter(scheduler);
     budget = new RequestBudget(maxRequestCount);
     int maxOpenCount = Math.ceilDiv(MAX_OPEN_COUNT, paymentShardCount);
     int maxWaitingCount = maxRequestCount / 2 / paymentShardCount;
     queues =
-        Stream.generate(() -> new ShardQueue(scheduler, budget, maxOpenCount, maxWaitingCount))
+        Stream.generate(() ->
+                new ShardQueue(scheduler, budget, intentLatency, maxOpenCount, maxWaitingCount))
             .limit(paymentShardCount)
             .toList();
     scheduler.schedulePeriodically(TICK_NANOS, this::runTick);
@@ -78,6 +83,11 @@ public final class AdmissionController {
 
   public int getWaitingRequestCount() {
     return queues.stream().mapToInt(ShardQueue::getWaitingCount).sum();
+  }
+
+  /** Returns the recent latency of intents, which is negative if there were none. */
+  public long getIntentLatencyNanos() {
+    return intentLatency.getLatencyNanos(scheduler.getMonotonicNanos());
   }
 
   private void runTick() {

@@ -28,6 +28,7 @@ final class ShardQueue {
 
   private final Scheduler scheduler;
   private final RequestBudget budget;
+  private final IntentLatency intentLatency;
   private final IntentWindow window;
   private final int maxWaitingCount;
   private final FairQueue<AdmissionRequest> waitingRequests;
@@ -36,9 +37,15 @@ final class ShardQueue {
   private boolean isStarting;
 
   /** Creates a queue that releases each request's share of {@code budget} when the request ends. */
-  ShardQueue(Scheduler scheduler, RequestBudget budget, int maxOpenCount, int maxWaitingCount) {
+  ShardQueue(
+      Scheduler scheduler,
+      RequestBudget budget,
+      IntentLatency intentLatency,
+      int maxOpenCount,
+      int maxWaitingCount) {
     this.scheduler = scheduler;
     this.budget = budget;
+    this.intentLatency = intentLatency;
     this.lastCommitNanos = scheduler.getMonotonicNanos();
     this.window = new IntentWindow(maxOpenCount, lastCommitNanos);
     this.waitingRequests = new FairQueue<>(scheduler.getRandom());
@@ -136,6 +143,7 @@ final class ShardQueue {
     private Slot(int requestBytes) {
       this.requestBytes = requestBytes;
       openCount++;
+      intentLatency.recordStart(startNanos);
     }
 
     @Override
@@ -143,7 +151,8 @@ final class ShardQueue {
       if (isOpen) {
         lastCommitNanos = scheduler.getMonotonicNanos();
         window.recordIntent(startNanos, lastCommitNanos, openCount);
-        releaseSlot();
+        intentLatency.recordIntent(startNanos, lastCommitNanos);
+        releaseSlot(lastCommitNanos);
       }
     }
 
@@ -156,11 +165,12 @@ final class ShardQueue {
         if (nowNanos - startNanos > IntentWindow.MAX_BASELINE_NANOS) {
           window.recordIntent(startNanos, nowNanos, openCount);
         }
-        releaseSlot();
+        releaseSlot(nowNanos);
       }
     }
 
-    private void releaseSlot() {
+    private void releaseSlot(long nowNanos) {
+      intentLatency.recordEnd(nowNanos);
       isOpen = false;
       openCount--;
       startWaitingRequests();

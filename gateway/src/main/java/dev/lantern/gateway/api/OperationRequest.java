@@ -73,9 +73,12 @@ record OperationRequest(
   private MerchantResponse.PendingOperation describePending(Operation operation) {
     int waitSeconds =
         Operations.isPayment(operation.getKind()) ? PAYMENT_WAIT_SECONDS : FOLLOW_UP_WAIT_SECONDS;
-    boolean isAwaited = call.isCreatorOf(operation) && !operation.hasDeferral();
+    int creatorWaitSeconds = operation.hasDeferral() ? 0 : waitSeconds;
     return new MerchantResponse.PendingOperation(
-        operation.getReference(), isAwaited ? waitSeconds : 0);
+        operation.getReference(),
+        call.isCreatorOf(operation) ? creatorWaitSeconds : 0,
+        creatorWaitSeconds,
+        operation.getCreatedAtMs());
   }
 
   private MerchantResponse createObjectResponse(int status, OperationView view) {

@@ -1,5 +1,6 @@
 package dev.lantern.gateway.dispatch;
 
+import dev.lantern.common.health.PeerSignal;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
@@ -13,12 +14,14 @@ import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.gateway.request.RefusalReason;
 import dev.lantern.gateway.request.SessionProtocol;
 import dev.lantern.replication.proto.ClusterView;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
-/** One gateway loop's end of its sessions with the edges. It never holds a request. */
+/** One gateway loop's end of its sessions with the edges. It holds no request for a lease. */
 public final class EdgeService {
   /** The gateway loop around the service. */
   public interface Host {
@@ -28,6 +31,9 @@ public final class EdgeService {
     /** Returns how many requests wait for a slot at their shard. */
     int getQueuedCount();
 
+    /** Returns the recent latency of intents, or {@link PeerSignal#UNKNOWN_LATENCY}. */
+    long getIntentLatencyNanos();
+
     /** Serves {@code request}, or refuses it at once if the gateway cannot. */
     void serveRequest(MerchantRequest request, Consumer<MerchantResponse> responder);
 
@@ -35,8 +41,13 @@ public final class EdgeService {
     void watchOperation(long reference, Runnable onOver);
   }
 
-  /** An edge has restarted a session that was silent for this long, and sent its requests again. */
+  /**
+   * An edge may have given up a session that was silent for this long, and repeated its requests.
+   */
   private static final long STALE_SESSION_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** An edge has certainly given up a session that was silent or unconfirmed for this long. */
+  private static final long ABANDONED_SESSION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   // Held requests are released slowly while the shards elect leaders and the JIT compiles.
   private static final double FIRST_RELEASES_PER_SECOND = 1_000;
@@ -65,10 +76,12 @@ public final class EdgeService {
   private final Network network;
   private final Host host;
   private final Map<Address, Session> sessionsByEdge = new LinkedHashMap<>();
+  private final EdgeDirectory edges = new EdgeDirectory();
   private ClusterView view = ClusterView.getDefaultInstance();
   private boolean isServing;
   private long servingStartNanos;
   private int watchCount;
+  private int openRequestCount;
 
   public EdgeService(Scheduler scheduler, Network network, Host host) {
     this.scheduler = scheduler;
@@ -76,6 +89,7 @@ public final class EdgeService {
     this.host = host;
     this.servingStartNanos = scheduler.getMonotonicNanos();
     network.register(EdgeMessage.getDefaultInstance(), this::handleMessage);
+    scheduler.schedulePeriodically(STALE_SESSION_NANOS, this::removeAbandonedSessions);
   }
 
   public void updateView(ClusterView newView) {
@@ -87,16 +101,24 @@ public final class EdgeService {
     if (host.isServing() != isServing) {
       isServing = !isServing;
       servingStartNanos = scheduler.getMonotonicNanos();
-      sessionsByEdge.values().removeIf(Session::isStale);
-      sessionsByEdge.values().forEach(Session::sendStatus);
+      sessionsByEdge
+          .values()
+          .forEach(session -> session.sendStatus(/* needsConfirmation= */ false));
     }
+  }
+
+  /** An unconfirmed request holds a card number. */
+  private void removeAbandonedSessions() {
+    sessionsByEdge.values().removeIf(Session::tryAbandon);
   }
 
   private void handleMessage(Address edge, EdgeMessage message) {
     Session session = sessionsByEdge.get(edge);
     if (session == null || session.id != message.getSessionId()) {
       session = new Session(edge, message.getSessionId());
-      sessionsByEdge.put(edge, session);
+      if (sessionsByEdge.put(edge, session) instanceof Session replaced) {
+        replaced.breakSession();
+      }
     }
     session.handleMessage(message);
   }
@@ -127,12 +149,23 @@ public final class EdgeService {
   private final class Session {
     private final Address edge;
     private final long id;
+    private final List<EdgeMessage> unconfirmedMessages = new ArrayList<>();
     private long receivedPosition;
+
+    /** Stays behind while messages are unconfirmed, so that the edge's window bounds them. */
+    private long acknowledgedPosition;
+
+    /** The number of the status that the edge must have read, or -1 if the session is confirmed. */
+    private long confirmationNumber = -1;
+
     private long sentCount;
     private long unreadBytes;
     private long lastMessageNanos = scheduler.getMonotonicNanos();
     private long lastStatusNanos = lastMessageNanos;
+    private long lastConfirmedNanos = lastMessageNanos;
     private double releaseCredit;
+    private int sessionRequestCount;
+    private boolean canResume;
     private boolean isBroken;
 
     private Session(Address edge, long id) {
@@ -140,43 +173,84 @@ public final class EdgeService {
       this.id = id;
     }
 
-    private boolean isStale() {
-      return scheduler.getMonotonicNanos() - lastMessageNanos > STALE_SESSION_NANOS;
+    private boolean tryAbandon() {
+      boolean isAbandoned =
+          scheduler.getMonotonicNanos() - lastConfirmedNanos > ABANDONED_SESSION_NANOS;
+      if (isAbandoned) {
+        breakSession();
+      }
+      return isAbandoned;
+    }
+
+    private void breakSession() {
+      isBroken = true;
+      unconfirmedMessages.clear();
     }
 
     private void handleMessage(EdgeMessage message) {
-      isBroken |= message.getPosition() != receivedPosition || isStale();
-      lastMessageNanos = scheduler.getMonotonicNanos();
+      long nowNanos = scheduler.getMonotonicNanos();
+      boolean isStale = nowNanos - lastMessageNanos > STALE_SESSION_NANOS;
+      boolean isProbe = message.getKindCase() == EdgeMessage.KindCase.KIND_NOT_SET;
+      canResume |= message.hasReceivedCount();
+      if (message.getPosition() != receivedPosition || (isStale && !canResume)) {
+        breakSession();
+      }
+      lastMessageNanos = nowNanos;
       receivedPosition += SessionProtocol.getWeight(message);
       unreadBytes -= message.getReadBodyBytes();
-      long attemptNumber = message.getAttemptNumber();
       if (isBroken) {
-        if (attemptNumber == 0) {
+        if (isProbe) {
           sendMessage(GatewayMessage.newBuilder().setIsSessionBroken(true));
         }
         return;
       }
-      switch (message.getKindCase()) {
-        case REQUEST ->
-            host.serveRequest(
-                decodeRequest(message), response -> sendResponse(attemptNumber, response));
-        case WATCHED_REFERENCE ->
-            watchOperation(
-                message.getWatchedReference(),
-                () ->
-                    sendMessage(
-                        GatewayMessage.newBuilder()
-                            .setAttemptNumber(attemptNumber)
-                            .setIsWatchOver(true)));
-        case KIND_NOT_SET -> {
-          publishStatus();
-          sendStatus();
-        }
+      if (isStale) {
+        confirmationNumber = sentCount;
+        sendStatus(/* needsConfirmation= */ true);
+      } else if (message.getReceivedCount() > confirmationNumber) {
+        confirmSession(nowNanos);
+      }
+      if (isProbe) {
+        edges.recordStatus(edge, message.getEdgeStatus(), nowNanos);
+        publishStatus();
+        sendStatus(/* needsConfirmation= */ false);
+      } else if (confirmationNumber >= 0) {
+        unconfirmedMessages.add(message);
+      } else {
+        startAttempt(message);
+      }
+    }
+
+    private void confirmSession(long nowNanos) {
+      confirmationNumber = -1;
+      lastConfirmedNanos = nowNanos;
+      acknowledgedPosition = receivedPosition;
+      unconfirmedMessages.forEach(this::startAttempt);
+      unconfirmedMessages.clear();
+    }
+
+    private void startAttempt(EdgeMessage message) {
+      long attemptNumber = message.getAttemptNumber();
+      if (message.hasRequest()) {
+        sessionRequestCount++;
+        openRequestCount++;
+        host.serveRequest(
+            decodeRequest(message), response -> sendResponse(attemptNumber, response));
+      } else {
+        watchOperation(
+            message.getWatchedReference(),
+            () ->
+                sendMessage(
+                    GatewayMessage.newBuilder()
+                        .setAttemptNumber(attemptNumber)
+                        .setIsWatchOver(true)));
       }
     }
 
     /** The edge judges a refusal by the status that precedes it. */
     private void sendResponse(long attemptNumber, MerchantResponse offeredResponse) {
+      sessionRequestCount--;
+      openRequestCount--;
       MerchantResponse response =
           unreadBytes > MAX_UNREAD_BYTES
                   && offeredResponse.getBody().length > MAX_SMALL_RESPONSE_BYTES
@@ -192,18 +266,30 @@ public final class EdgeService {
               .setResponse(ForwardingCodec.encodeResponse(response)));
     }
 
-    private void sendStatus() {
+    private void sendStatus(boolean needsConfirmation) {
       sendMessage(
           GatewayMessage.newBuilder()
-              .setStatus(
-                  GatewayStatus.newBuilder()
-                      .setIsServing(isServing)
-                      .setMonotonicNanos(scheduler.getMonotonicNanos())
-                      .setReleaseCount(grantReleases())
-                      .setViewRevision(view.getRevision())
-                      .setEpoch(view.getEpoch())
-                      .setIsActiveSiteLive(view.getLiveGatewaysCount() > 0)
-                      .setActiveSite(view.getActiveSite())));
+              .setStatus(createStatus().setNeedsConfirmation(needsConfirmation)));
+    }
+
+    private GatewayStatus.Builder createStatus() {
+      long nowNanos = scheduler.getMonotonicNanos();
+      GatewayStatus.Builder status =
+          GatewayStatus.newBuilder()
+              .setIsServing(isServing)
+              .setMonotonicNanos(nowNanos)
+              .setReleaseCount(grantReleases())
+              .setViewRevision(view.getRevision())
+              .setEpoch(view.getEpoch())
+              .setIsActiveSiteLive(view.getLiveGatewaysCount() > 0)
+              .setActiveSite(view.getActiveSite())
+              .setOtherRequestCount(openRequestCount - sessionRequestCount);
+      long intentLatencyNanos = host.getIntentLatencyNanos();
+      if (intentLatencyNanos != PeerSignal.UNKNOWN_LATENCY) {
+        status.setIntentLatencyNanos(intentLatencyNanos);
+      }
+      edges.findOtherLagNanos(edge.node(), nowNanos).ifPresent(status::setOtherEdgeLagNanos);
+      return status;
     }
 
     /** Probes that a busy loop reads together share the grant of one. */
@@ -229,7 +315,7 @@ public final class EdgeService {
           message
               .setSessionId(id)
               .setNumber(sentCount++)
-              .setReceivedPosition(receivedPosition)
+              .setReceivedPosition(acknowledgedPosition)
               .build());
     }
   }

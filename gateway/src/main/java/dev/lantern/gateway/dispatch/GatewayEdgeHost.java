@@ -21,6 +21,11 @@ public record GatewayEdgeHost(
   }
 
   @Override
+  public long getIntentLatencyNanos() {
+    return admission.getIntentLatencyNanos();
+  }
+
+  @Override
   public void serveRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
     admission.getRateLimiter().recordEdgeRequest();
     dispatcher.handleEdgeRequest(request, responder);

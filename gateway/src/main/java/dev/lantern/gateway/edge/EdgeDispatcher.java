@@ -6,6 +6,7 @@ import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.gateway.admission.EdgeQueue;
+import dev.lantern.gateway.proto.EdgeStatus;
 import dev.lantern.gateway.proto.ForwardResponse;
 import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.request.ArrivalClock;
@@ -19,6 +20,7 @@ import dev.lantern.gateway.request.ResponseHeaders;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.UUID;
@@ -42,6 +44,11 @@ public final class EdgeDispatcher implements MerchantHandler {
     /** Closes this loop's merchant connections once their open requests are answered. */
     void closeConnections();
 
+    /** Like {@link #closeConnections}, but closes the idle ones sooner. */
+    default void evictConnections() {
+      closeConnections();
+    }
+
     void recordResponse(MerchantResponse response);
   }
 
@@ -51,16 +58,26 @@ public final class EdgeDispatcher implements MerchantHandler {
    * @param heldCount requests that wait for a gateway
    * @param waitingCount requests that wait for the decision on their operation
    * @param replayCount attempts after a request's first, since the start
+   * @param isSlow whether the loop sends its merchants to other edges
    */
   public record Statistics(
       int openCount,
       int heldCount,
       int waitingCount,
       long replayCount,
-      List<String> reachableGateways) {}
+      List<String> reachableGateways,
+      List<GatewayHealth> servingGateways,
+      long lagNanos,
+      boolean isSlow) {}
 
   /** The longest outage that Lantern promises. A merchant is better served by an error after it. */
   private static final long HOLD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Ends a call that has no 202 before the 60 s at which common clients and proxies give up. */
+  private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(55);
+
+  /** The time after a takeover in which its backlog and its handshakes make any edge lag. */
+  private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** Ends every call before the process has to exit. */
   private static final long STOPPING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -81,6 +98,7 @@ public final class EdgeDispatcher implements MerchantHandler {
   private final Scheduler scheduler;
   private final Host host;
   private final GatewayPool gateways;
+  private final SlowEdgeDetector slowness;
   private final CallBudget budget;
   private final ResponseHeaders headers;
   private final ArrivalClock arrivalClock;
@@ -110,14 +128,8 @@ public final class EdgeDispatcher implements MerchantHandler {
     this.headers = new ResponseHeaders(Location.A, scheduler.getRandom());
     this.arrivalClock = new ArrivalClock(scheduler);
     this.instanceId = scheduler.getRandom().nextLong();
-    this.gateways =
-        new GatewayPool(
-            scheduler,
-            network,
-            topology,
-            new SessionListener(),
-            this::handleStatus,
-            this::sendQueuedCalls);
+    this.gateways = new GatewayPool(scheduler, network, topology, new PoolOwner());
+    this.slowness = new SlowEdgeDetector(scheduler, new SlownessHost());
     this.lastServingNanos = scheduler.getMonotonicNanos();
     this.lastInterruptionNanos = lastServingNanos;
     this.queuedCalls = new EdgeQueue<>(scheduler, this::refuseQueuedCall);
@@ -127,9 +139,7 @@ public final class EdgeDispatcher implements MerchantHandler {
   @Override
   public void handleRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
     if (Readiness.isCheck(request)) {
-      responder.accept(
-          headers.addHeaders(
-              Readiness.createResponse(gateways.reachesActiveSite() && !host.isStopping()), null));
+      responder.accept(headers.addHeaders(Readiness.createResponse(isReady()), null));
     } else if (gateways.isCutOff()) {
       responder.accept(completeResponse(RefusalReason.NOT_ACTIVE.createResponse(), request));
     } else {
@@ -145,10 +155,17 @@ public final class EdgeDispatcher implements MerchantHandler {
   public Statistics getStatistics() {
     return new Statistics(
         openCalls.size(),
-        heldCalls.size() + queuedCalls.getSize(),
+        heldCalls.size() + queuedCalls.getSize() + gateways.getSuspendedCount(),
         waitingCount,
         replayCount,
-        gateways.listReachableGateways());
+        gateways.listReachableGateways(),
+        gateways.listServingGateways(),
+        slowness.getMeanLagNanos(),
+        slowness.isSlow());
+  }
+
+  private boolean isReady() {
+    return gateways.reachesActiveSite() && !host.isStopping() && !slowness.isSlow();
   }
 
   private void startCall(MerchantRequest request, Consumer<MerchantResponse> responder) {
@@ -163,6 +180,7 @@ public final class EdgeDispatcher implements MerchantHandler {
       }
     }
     openCalls.add(call.number, call);
+    gateways.recordNewCall();
     if (gateways.selectSession() instanceof GatewaySession session) {
       session.sendRequest(call);
     } else if (queuedCalls.getSize() > 0 || gateways.hasServingSession()) {
@@ -212,15 +230,18 @@ public final class EdgeDispatcher implements MerchantHandler {
     }
   }
 
-  private void handleStatus(GatewaySession session) {
+  private void adoptStatus(GatewaySession session) {
     headers.updateActiveSite(session.getStatus().getActiveSite(), session.getStatus().getEpoch());
     if (session.getStatus().getEpoch() > epoch) {
       epoch = session.getStatus().getEpoch();
       lastInterruptionNanos = scheduler.getMonotonicNanos();
       // The new active site is cold, and must get the backlog at the pace that it grants.
       holdQueuedCalls();
+      gateways.restartFailedSessions();
     }
-    releaseCalls(session);
+    if (gateways.isPreferred(session)) {
+      releaseCalls(session);
+    }
   }
 
   private void releaseCalls(GatewaySession session) {
@@ -240,7 +261,9 @@ public final class EdgeDispatcher implements MerchantHandler {
 
   private void handlePending(MerchantCall call, ForwardResponse response) {
     call.hasUnknownResult = true;
-    if (getAgeNanos(call) >= call.getWaitNanos(response)
+    long nowNanos = scheduler.getMonotonicNanos();
+    call.waitNanos = call.computeWaitNanos(response, nowNanos, scheduler.getWallClockMillis());
+    if (nowNanos - call.arrivalNanos >= call.waitNanos
         || !budget.tryRetainResponse(call, response)) {
       finishCall(call, ForwardingCodec.decodeResponse(response));
     } else if (gateways.selectSession() instanceof GatewaySession session) {
@@ -314,18 +337,14 @@ public final class EdgeDispatcher implements MerchantHandler {
     }
   }
 
-  /** A request at a gateway that responds is left to that gateway's own timeouts. */
+  /** A request at a gateway that responds is mostly left to that gateway's own timeouts. */
   private boolean isOverdue(MerchantCall call, long ageNanos) {
     if (gateways.isCutOff() || (host.isStopping() && ageNanos >= STOPPING_TIMEOUT_NANOS)) {
       return true;
     }
-    return call.pendingResponse instanceof ForwardResponse pending
-        ? ageNanos >= call.getWaitNanos(pending)
-        : call.session == null && ageNanos >= HOLD_TIMEOUT_NANOS;
-  }
-
-  private long getAgeNanos(MerchantCall call) {
-    return scheduler.getMonotonicNanos() - call.arrivalNanos;
+    return call.pendingResponse != null
+        ? ageNanos >= call.waitNanos
+        : ageNanos >= (call.session == null ? HOLD_TIMEOUT_NANOS : CALL_TIMEOUT_NANOS);
   }
 
   /** Ends {@code call} with its latest 202 or 503, or with {@code reason} if it has neither. */
@@ -358,7 +377,52 @@ public final class EdgeDispatcher implements MerchantHandler {
         response, request == null ? null : request.getHead().idempotencyKey());
   }
 
-  private final class SessionListener implements GatewaySession.Listener {
+  private final class SlownessHost implements SlowEdgeDetector.Host {
+    @Override
+    public Optional<Long> findOtherEdgeLagNanos() {
+      return gateways.findOtherEdgeLagNanos();
+    }
+
+    @Override
+    public boolean isRecovering() {
+      return scheduler.getMonotonicNanos() - lastInterruptionNanos < RECOVERY_NANOS;
+    }
+
+    @Override
+    public void evictConnections() {
+      host.evictConnections();
+    }
+  }
+
+  private final class PoolOwner implements GatewayPool.Owner {
+    @Override
+    public void handleStatus(GatewaySession session) {
+      adoptStatus(session);
+    }
+
+    @Override
+    public void handleMessage(GatewaySession session) {
+      sendQueuedCalls(session);
+    }
+
+    @Override
+    public boolean hasHeldCalls() {
+      return !heldCalls.isEmpty();
+    }
+
+    @Override
+    public int getOpenCallCount() {
+      return openCalls.size();
+    }
+
+    @Override
+    public EdgeStatus createEdgeStatus() {
+      return EdgeStatus.newBuilder()
+          .setLagNanos(slowness.getMeanLagNanos())
+          .setIsUnready(!isReady())
+          .build();
+    }
+
     @Override
     public void handleResponse(
         MerchantCall call, ForwardResponse response, boolean isGatewayServing) {

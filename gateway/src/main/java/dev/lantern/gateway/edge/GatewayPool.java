@@ -5,77 +5,113 @@ import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.gateway.proto.EdgeStatus;
 import dev.lantern.gateway.proto.GatewayMessage;
 import dev.lantern.gateway.proto.GatewayStatus;
 import dev.lantern.gateway.request.SessionProtocol;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One edge loop's sessions with every loop of every gateway, and the choice among them (I4). */
+/**
+ * One edge loop's sessions with every loop of every gateway: which of them are probed, and when the
+ * attempts of a silent one are given up.
+ *
+ * <p>One loop of an edge probes each gateway in every tick, for the edge's health reports. A loop
+ * that has requests also probes each serving gateway, to compare them. A loop that holds requests,
+ * or knows no serving gateway, probes every session.
+ */
 final class GatewayPool {
+  /** The dispatcher around the pool. */
+  interface Owner extends GatewaySession.Listener {
+    /** Runs after each status, which may have granted releases. */
+    void handleStatus(GatewaySession session);
+
+    /** Runs after every message, which may have made room. */
+    void handleMessage(GatewaySession session);
+
+    boolean hasHeldCalls();
+
+    int getOpenCallCount();
+
+    /** Returns what the probes tell the other edges about this one. */
+    EdgeStatus createEdgeStatus();
+  }
+
   /** Longer than any takeover, after which the other site would be the active one. */
   private static final int CUT_OFF_TICK_COUNT = 100;
+
+  /** A loop without a request for this long leaves the probing to others. */
+  private static final int IDLE_TICK_COUNT = 40;
+
+  /** A gateway that takes longer to read a request has a backlog, to which replays would add. */
+  private static final long MAX_REPLAY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final Scheduler scheduler;
   private final Network network;
   private final Topology topology;
-  private final GatewaySession.Listener listener;
-  private final Map<Address, GatewaySession> sessionsByGateway = new LinkedHashMap<>();
+  private final Owner owner;
+  private final int loopIndex;
+  private final int loopCount;
+  private final SessionSelector selector;
+  private final ReplayBudget replayBudget = new ReplayBudget();
+  private final List<GatewayPeer> gateways = new ArrayList<>();
+  private final Map<Address, GatewaySession> sessionsByAddress = new LinkedHashMap<>();
   private List<GatewaySession> sessions = List.of();
   private List<Topology.Node> nodes = List.of();
-  private int nextIndex;
+  private EdgeStatus edgeStatus = EdgeStatus.getDefaultInstance();
+  private int idleTickCount = IDLE_TICK_COUNT;
   private int ticksWithoutActiveSite = CUT_OFF_TICK_COUNT;
   private int ticksWithOnlyStandby;
 
-  /**
-   * {@code onStatus} runs after each status, which may have granted releases. {@code onMessage}
-   * runs after every message, which may have made room.
-   */
-  GatewayPool(
-      Scheduler scheduler,
-      Network network,
-      Topology topology,
-      GatewaySession.Listener listener,
-      Consumer<GatewaySession> onStatus,
-      Consumer<GatewaySession> onMessage) {
+  GatewayPool(Scheduler scheduler, Network network, Topology topology, Owner owner) {
     this.scheduler = scheduler;
     this.network = network;
     this.topology = topology;
-    this.listener = listener;
-    network.register(
-        GatewayMessage.getDefaultInstance(),
-        (source, message) -> {
-          if (sessionsByGateway.get(source) instanceof GatewaySession session) {
-            session.handleMessage(message, scheduler.getMonotonicNanos());
-            if (message.hasStatus()) {
-              onStatus.accept(session);
-            }
-            onMessage.accept(session);
-          }
-        });
+    this.owner = owner;
+    Address address = network.getLocalAddress();
+    this.loopCount = topology.getNode(address.node()).workerCount();
+    this.loopIndex = Math.floorMod(address.loopIndex() - 1, loopCount);
+    this.selector = new SessionSelector(loopIndex, loopCount, scheduler.getMonotonicNanos());
+    network.register(GatewayMessage.getDefaultInstance(), this::handleMessage);
     scheduler.schedulePeriodically(SessionProtocol.TICK_NANOS, this::runTick);
   }
 
-  /** Returns the serving session with the fewest requests in flight, if any has room. */
+  void recordNewCall() {
+    idleTickCount = 0;
+    replayBudget.recordNewCall();
+  }
+
+  /** Returns the best serving session that has room, if any has. */
   @Nullable GatewaySession selectSession() {
-    GatewaySession selected = null;
-    // Equally loaded sessions take turns.
-    nextIndex = nextIndex >= sessions.size() ? 0 : nextIndex + 1;
-    for (int offset = 0; offset < sessions.size(); offset++) {
-      GatewaySession session = sessions.get((nextIndex + offset) % sessions.size());
-      if (session.hasRoom() && (selected == null || session.getLoad() < selected.getLoad())) {
-        selected = session;
-      }
-    }
-    return selected;
+    return selector.selectSession();
+  }
+
+  /** Returns whether no other serving gateway loop is much faster than that of {@code session}. */
+  boolean isPreferred(GatewaySession session) {
+    return selector.isPreferred(session);
   }
 
   boolean hasServingSession() {
     return sessions.stream().anyMatch(GatewaySession::isServing);
+  }
+
+  /** Ends the attempts at the silent gateways, which cannot answer them in a new epoch. */
+  void restartFailedSessions() {
+    sessions.stream().filter(GatewaySession::isFailed).forEach(GatewaySession::restartSession);
+  }
+
+  /** Returns the number of attempts that wait for a silent gateway to resume. */
+  int getSuspendedCount() {
+    return sessions.stream()
+        .filter(GatewaySession::isFailed)
+        .mapToInt(GatewaySession::getAttemptCount)
+        .sum();
   }
 
   /**
@@ -93,17 +129,94 @@ final class GatewayPool {
     return ticksWithOnlyStandby >= CUT_OFF_TICK_COUNT;
   }
 
+  /** Returns the gateways that have just sent a message. Only all loops together list every one. */
   List<String> listReachableGateways() {
-    return sessions.stream()
-        .filter(GatewaySession::isResponsive)
-        .map(GatewaySession::getGatewayName)
-        .distinct()
+    return gateways.stream().filter(GatewayPeer::isHeard).map(GatewayPeer::getName).toList();
+  }
+
+  List<GatewayHealth> listServingGateways() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    return gateways.stream()
+        .filter(GatewayPeer::claimsToServe)
+        .map(gateway ->
+            new GatewayHealth(
+                gateway.getName(), gateway.getDelayNanos(nowNanos), selector.getWeight(gateway)))
         .toList();
   }
 
+  /** Returns the lag of the edges that could take this one's merchants, if a gateway knows any. */
+  Optional<Long> findOtherEdgeLagNanos() {
+    return sessions.stream()
+        .filter(GatewaySession::isServing)
+        .map(GatewaySession::getStatus)
+        .filter(GatewayStatus::hasOtherEdgeLagNanos)
+        .map(GatewayStatus::getOtherEdgeLagNanos)
+        .max(Comparator.naturalOrder());
+  }
+
+  private void handleMessage(Address source, GatewayMessage message) {
+    if (!(sessionsByAddress.get(source) instanceof GatewaySession session)) {
+      return;
+    }
+    long nowNanos = scheduler.getMonotonicNanos();
+    boolean wasServing = session.isServing();
+    session.handleMessage(message, edgeStatus, nowNanos);
+    if (session.isServing() != wasServing) {
+      selector.rankSessions(nowNanos);
+    }
+    if (message.hasStatus()) {
+      owner.handleStatus(session);
+    }
+    owner.handleMessage(session);
+  }
+
   private void runTick() {
-    updateSessions();
-    sessions.forEach(GatewaySession::runTick);
+    long nowNanos = scheduler.getMonotonicNanos();
+    updateSessions(nowNanos);
+    idleTickCount = Math.min(IDLE_TICK_COUNT, idleTickCount + 1);
+    edgeStatus = owner.createEdgeStatus();
+    probeGateways(nowNanos);
+    selector.evaluateGateways(gateways, nowNanos);
+    replayBudget.limitDebt(owner.getOpenCallCount());
+    moveSuspendedAttempts(nowNanos);
+    updateReachability();
+  }
+
+  private void probeGateways(long nowNanos) {
+    boolean needsEveryStatus = owner.hasHeldCalls() || !hasServingSession();
+    for (int index = 0; index < gateways.size(); index++) {
+      GatewayPeer gateway = gateways.get(index);
+      boolean isProbed =
+          index % loopCount == loopIndex
+              || (idleTickCount < IDLE_TICK_COUNT && gateway.claimsToServe());
+      int probedCount = isProbed ? 1 : 0;
+      gateway.runTick(
+          loopIndex, needsEveryStatus ? Integer.MAX_VALUE : probedCount, edgeStatus, nowNanos);
+    }
+  }
+
+  /**
+   * A silent gateway may be alive and starved. Repeating its attempts helps only if another one can
+   * take them at once. Otherwise the session is kept, and resumes when the gateway does.
+   */
+  private void moveSuspendedAttempts(long nowNanos) {
+    for (GatewaySession session : sessions) {
+      if (session.isFailed()
+          && session.getAttemptCount() > 0
+          && hasPromptSession(nowNanos)
+          && replayBudget.tryAcquire(session.getAttemptCount(), owner.getOpenCallCount())) {
+        session.restartSession();
+      }
+    }
+  }
+
+  private boolean hasPromptSession(long nowNanos) {
+    return sessions.stream()
+        .anyMatch(session ->
+            session.hasRoom() && session.getDelayNanos(nowNanos) < MAX_REPLAY_DELAY_NANOS);
+  }
+
+  private void updateReachability() {
     GatewayStatus newest =
         sessions.stream()
             .filter(GatewaySession::isResponsive)
@@ -112,9 +225,9 @@ final class GatewayPool {
             .orElse(GatewayStatus.getDefaultInstance());
     String activeSite = newest.getActiveSite();
     boolean isReached =
-        sessions.stream()
-            .anyMatch(session ->
-                session.isResponsive() && session.getSite().getLabel().equals(activeSite));
+        gateways.stream()
+            .anyMatch(gateway ->
+                gateway.isResponsive() && gateway.getSite().getLabel().equals(activeSite));
     boolean isMissingLiveSite = !isReached && newest.getIsActiveSiteLive();
     ticksWithoutActiveSite =
         activeSite.isEmpty() || isMissingLiveSite
@@ -125,24 +238,29 @@ final class GatewayPool {
   }
 
   /** Adopts the gateways that were added to the configuration. A removed one just stays silent. */
-  private void updateSessions() {
+  private void updateSessions(long nowNanos) {
     if (topology.getNodes().equals(nodes)) {
       return;
     }
     nodes = topology.getNodes();
-    for (Topology.Node gateway : topology.getNodes(Role.GATEWAY)) {
-      for (int loopIndex = 1; loopIndex <= gateway.workerCount(); loopIndex++) {
-        sessionsByGateway.computeIfAbsent(
-            new Address(gateway.name(), loopIndex),
-            address ->
-                new GatewaySession(
-                    network,
-                    address,
-                    gateway.location(),
-                    scheduler.getRandom().nextLong(),
-                    listener));
+    for (Topology.Node node : topology.getNodes(Role.GATEWAY)) {
+      if (!sessionsByAddress.containsKey(new Address(node.name(), 1))) {
+        addGateway(node, nowNanos);
       }
     }
-    sessions = List.copyOf(sessionsByGateway.values());
+    sessions = List.copyOf(sessionsByAddress.values());
+  }
+
+  private void addGateway(Topology.Node node, long nowNanos) {
+    GatewayPeer gateway = new GatewayPeer(node, nowNanos);
+    gateways.add(gateway);
+    for (int workerIndex = 1; workerIndex <= node.workerCount(); workerIndex++) {
+      Address address = new Address(node.name(), workerIndex);
+      GatewaySession session =
+          new GatewaySession(network, address, gateway, scheduler.getRandom().nextLong(), owner);
+      gateway.addSession(session);
+      selector.addSession(session);
+      sessionsByAddress.put(address, session);
+    }
   }
 }

@@ -2,27 +2,35 @@ package dev.lantern.gateway.edge;
 
 import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.runtime.Address;
-import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.gateway.proto.EdgeMessage;
+import dev.lantern.gateway.proto.EdgeStatus;
 import dev.lantern.gateway.proto.ForwardResponse;
 import dev.lantern.gateway.proto.GatewayMessage;
 import dev.lantern.gateway.proto.GatewayStatus;
 import dev.lantern.gateway.request.SessionProtocol;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One edge loop's session with one gateway loop: the attempts in flight, flow control, and the
- * detection of loss and silence. Silence is counted in ticks, so a pause of the edge is not
- * mistaken for it.
+ * One edge loop's session with one gateway loop: the attempts in flight, flow control, the delay
+ * until the gateway reads a message, and the detection of loss and silence. Silence is counted in
+ * ticks, so a pause of the edge is not mistaken for it.
  */
 final class GatewaySession {
   /** Above a round trip and a collection. New requests avoid the gateway from then on. */
-  private static final int SUSPECT_TICK_COUNT = 5;
+  static final int SUSPECT_TICK_COUNT = 5;
 
   /** Sending the attempts in flight again costs as much as they did, so it needs more evidence. */
   private static final int FAILED_TICK_COUNT = 12;
+
+  /** After this silence the session restarts, whether or not another gateway has room. */
+  private static final int ABANDONED_TICK_COUNT = 100;
+
+  /** Half of the silence after which a gateway asks for a confirmation of the session. */
+  private static final int KEEP_ALIVE_TICK_COUNT = 10;
 
   /** Bounds what waits unread for a saturated gateway, far below the transport's buffer. */
   private static final int WINDOW_WEIGHT = 2_048;
@@ -38,11 +46,14 @@ final class GatewaySession {
     void handleAttemptEnd(MerchantCall call);
   }
 
+  private record Probe(long position, long sentNanos) {}
+
   private final Network network;
-  private final Address gateway;
-  private final Location site;
+  private final Address address;
+  private final GatewayPeer gateway;
   private final Listener listener;
   private final SequenceMap<MerchantCall> callsByAttempt = new SequenceMap<>();
+  private final Queue<Probe> unansweredProbes = new ArrayDeque<>();
   private GatewayStatus status = GatewayStatus.getDefaultInstance();
 
   /** A lower bound of the gateway's monotonic clock minus this edge's, from the latest status. */
@@ -54,25 +65,23 @@ final class GatewaySession {
   private long acknowledgedPosition;
   private long receivedCount;
   private long readBodyBytes;
-  private int silentTickCount = FAILED_TICK_COUNT;
+  private long roundTripNanos;
+  private int silentTickCount = ABANDONED_TICK_COUNT;
+  private int unprobedTickCount;
   private int releaseCount;
   private int watchCount;
 
   GatewaySession(
-      Network network, Address gateway, Location site, long sessionId, Listener listener) {
+      Network network, Address address, GatewayPeer gateway, long sessionId, Listener listener) {
     this.network = network;
+    this.address = address;
     this.gateway = gateway;
-    this.site = site;
     this.sessionId = sessionId;
     this.listener = listener;
   }
 
-  String getGatewayName() {
-    return gateway.node();
-  }
-
-  Location getSite() {
-    return site;
+  GatewayPeer getGateway() {
+    return gateway;
   }
 
   GatewayStatus getStatus() {
@@ -80,7 +89,7 @@ final class GatewaySession {
   }
 
   boolean isResponsive() {
-    return silentTickCount < SUSPECT_TICK_COUNT;
+    return silentTickCount < SUSPECT_TICK_COUNT && gateway.isResponsive();
   }
 
   boolean isServing() {
@@ -91,9 +100,28 @@ final class GatewaySession {
     return isServing() && sentPosition - acknowledgedPosition < WINDOW_WEIGHT;
   }
 
-  /** Returns the number of requests in flight. A watch costs the gateway almost nothing. */
+  /** Returns whether the silence is long enough to repeat the attempts at another gateway. */
+  boolean isFailed() {
+    return silentTickCount >= FAILED_TICK_COUNT;
+  }
+
+  int getAttemptCount() {
+    return callsByAttempt.size();
+  }
+
+  /** Returns the gateway loop's open requests from all edges. A watch costs it almost nothing. */
   int getLoad() {
-    return callsByAttempt.size() - watchCount;
+    return status.getOtherRequestCount() + callsByAttempt.size() - watchCount;
+  }
+
+  /**
+   * Returns how long the gateway loop takes to read and acknowledge a message. A probe waits behind
+   * the same requests as a new one would, and behind no acquirer.
+   */
+  long getDelayNanos(long nowNanos) {
+    long pendingNanos =
+        unansweredProbes.peek() instanceof Probe oldest ? nowNanos - oldest.sentNanos() : 0;
+    return Math.max(roundTripNanos, Math.max(pendingNanos, gateway.getSilenceNanos(nowNanos)));
   }
 
   /** Takes one of the releases that the gateway has granted, if there is one and room for it. */
@@ -130,29 +158,45 @@ final class GatewaySession {
     return call;
   }
 
-  void runTick() {
-    if (silentTickCount < FAILED_TICK_COUNT && ++silentTickCount == FAILED_TICK_COUNT) {
+  /** Probes if {@code isProbeDue}, in use or silent, and otherwise only to stay alive. */
+  void runTick(boolean isProbeDue, EdgeStatus edgeStatus, long nowNanos) {
+    if (!isProbeDue
+        && silentTickCount == 0
+        && callsByAttempt.size() == 0
+        && ++unprobedTickCount < KEEP_ALIVE_TICK_COUNT) {
+      return;
+    }
+    unprobedTickCount = 0;
+    if (silentTickCount < ABANDONED_TICK_COUNT && ++silentTickCount == ABANDONED_TICK_COUNT) {
       restartSession();
     }
-    sendMessage(EdgeMessage.newBuilder());
+    if (unansweredProbes.size() < ABANDONED_TICK_COUNT) {
+      unansweredProbes.add(new Probe(sentPosition, nowNanos));
+    }
+    gateway.recordProbe(nowNanos);
+    sendProbe(edgeStatus);
   }
 
-  void handleMessage(GatewayMessage message, long nowNanos) {
+  void handleMessage(GatewayMessage message, EdgeStatus edgeStatus, long nowNanos) {
     if (message.getSessionId() != sessionId) {
       return;
     }
     silentTickCount = 0;
+    gateway.recordMessage();
     if (message.getIsSessionBroken() || message.getNumber() != receivedCount++) {
       restartSession();
-      sendMessage(EdgeMessage.newBuilder());
+      sendProbe(edgeStatus);
       return;
     }
-    acknowledgedPosition = message.getReceivedPosition();
+    acknowledgePosition(message.getReceivedPosition(), nowNanos);
     readBodyBytes += message.getResponse().getBody().size();
     if (message.hasStatus()) {
       status = message.getStatus();
       clockOffsetNanos = status.getMonotonicNanos() - nowNanos;
       releaseCount = status.getReleaseCount();
+      if (status.getNeedsConfirmation()) {
+        sendProbe(edgeStatus);
+      }
     } else if (removeAttempt(message.getAttemptNumber()) instanceof MerchantCall call) {
       if (message.hasResponse()) {
         listener.handleResponse(call, message.getResponse(), status.getIsServing());
@@ -169,10 +213,20 @@ final class GatewaySession {
     acknowledgedPosition = 0;
     receivedCount = 0;
     readBodyBytes = 0;
+    unansweredProbes.clear();
     status = status.toBuilder().setIsServing(false).build();
     for (MerchantCall call : List.copyOf(callsByAttempt.values())) {
       removeAttempt(call.attemptNumber);
       listener.handleAttemptEnd(call);
+    }
+  }
+
+  private void acknowledgePosition(long position, long nowNanos) {
+    acknowledgedPosition = position;
+    while (unansweredProbes.peek() instanceof Probe probe && probe.position() < position) {
+      unansweredProbes.remove();
+      roundTripNanos = nowNanos - probe.sentNanos();
+      gateway.recordRoundTrip(roundTripNanos, nowNanos);
     }
   }
 
@@ -181,6 +235,10 @@ final class GatewaySession {
     call.attemptNumber = ++attemptCount;
     callsByAttempt.add(call.attemptNumber, call);
     return EdgeMessage.newBuilder().setAttemptNumber(call.attemptNumber);
+  }
+
+  private void sendProbe(EdgeStatus edgeStatus) {
+    sendMessage(EdgeMessage.newBuilder().setReceivedCount(receivedCount).setEdgeStatus(edgeStatus));
   }
 
   private void sendMessage(EdgeMessage.Builder builder) {
@@ -192,6 +250,6 @@ final class GatewaySession {
             .build();
     readBodyBytes = 0;
     sentPosition += SessionProtocol.getWeight(message);
-    network.send(gateway, message);
+    network.send(address, message);
   }
 }

@@ -18,6 +18,9 @@ final class MerchantCall {
   /** The official SDKs give up after 80 s. */
   private static final long MAX_WAIT_SECONDS = 70;
 
+  /** Above an undelayed lookup of a key. Clients retry only after a longer time. */
+  private static final long MIN_OVERTAKEN_AGE_MILLIS = 250;
+
   private static final Pattern WAIT_PREFERENCE =
       Pattern.compile(
           "(?:^|,)\\s*wait\\s*=\\s*\"?(\\d{1,9})\"?\\s*(?:$|[,;])", Pattern.CASE_INSENSITIVE);
@@ -37,6 +40,9 @@ final class MerchantCall {
 
   /** The latest 202, which is the response if no decision comes in time. */
   @Nullable ForwardResponse pendingResponse;
+
+  /** The age at which the call is answered with that 202. */
+  long waitNanos;
 
   /** The latest 503. */
   @Nullable ForwardResponse refusal;
@@ -71,9 +77,20 @@ final class MerchantCall {
             .build();
   }
 
-  /** Returns the age at which this call is answered with {@code pending} (RFC 7240, 4.3). */
-  long getWaitNanos(ForwardResponse pending) {
-    long seconds = pending.getWaitSeconds();
+  /**
+   * Returns the age at which this call is answered with {@code pending} (RFC 7240, 4.3).
+   *
+   * <p>A call that was delayed, and is older than its operation, was overtaken by a retry. It may
+   * be the merchant's first call, so it waits as the operation's creator does. A wrong clock
+   * changes only that wait.
+   */
+  long computeWaitNanos(ForwardResponse pending, long nowNanos, long wallClockMillis) {
+    long ageMillis =
+        TimeUnit.NANOSECONDS.toMillis(nowNanos - arrivalNanos + request.getHandshakeNanos());
+    boolean isOvertaken =
+        ageMillis >= MIN_OVERTAKEN_AGE_MILLIS
+            && wallClockMillis - ageMillis < pending.getPendingCreatedAtMs();
+    long seconds = isOvertaken ? pending.getCreatorWaitSeconds() : pending.getWaitSeconds();
     if (request.getHead().preference() instanceof String preference) {
       Matcher matcher = WAIT_PREFERENCE.matcher(preference);
       if (matcher.find()) {

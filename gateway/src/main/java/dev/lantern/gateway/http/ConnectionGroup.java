@@ -10,6 +10,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.unix.UnixChannel;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -35,6 +36,9 @@ public final class ConnectionGroup {
 
   private static final long CLOSE_GRACE_MILLIS = 1_000;
 
+  /** Lets the load balancer see that {@code GET /ready} fails before most clients reconnect. */
+  private static final long EVICTION_GRACE_MILLIS = 250;
+
   private static final long REBALANCE_PERIOD_MILLIS = 1_000;
 
   /** A throttled connection has a backlog in transit, which is still served. */
@@ -47,6 +51,8 @@ public final class ConnectionGroup {
 
   /** Covers the largest request with its headers and its TLS framing. */
   private static final int MAX_PENDING_READ_COUNT = 2 * HttpLimits.MAX_BODY_BYTES / MAX_READ_BYTES;
+
+  private static final AttributeKey<Long> ACCEPTED_NANOS = AttributeKey.valueOf("acceptedNanos");
 
   private final EventLoop loop;
 
@@ -126,6 +132,11 @@ public final class ConnectionGroup {
     listConnections().forEach(connection -> startClosing(connection, CLOSE_GRACE_MILLIS));
   }
 
+  /** Like {@link #closeConnections} with a shorter wait, for a loop that serves too slowly. */
+  public void evictConnections() {
+    listConnections().forEach(connection -> startClosing(connection, EVICTION_GRACE_MILLIS));
+  }
+
   IdleConnections getIdleConnections() {
     return idleConnections;
   }
@@ -133,6 +144,7 @@ public final class ConnectionGroup {
   /** Counts and configures an accepted {@code channel} before its handshake, on any thread. */
   void prepareChannel(Channel channel) {
     channelCount.incrementAndGet();
+    channel.attr(ACCEPTED_NANOS).set(System.nanoTime());
     channel.closeFuture().addListener(unused -> channelCount.decrementAndGet());
     channel.config().setAutoRead(false).setRecvByteBufAllocator(readAllocator);
   }
@@ -225,7 +237,9 @@ public final class ConnectionGroup {
       connection = codec;
       http2Connections.add(codec);
     } else {
-      connection = Http1MerchantConnection.install(this, channel, meter.getBudget());
+      long handshakeNanos = System.nanoTime() - channel.attr(ACCEPTED_NANOS).getAndSet(null);
+      connection =
+          Http1MerchantConnection.install(this, channel, meter.getBudget(), handshakeNanos);
     }
     channel.pipeline().addLast(new ErrorHandler());
     meter.attachCodec(connection::getRetainedBytes);

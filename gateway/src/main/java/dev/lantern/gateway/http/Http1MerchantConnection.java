@@ -42,10 +42,14 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   private boolean isDiscardingInput;
   private long stateStartNanos;
 
+  /** From the connection's acceptance to the end of its handshake; 0 after the first request. */
+  private long handshakeNanos;
+
   /** Adds the codec and a new connection handler to the pipeline of {@code channel}. */
   static Http1MerchantConnection install(
-      ConnectionGroup group, Channel channel, BufferBudget budget) {
+      ConnectionGroup group, Channel channel, BufferBudget budget, long handshakeNanos) {
     Http1MerchantConnection connection = new Http1MerchantConnection(group, channel, budget);
+    connection.handshakeNanos = handshakeNanos;
     channel.pipeline().addLast(connection.decoder, new HttpResponseEncoder(), connection);
     return connection;
   }
@@ -189,6 +193,8 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     } else if (isLast) {
       MerchantRequest request = current.startProcessing();
       request.setPipelined(decoder.wasLastRequestPipelined());
+      request.setHandshakeNanos(handshakeNanos);
+      handshakeNanos = 0;
       group.dispatchRequest(request, isRetired, response -> writeResponse(current, response));
     }
   }

@@ -54,7 +54,11 @@ public final class ForwardingCodec {
           UnsafeByteOperations.unsafeWrap(text.array(), text.arrayOffset(), text.length()));
     }
     if (response.getPendingOperation() instanceof MerchantResponse.PendingOperation pending) {
-      message.setPendingReference(pending.reference()).setWaitSeconds(pending.waitSeconds());
+      message
+          .setPendingReference(pending.reference())
+          .setWaitSeconds(pending.waitSeconds())
+          .setCreatorWaitSeconds(pending.creatorWaitSeconds())
+          .setPendingCreatedAtMs(pending.createdAtMillis());
     }
     return message.build();
   }

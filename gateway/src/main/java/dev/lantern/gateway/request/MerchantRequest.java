@@ -20,6 +20,7 @@ public final class MerchantRequest {
   private final Object connectionKey;
   private final byte[] body;
   private long earliestArrivalNanos;
+  private long handshakeNanos;
   private boolean isPipelined;
 
   /**
@@ -127,6 +128,15 @@ public final class MerchantRequest {
 
   public void setEarliestArrivalNanos(long earliestArrivalNanos) {
     this.earliestArrivalNanos = earliestArrivalNanos;
+  }
+
+  /** Returns how long the request waited for its new connection, from that one's acceptance. */
+  public long getHandshakeNanos() {
+    return handshakeNanos;
+  }
+
+  public void setHandshakeNanos(long handshakeNanos) {
+    this.handshakeNanos = handshakeNanos;
   }
 
   /** Returns whether the request waited unread behind another on its HTTP/1.1 connection. */

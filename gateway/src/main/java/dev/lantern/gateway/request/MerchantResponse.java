@@ -22,8 +22,10 @@ public final class MerchantResponse {
    *
    * @param waitSeconds how long the call should wait for the decision, unless the merchant says
    *     otherwise
+   * @param creatorWaitSeconds that wait for the call that created the operation
    */
-  public record PendingOperation(long reference, int waitSeconds) {}
+  public record PendingOperation(
+      long reference, int waitSeconds, int creatorWaitSeconds, long createdAtMillis) {}
 
   private final int status;
   private final byte[] body;

@@ -147,7 +147,8 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
     assertEveryRequestApprovedOnce();
 
     active.process.resume();
-    runFor(1_000);
+    // The gateway is an outlier for 3 s, and its weight then rises for 3 s.
+    runFor(7_000);
     assertThat(active.requests).isEmpty();
     sendRequests(10);
     runFor(600);
@@ -217,6 +218,58 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
     assertThat(responses).isEmpty();
     runFor(251);
     assertThat(getStatuses()).containsExactly(202);
+  }
+
+  /** The operation of a held call's key is created before or after the call's arrival. */
+  @ParameterizedTest
+  @CsvSource({"-500, 202", "500, 200"})
+  void waitsForTheDecisionOnlyIfARetryHasOvertakenTheCall(long createdAfterMillis, int status) {
+    Function<MerchantRequest, MerchantResponse> approve = active.script;
+    long createdAtMillis = active.process.getWallClockMillis() + createdAfterMillis;
+    active.script =
+        _ ->
+            new MerchantResponse(202, new byte[0])
+                .setPendingOperation(
+                    new MerchantResponse.PendingOperation(7, 0, 60, createdAtMillis));
+    active.setServing(false);
+    runFor(20);
+    sendRequests(1);
+    runFor(2_000);
+    active.setServing(true);
+    runFor(1_000);
+
+    active.script = approve;
+    active.watches.forEach(Runnable::run);
+    runFor(1_000);
+
+    assertThat(getStatuses()).containsExactly(status);
+  }
+
+  @Test
+  void endsACallThatItsGatewayNeverAnswersBeforeCommonClientsTimeOut() {
+    active.latencyMillis = 100_000;
+    sendRequests(1);
+    runFor(54_900);
+    assertThat(responses).isEmpty();
+    runFor(400);
+
+    assertThat(getStatuses()).containsExactly(503);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {700, 1_500, 4_000})
+  void resumesTheSessionOfTheOnlyGatewayWithoutAReplay(int pauseMillis) {
+    sendRequests(10);
+    runFor(100);
+    active.process.pause();
+    sendRequests(10);
+    runFor(pauseMillis);
+    active.process.resume();
+    runFor(ModelGateway.LATENCY_MILLIS + 100);
+
+    assertEveryRequestApprovedOnce();
+    assertThat(active.requests).hasSize(20);
+    assertThat(edge.getStatistics().replayCount()).isZero();
   }
 
   @Test
@@ -338,7 +391,7 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
     active.script =
         _ ->
             new MerchantResponse(202, new byte[100_000])
-                .setPendingOperation(new MerchantResponse.PendingOperation(7, 0));
+                .setPendingOperation(new MerchantResponse.PendingOperation(7, 0, 0, 0));
     for (int round = 0; round < 2; round++) {
       responses.clear();
       connectionKey = "first";
@@ -507,7 +560,8 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
     active.script =
         _ ->
             new MerchantResponse(202, new byte[0])
-                .setPendingOperation(new MerchantResponse.PendingOperation(7, isAwaited ? 60 : 0));
+                .setPendingOperation(
+                    new MerchantResponse.PendingOperation(7, isAwaited ? 60 : 0, 60, 0));
   }
 
   private void sendRequests(int count) {

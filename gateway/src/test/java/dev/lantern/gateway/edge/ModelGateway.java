@@ -1,5 +1,6 @@
 package dev.lantern.gateway.edge;
 
+import dev.lantern.common.health.PeerSignal;
 import dev.lantern.gateway.dispatch.EdgeService;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
@@ -24,12 +25,19 @@ final class ModelGateway implements EdgeService.Host {
   Function<MerchantRequest, MerchantResponse> script =
       request -> new MerchantResponse(200, request.getBody());
 
+  long latencyMillis = LATENCY_MILLIS;
+  long intentLatencyNanos = PeerSignal.UNKNOWN_LATENCY;
+
   private final EdgeService service;
   private boolean isServing;
 
   ModelGateway(SimulatedProcess process) {
+    this(process, 1);
+  }
+
+  ModelGateway(SimulatedProcess process, int loopIndex) {
     this.process = process;
-    this.service = new EdgeService(process, process.getNetwork(1), this);
+    this.service = new EdgeService(process, process.getNetwork(loopIndex), this);
     adoptView(1, "a", "a1", "a2");
   }
 
@@ -59,10 +67,15 @@ final class ModelGateway implements EdgeService.Host {
   }
 
   @Override
+  public long getIntentLatencyNanos() {
+    return intentLatencyNanos;
+  }
+
+  @Override
   public void serveRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
     requests.add(request);
     process.schedule(
-        TimeUnit.MILLISECONDS.toNanos(LATENCY_MILLIS),
+        TimeUnit.MILLISECONDS.toNanos(latencyMillis),
         () ->
             responder.accept(
                 isServing ? script.apply(request) : RefusalReason.NOT_ACTIVE.createResponse()));

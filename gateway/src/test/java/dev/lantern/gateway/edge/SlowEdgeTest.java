@@ -1,0 +1,71 @@
+package dev.lantern.gateway.edge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class SlowEdgeTest {
+  private final ModelIngress ingress = new ModelIngress();
+  private final ModelIngress.EdgeLoop first = ingress.edgeLoops.getFirst();
+  private final ModelIngress.EdgeLoop second = ingress.edgeLoops.getLast();
+
+  @ParameterizedTest
+  @CsvSource({
+    "94, 100, 1000",
+    "200, 400, 1100",
+    "450, 900, 1500",
+    "900, 1000, 2000",
+    "300, 3000, 3450",
+    "2000, 2100, 4300"
+  })
+  void sendsMerchantsAwayUntilItsStallsEnd(int stallMillis, int periodMillis, int detectionMillis) {
+    ingress.startStalls("edge1", stallMillis, periodMillis);
+    ingress.runFor(detectionMillis);
+    assertThat(first.closeCount).isPositive();
+    for (int count = 0; count < 100; count++) {
+      assertThat(first.isReady()).isFalse();
+      assertThat(second.isReady()).isTrue();
+      ingress.runFor(310);
+    }
+
+    ingress.stopStalls();
+    ingress.runFor(13_000);
+
+    assertThat(first.isReady()).isTrue();
+    assertThat(second.closeCount).isZero();
+  }
+
+  @Test
+  void keepsItsMerchantsAfterASingleStall() {
+    ingress.startStalls("edge1", 3_000, 60_000);
+    ingress.runFor(10_000);
+
+    assertThat(first.closeCount).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 200, 300})
+  void keepsItsMerchantsWhileTheOtherEdgeStallsAsMuch(int phaseMillis) {
+    ingress.startStalls("edge1", 200, 400);
+    ingress.runFor(phaseMillis);
+    ingress.startStalls("edge2", 200, 400);
+    ingress.runFor(20_000);
+
+    assertThat(first.closeCount + second.closeCount).isZero();
+  }
+
+  @Test
+  void isReadyAgainOnceTheOtherEdgeIsLost() {
+    ingress.startStalls("edge1", 200, 400);
+    ingress.runFor(3_000);
+    assertThat(first.isReady()).isFalse();
+
+    ingress.world.findProcess("edge2").orElseThrow().kill();
+    ingress.runFor(3_000);
+
+    assertThat(first.isReady()).isTrue();
+  }
+}
