@@ -224,12 +224,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot reach acquirer {{ $labels.acquirer }}"
           runbook: docs/runbook.md#lanternacquirerunreachable
+      - alert: LanternAcquirerDegraded
+        expr: min by (acquirer) (avg_over_time(lantern_acquirer_weight_ratio[1m])) < 0.5
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Acquirer {{ $labels.acquirer }} is slow or failing, and has {{ $value | humanizePercentage }} of its weight"
+          runbook: docs/runbook.md#lanternacquirerdegraded
       - alert: LanternAcquirerFailing
-        expr: sum by (acquirer) (lantern_acquirer_open_circuits) > 0
+        expr: max by (acquirer) (avg_over_time(lantern_acquirer_error_ratio[1m])) > 0.1
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The circuit breaker of acquirer {{ $labels.acquirer }} is open"
+          summary: "Acquirer {{ $labels.acquirer }} fails {{ $value | humanizePercentage }} of its authorizations"
           runbook: docs/runbook.md#lanternacquirerfailing
   - name: lantern-settlement
     rules:

@@ -40,7 +40,8 @@ tests:
       - {series: 'jvm_memory_used_bytes{job="lantern", area="heap"}', values: 60x2000}
       - {series: 'jvm_memory_max_bytes{job="lantern", area="heap"}', values: 100x2000}
       - {series: 'lantern_acquirer_connected_loops{acquirer="d"}', values: 4x2000}
-      - {series: 'lantern_acquirer_open_circuits{acquirer="d"}', values: 0x2000}
+      - {series: 'lantern_acquirer_weight_ratio{acquirer="d"}', values: 1x2000}
+      - {series: 'lantern_acquirer_error_ratio{acquirer="d"}', values: 0.01x2000}
       - {series: 'lantern_settlement_in_doubt_operations{acquirer="d"}', values: 0x1617 1500x382}
       - {series: 'lantern_settlement_cutoff_at_risk{acquirer="d"}', values: 0x2000}
       - {series: 'lantern_settlement_batch_closing{acquirer="d"}', values: 0x1613 1x386}
@@ -99,7 +100,8 @@ tests:
       - {series: 'jvm_memory_used_bytes{job="lantern", area="heap"}', values: 95x2000}
       - {series: 'jvm_memory_max_bytes{job="lantern", area="heap"}', values: 100x2000}
       - {series: 'lantern_acquirer_connected_loops{acquirer="d"}', values: 0x2000}
-      - {series: 'lantern_acquirer_open_circuits{acquirer="d"}', values: 2x2000}
+      - {series: 'lantern_acquirer_weight_ratio{acquirer="d"}', values: 0.02x2000}
+      - {series: 'lantern_acquirer_error_ratio{acquirer="d"}', values: 0.3x2000}
       - {series: 'lantern_settlement_in_doubt_operations{acquirer="d"}', values: 1500x2000}
       - {series: 'lantern_settlement_cutoff_at_risk{acquirer="d"}', values: 1x2000}
       - {series: 'lantern_settlement_batch_closing{acquirer="d"}', values: 1x2000}
@@ -146,6 +148,7 @@ tests:
           - {labels: '{alertname="LanternClockWrong"}', value: 1}
           - {labels: '{alertname="LanternHeapNearlyFull"}', value: 1}
           - {labels: '{alertname="LanternAcquirerUnreachable"}', value: 1}
+          - {labels: '{alertname="LanternAcquirerDegraded"}', value: 1}
           - {labels: '{alertname="LanternAcquirerFailing"}', value: 1}
           - {labels: '{alertname="LanternInDoubtBacklog"}', value: 1}
           - {labels: '{alertname="LanternDeferredBacklog"}', value: 1}

@@ -48,7 +48,11 @@ final class AcquirerConnection implements AcquirerLink.Listener {
       new WriteBufferWaterMark(16 << 20, 32 << 20);
 
   private record OpenCall(
-      long id, long reference, long sentAtNanos, boolean isBatchCall, QueuedCall queued) {}
+      long id, long reference, long sentAtNanos, boolean isBatchCall, QueuedCall queued) {
+    boolean isAuthorization() {
+      return queued.call().hasAuthorize();
+    }
+  }
 
   private final AcquirerProfile profile;
   private final ConnectorContext context;
@@ -59,6 +63,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   private final Channel channel = new EpollSocketChannel();
   private final AcquirerLink link;
   private final EchoMonitor echoMonitor;
+  private final AuthorizationTimeout authorizationTimeout;
   private final StallDetector stallDetector = new StallDetector();
 
   /** In the order of sending, so that the calls that time out first come first. */
@@ -69,6 +74,9 @@ final class AcquirerConnection implements AcquirerLink.Listener {
 
   /** The calls that have timed out, and whose responses are still accepted as late results. */
   private final Set<Long> expiredCallIds = new HashSet<>();
+
+  /** By call id: the send times of the expired authorizations that have had no response. */
+  private final Map<Long, Long> expiredSendNanos = new HashMap<>();
 
   private boolean isSignedOn;
   private int silentTickCount;
@@ -83,12 +91,14 @@ final class AcquirerConnection implements AcquirerLink.Listener {
       ConnectorContext context,
       LateResultHandler lateResultHandler,
       RequestLimit requestLimit,
+      AuthorizationTimeout authorizationTimeout,
       long initialRoundTripNanos,
       Runnable onCapacityChange,
       Consumer<QueuedCall> onUnprocessedCall) {
     this.onUnprocessedCall = onUnprocessedCall;
     this.onCapacityChange = onCapacityChange;
     this.echoMonitor = new EchoMonitor(initialRoundTripNanos);
+    this.authorizationTimeout = authorizationTimeout;
     this.profile = profile;
     this.context = context;
     this.scheduler = context.scheduler();
@@ -264,9 +274,16 @@ final class AcquirerConnection implements AcquirerLink.Listener {
       if (!heldRefusals.isEmpty()) {
         heldRefusals.remove(callId);
       }
-      deliverResponse(call, addDuration(call, result));
+      if (call.isAuthorization()) {
+        recordAuthorizationResponse(call.sentAtNanos());
+      }
+      deliverResponse(call, addDuration(call.sentAtNanos(), result));
     } else if (reference != AcquirerLink.NO_REFERENCE
         && (result.getStatus() == Status.APPROVED || result.getStatus() == Status.DECLINED)) {
+      if (expiredSendNanos.remove(callId) instanceof Long sentAtNanos) {
+        recordAuthorizationResponse(sentAtNanos);
+        addDuration(sentAtNanos, result);
+      }
       scheduler.execute(
           () -> lateResultHandler.handleLateResult(profile.name(), reference, result.build()));
     }
@@ -291,12 +308,17 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     stallDetector.recordResponse();
     if (openCalls.get(callId) instanceof OpenCall call
         && !isAboutAnotherOperation(call, reference)) {
-      heldRefusals.put(callId, addDuration(call, result));
+      heldRefusals.put(callId, addDuration(call.sentAtNanos(), result));
     }
   }
 
-  private AcquirerResult addDuration(OpenCall call, AcquirerResult.Builder result) {
-    long durationNanos = scheduler.getMonotonicNanos() - call.sentAtNanos();
+  private void recordAuthorizationResponse(long sentAtNanos) {
+    long nowNanos = scheduler.getMonotonicNanos();
+    authorizationTimeout.recordResponse(nowNanos - sentAtNanos, nowNanos);
+  }
+
+  private AcquirerResult addDuration(long sentAtNanos, AcquirerResult.Builder result) {
+    long durationNanos = scheduler.getMonotonicNanos() - sentAtNanos;
     return result.setDurationMicros((int) NANOSECONDS.toMicros(durationNanos)).build();
   }
 
@@ -323,11 +345,14 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   private void expireCalls() {
     long nowNanos = scheduler.getMonotonicNanos();
     long timeoutNanos = MILLISECONDS.toNanos(profile.getCallTimeoutMs());
+    long authorizationNanos = authorizationTimeout.getTimeoutNanos(nowNanos);
     List<OpenCall> overdueCalls =
         openCalls.values().stream()
             .takeWhile(call -> nowNanos - call.sentAtNanos() >= timeoutNanos)
             .filter(
                 call -> !call.isBatchCall() || nowNanos - call.sentAtNanos() >= BATCH_TIMEOUT_NANOS)
+            .filter(call ->
+                !call.isAuthorization() || nowNanos - call.sentAtNanos() >= authorizationNanos)
             .toList();
     for (OpenCall call : overdueCalls) {
       long callId = call.id();
@@ -337,10 +362,14 @@ final class AcquirerConnection implements AcquirerLink.Listener {
       }
       stallDetector.recordTimeout(call.sentAtNanos(), nowNanos);
       expiredCallIds.add(callId);
+      if (call.isAuthorization()) {
+        expiredSendNanos.put(callId, call.sentAtNanos());
+      }
       scheduler.schedule(
           LATE_RESPONSE_WINDOW_NANOS,
           () -> {
             expiredCallIds.remove(callId);
+            expiredSendNanos.remove(callId);
             link.abandonCall(callId);
           });
       failCall(call);

@@ -93,7 +93,7 @@ final class AcquirerConnector {
     }
   }
 
-  /** Unlike NOT_SENT, NOT_PROCESSED counts against the acquirer's circuit breaker. */
+  /** Unlike NOT_SENT, NOT_PROCESSED counts against the acquirer's weight. */
   private void refuseCall(QueuedCall queued) {
     AcquirerResult result = queued.wasWritten() ? NOT_PROCESSED : NOT_SENT;
     scheduler.execute(() -> queued.onResult().accept(result));

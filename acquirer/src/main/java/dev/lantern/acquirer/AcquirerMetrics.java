@@ -3,6 +3,7 @@ package dev.lantern.acquirer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lantern.acquirer.json.EnumLabels;
+import dev.lantern.acquirer.routing.AcquirerHealth;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
@@ -21,7 +22,9 @@ public final class AcquirerMetrics {
   private final Counter authorizations;
   private final Counter responseSeconds;
   private final Gauge connectedLoops;
-  private final Gauge openCircuits;
+  private final Gauge weight;
+  private final Gauge latency;
+  private final Gauge errorRatio;
   private final Gauge inFlightPayments;
   private final LongAdder decidedCount = new LongAdder();
   private final LongAdder undecidedCount = new LongAdder();
@@ -42,7 +45,9 @@ public final class AcquirerMetrics {
             .withoutExemplars()
             .register(registry);
     connectedLoops = createGauge(registry, "connected_loops", "Loops that reach the acquirer");
-    openCircuits = createGauge(registry, "open_circuits", "Loops whose circuit breaker is open");
+    weight = createGauge(registry, "weight_ratio", "Share of its configured weight that it has");
+    latency = createGauge(registry, "latency_seconds", "Recent mean response time");
+    errorRatio = createGauge(registry, "error_ratio", "Recent share of calls without a decision");
     inFlightPayments = createGauge(registry, "in_flight_payments", "Routed and not yet answered");
   }
 
@@ -71,7 +76,6 @@ public final class AcquirerMetrics {
     private final CounterDataPoint responseTime;
     private final Map<Status, CounterDataPoint> countersByStatus = new EnumMap<>(Status.class);
     private boolean wasReachable;
-    private boolean wasCircuitOpen;
     private int previousInFlightCount;
 
     Contribution(String acquirer) {
@@ -87,12 +91,13 @@ public final class AcquirerMetrics {
       responseTime.inc(result.getDurationMicros() / (double) SECONDS.toMicros(1));
     }
 
-    void updateState(boolean isReachable, boolean isCircuitOpen, int inFlightCount) {
+    void updateState(boolean isReachable, AcquirerHealth.State health, int inFlightCount) {
       connectedLoops.labelValues(acquirer).inc(Boolean.compare(isReachable, wasReachable));
-      openCircuits.labelValues(acquirer).inc(Boolean.compare(isCircuitOpen, wasCircuitOpen));
+      weight.labelValues(acquirer).set(health.weight());
+      latency.labelValues(acquirer).set(health.latencyNanos() / 1e9);
+      errorRatio.labelValues(acquirer).set(health.errorRatio());
       inFlightPayments.labelValues(acquirer).inc((double) inFlightCount - previousInFlightCount);
       wasReachable = isReachable;
-      wasCircuitOpen = isCircuitOpen;
       previousInFlightCount = inFlightCount;
     }
 

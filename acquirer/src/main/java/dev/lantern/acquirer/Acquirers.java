@@ -1,5 +1,6 @@
 package dev.lantern.acquirer;
 
+import dev.lantern.acquirer.routing.AcquirerHealth;
 import dev.lantern.acquirer.routing.WeightedRouter;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Cancellable;
@@ -27,6 +28,7 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
   private final Scheduler scheduler;
   private final Map<String, AcquirerConnector> connectors = new LinkedHashMap<>();
   private final Map<String, AcquirerMetrics.Contribution> metrics = new HashMap<>();
+  private final AcquirerHealth health;
   private final WeightedRouter router;
   private final Cancellable metricsTimer;
   private LateResultHandler lateResultHandler = (acquirer, reference, result) -> {};
@@ -38,11 +40,12 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
    */
   public Acquirers(List<AcquirerProfile> profiles, ConnectorContext context, int siteLoopCount) {
     scheduler = context.scheduler();
+    health = context.health();
     for (AcquirerProfile profile : profiles) {
       connectors.put(profile.name(), new AcquirerConnector(profile, context, this::deliverLate));
       metrics.put(profile.name(), context.metrics().new Contribution(profile.name()));
     }
-    router = new WeightedRouter(scheduler, profiles, siteLoopCount, this::acceptsPayment);
+    router = new WeightedRouter(scheduler, profiles, health, siteLoopCount, this::acceptsPayment);
     metricsTimer = scheduler.schedulePeriodically(METRICS_PERIOD_NANOS, this::sampleState);
   }
 
@@ -65,11 +68,12 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
       scheduler.execute(
           () -> onResult.accept(AcquirerResult.newBuilder().setStatus(Status.NOT_SENT).build()));
     } else if (call.hasAuthorize()) {
+      long reference = call.getAuthorize().getOperation().getReference();
       connector.send(
           call,
           sendGuard,
           result -> {
-            router.recordResult(acquirer, result.getStatus());
+            router.recordResult(acquirer, reference, result);
             Objects.requireNonNull(metrics.get(acquirer)).recordAuthorization(result);
             onResult.accept(result);
           });
@@ -100,6 +104,7 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
   @Override
   public void close() {
     metricsTimer.cancel();
+    router.close();
     connectors.values().forEach(AcquirerConnector::close);
   }
 
@@ -112,9 +117,7 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
   private void publishMetrics() {
     metrics.forEach((acquirer, contribution) ->
         contribution.updateState(
-            isReachable(acquirer),
-            router.isCircuitOpen(acquirer),
-            router.getInFlightCount(acquirer)));
+            isReachable(acquirer), health.getState(acquirer), router.getInFlightCount(acquirer)));
   }
 
   @Override
@@ -128,6 +131,7 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
   }
 
   private void deliverLate(String acquirer, long reference, AcquirerResult result) {
+    router.recordLateResult(acquirer, reference, result);
     lateResultHandler.handleLateResult(acquirer, reference, result);
   }
 }

@@ -42,6 +42,7 @@ final class ConnectionPool {
   private final SslContext tlsContext;
   private final AcquirerAddress address;
   private final RequestLimit requestLimit = new RequestLimit();
+  private final AuthorizationTimeout authorizationTimeout;
 
   /** Every connection that is still open, retired ones included. */
   private final List<AcquirerConnection> connections = new ArrayList<>();
@@ -72,6 +73,8 @@ final class ConnectionPool {
     this.lateResultHandler = lateResultHandler;
     this.onCapacityChange = onCapacityChange;
     this.onUnprocessedCall = onUnprocessedCall;
+    this.authorizationTimeout =
+        new AuthorizationTimeout(profile, context.scheduler().getMonotonicNanos());
     AcquirerProfile.Connection settings = profile.connection();
     this.tlsContext =
         switch (settings.protocol()) {
@@ -153,6 +156,7 @@ final class ConnectionPool {
               context,
               lateResultHandler,
               requestLimit,
+              authorizationTimeout,
               getRoundTripNanos(),
               onCapacityChange,
               onUnprocessedCall);

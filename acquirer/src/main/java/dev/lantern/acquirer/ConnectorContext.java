@@ -1,6 +1,7 @@
 package dev.lantern.acquirer;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.acquirer.routing.AcquirerHealth;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Scheduler;
 import io.netty.channel.EventLoop;
@@ -11,6 +12,7 @@ import java.security.GeneralSecurityException;
  *
  * @param eventLoop the epoll loop on which {@code scheduler} runs its tasks
  * @param localHost the address to which outbound connections are bound
+ * @param health shared by the gateway's loops, like {@code metrics}
  */
 public record ConnectorContext(
     Scheduler scheduler,
@@ -18,6 +20,7 @@ public record ConnectorContext(
     Location site,
     String localHost,
     CardDecryptor cardDecryptor,
+    AcquirerHealth health,
     AcquirerMetrics metrics) {
 
   /** Recovers the card number that some acquirers require in a reversal. */

@@ -2,6 +2,7 @@ package dev.lantern.gateway;
 
 import dev.lantern.acquirer.AcquirerMetrics;
 import dev.lantern.acquirer.Acquirers;
+import dev.lantern.acquirer.routing.AcquirerHealth;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
@@ -48,6 +49,7 @@ public final class GatewayProcess {
   private final ApiSettings apiSettings;
   private final MerchantPort port;
   private final GatewayMetrics metrics;
+  private final AcquirerHealth acquirerHealth;
   private final AcquirerMetrics acquirerMetrics;
   private final ResponseCounter responseCounter;
   private final GatewayWitnessClient witnessClient;
@@ -68,6 +70,7 @@ public final class GatewayProcess {
   }
 
   private GatewayProcess(NodeRuntime runtime) {
+    acquirerHealth = new AcquirerHealth(runtime.getConfiguration().acquirers(), System.nanoTime());
     acquirerMetrics = new AcquirerMetrics(runtime.getMetrics());
     responseCounter =
         new ResponseCounter(
@@ -105,6 +108,10 @@ public final class GatewayProcess {
 
   MerchantPort getPort() {
     return port;
+  }
+
+  AcquirerHealth getAcquirerHealth() {
+    return acquirerHealth;
   }
 
   AcquirerMetrics getAcquirerMetrics() {

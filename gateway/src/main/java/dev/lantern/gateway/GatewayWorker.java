@@ -82,6 +82,7 @@ public final class GatewayWorker {
                 site,
                 runtime.getNode().peer().listen().host(),
                 cipher::decryptNumber,
+                process.getAcquirerHealth(),
                 process.getAcquirerMetrics()),
             topology.getNodes(Role.GATEWAY, site).stream()
                 .mapToInt(Topology.Node::workerCount)

@@ -1,9 +1,11 @@
 package dev.lantern.acquirer.routing;
 
 import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.AcquirerRouter;
 import dev.lantern.payments.acquirer.CallResults;
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import java.util.HashMap;
 import java.util.List;
@@ -12,18 +14,17 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Draws an acquirer by weight from those that are reachable, not draining, under their in-flight
- * cap and not behind an open circuit breaker. Of those it prefers the ones that do not decline
- * everything. Deterministic, given the scheduler.
+ * Draws an acquirer from those that are reachable, not draining and under their in-flight cap. Of
+ * those it prefers the ones that do not decline everything. Deterministic, given the scheduler.
  *
- * <p>If only open breakers remain, they are ignored: a payment that may go in doubt is better than
- * a certain refusal, and the cap still bounds how many do.
+ * <p>Errors, latency and payments in doubt lower an acquirer's weight, but never exclude it: a
+ * payment that may fail is better than a certain refusal, and the cap bounds those in doubt.
  */
-public final class WeightedRouter implements AcquirerRouter {
+public final class WeightedRouter implements AcquirerRouter, AutoCloseable {
   private record Route(
       String name,
       int weight,
-      CircuitBreaker breaker,
+      AcquirerHealth.Tracker health,
       DeclineMonitor declines,
       RecoveryBudget budget) {}
 
@@ -32,8 +33,9 @@ public final class WeightedRouter implements AcquirerRouter {
   private final List<Route> routes;
   private final Map<String, Route> routesByName = new HashMap<>();
   private final RunLength runLength;
+  private final Cancellable evaluationTimer;
   private @Nullable Route runRoute;
-  private int runCount;
+  private int remainingRunCount;
 
   /**
    * Creates the router of one loop.
@@ -43,6 +45,7 @@ public final class WeightedRouter implements AcquirerRouter {
   public WeightedRouter(
       Scheduler scheduler,
       List<AcquirerProfile> profiles,
+      AcquirerHealth health,
       int siteLoopCount,
       Predicate<String> isReachable) {
     this.scheduler = scheduler;
@@ -54,11 +57,15 @@ public final class WeightedRouter implements AcquirerRouter {
                 new Route(
                     profile.name(),
                     profile.weight(),
-                    new CircuitBreaker(),
+                    health.getTracker(profile.name()),
                     new DeclineMonitor(),
                     new RecoveryBudget(profile, siteLoopCount)))
             .toList();
     routes.forEach(route -> routesByName.put(route.name(), route));
+    this.evaluationTimer =
+        scheduler.schedulePeriodically(
+            AcquirerHealth.EVALUATION_PERIOD_NANOS,
+            () -> health.evaluateResults(scheduler.getMonotonicNanos()));
   }
 
   @Override
@@ -69,7 +76,6 @@ public final class WeightedRouter implements AcquirerRouter {
       return null;
     }
     route.budget().reserveSlot();
-    route.breaker().recordPayment(nowNanos);
     route.declines().recordPayment(nowNanos);
     return route.name();
   }
@@ -82,25 +88,33 @@ public final class WeightedRouter implements AcquirerRouter {
   @Override
   public void cancelReservation(String acquirer) {
     Route route = getRoute(acquirer);
-    long nowNanos = scheduler.getMonotonicNanos();
     route.budget().releaseSlot();
-    route.breaker().cancelPayment(nowNanos);
-    route.declines().cancelPayment(nowNanos);
+    route.declines().cancelPayment(scheduler.getMonotonicNanos());
   }
 
   /** Takes account of how an authorization ended. NOT_SENT says nothing about the acquirer. */
-  public void recordResult(String acquirer, Status status) {
+  public void recordResult(String acquirer, long reference, AcquirerResult result) {
+    Status status = result.getStatus();
     if (status == Status.NOT_SENT) {
       return;
     }
     Route route = getRoute(acquirer);
-    boolean isFailure = status != Status.APPROVED && status != Status.DECLINED;
-    route.breaker().recordResult(isFailure);
-    if (!isFailure) {
+    boolean isDecided = status == Status.APPROVED || status == Status.DECLINED;
+    route.health().recordResult(isDecided);
+    if (isDecided) {
+      route.health().recordLatency(result.getDurationMicros());
       route.declines().recordDecision(status == Status.APPROVED);
+    } else if (status != Status.REJECTED && !CallResults.isPostponed(status)) {
+      route.budget().recordInDoubt(reference, scheduler.getMonotonicNanos());
     }
-    if (isFailure && status != Status.REJECTED && !CallResults.isPostponed(status)) {
-      route.budget().recordInDoubt(scheduler.getMonotonicNanos());
+  }
+
+  /** Takes account of a decision that no call waited for. It needs no inquiry any more. */
+  public void recordLateResult(String acquirer, long reference, AcquirerResult result) {
+    Route route = getRoute(acquirer);
+    route.budget().recordLateDecision(reference);
+    if (result.getDurationMicros() > 0) {
+      route.health().recordLatency(result.getDurationMicros());
     }
   }
 
@@ -109,8 +123,9 @@ public final class WeightedRouter implements AcquirerRouter {
     getRoute(acquirer).budget().updateRoundTrip(roundTripNanos);
   }
 
-  public boolean isCircuitOpen(String acquirer) {
-    return getRoute(acquirer).breaker().isOpen();
+  @Override
+  public void close() {
+    evaluationTimer.cancel();
   }
 
   public int getInFlightCount(String acquirer) {
@@ -121,23 +136,15 @@ public final class WeightedRouter implements AcquirerRouter {
   private @Nullable Route selectRoute(Predicate<String> isDraining, long nowNanos) {
     int maxRunLength = runLength.recordPayment(nowNanos);
     if (runRoute != null
-        && ++runCount <= maxRunLength
-        && !runRoute.breaker().isOpen()
+        && remainingRunCount-- > 0
         && !runRoute.declines().isDeclining()
         && isAvailable(runRoute, isDraining, nowNanos)) {
       return runRoute;
     }
-    runCount = 1;
-    Predicate<Route> isPermitted =
-        route ->
-            isAvailable(route, isDraining, nowNanos) && route.breaker().permitsPayment(nowNanos);
-    runRoute =
-        drawRoute(route -> route.declines().permitsPayment(nowNanos) && isPermitted.test(route));
+    Predicate<Route> isAvailable = route -> isAvailable(route, isDraining, nowNanos);
+    drawRun(isAvailable.and(route -> route.declines().permitsPayment(nowNanos)), maxRunLength);
     if (runRoute == null) {
-      runRoute = drawRoute(isPermitted);
-    }
-    if (runRoute == null) {
-      runRoute = drawRoute(route -> isAvailable(route, isDraining, nowNanos));
+      drawRun(isAvailable, maxRunLength);
     }
     return runRoute;
   }
@@ -148,19 +155,25 @@ public final class WeightedRouter implements AcquirerRouter {
         && route.budget().hasFreeSlot(nowNanos);
   }
 
-  /** Weighted reservoir sampling, which tests each route once. */
-  private @Nullable Route drawRoute(Predicate<Route> isEligible) {
-    Route chosen = null;
-    long totalWeight = 0;
+  /**
+   * Weighted reservoir sampling, which tests each route once. A degraded route gets shorter runs
+   * before it gets fewer, so that its failures do not come in bursts.
+   */
+  private void drawRun(Predicate<Route> isEligible, int maxRunLength) {
+    runRoute = null;
+    double totalWeight = 0;
     for (Route route : routes) {
       if (route.weight() > 0 && isEligible.test(route)) {
-        totalWeight += route.weight();
-        if (scheduler.getRandom().nextLong(totalWeight) < route.weight()) {
-          chosen = route;
+        double factor = route.health().getState().weight() * route.budget().getShareNotInDoubt();
+        int length = (int) Math.ceil(factor * maxRunLength);
+        double weight = route.weight() * factor / length;
+        totalWeight += weight;
+        if (scheduler.getRandom().nextDouble(totalWeight) < weight) {
+          runRoute = route;
+          remainingRunCount = length - 1;
         }
       }
     }
-    return chosen;
   }
 
   private Route getRoute(String acquirer) {

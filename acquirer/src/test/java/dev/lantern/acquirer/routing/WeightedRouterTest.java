@@ -4,27 +4,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.acquirer.TestProfiles;
 import dev.lantern.common.config.AcquirerProfile;
-import dev.lantern.common.config.AcquirerProfile.CaptureKind;
-import dev.lantern.common.config.AcquirerProfile.Connection;
-import dev.lantern.common.config.AcquirerProfile.Protocol;
 import dev.lantern.common.config.AcquirerProfile.Recovery;
-import dev.lantern.common.config.AcquirerProfile.ReportKind;
 import dev.lantern.common.config.AcquirerProfile.ReversalKey;
-import dev.lantern.common.config.AcquirerProfile.Settlement;
-import dev.lantern.common.config.Endpoint;
-import dev.lantern.common.runtime.Location;
+import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.resolution.RateLimitedSender;
 import dev.lantern.testkit.SimulatedWorld;
-import java.nio.file.Path;
-import java.time.LocalTime;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,11 +33,11 @@ final class WeightedRouterTest {
   private final Set<String> unreachable = new HashSet<>();
   private final Set<String> draining = new HashSet<>();
   private final WeightedRouter router =
-      new WeightedRouter(
-          world.startProcess("gateway"),
+      createRouter(
+          "gateway",
           List.of(createProfile("x", 3), createProfile("y", 1), createProfile("unused", 0)),
-          2,
-          name -> !unreachable.contains(name));
+          2);
+  private long lastReference;
 
   @Test
   void routesByWeight() {
@@ -69,15 +61,13 @@ final class WeightedRouterTest {
   }
 
   @Test
-  void endsARunAtADrainAndAtAnOpenCircuit() {
+  void endsARunAtADrain() {
     routePayments(2_000, 10_000);
     draining.add("y");
     assertThat(routePayments(2, 10_000)).containsOnly("x");
     draining.clear();
-
-    recordResults("x", Status.UNKNOWN, 8);
-
-    assertThat(routePayments(15_000, 10_000)).containsOnlyOnce("x");
+    draining.add("x");
+    assertThat(routePayments(2, 10_000)).containsOnly("y");
   }
 
   @Test
@@ -109,7 +99,7 @@ final class WeightedRouterTest {
 
   @Test
   void repeatsAProbeThatARetryReserved() {
-    recordResults("x", Status.UNKNOWN, 8);
+    recordResults("x", Status.DECLINED, 100);
     world.runFor(SECONDS.toNanos(1));
     assertThat(reserveAcquirers(100)).containsOnlyOnce("x");
 
@@ -140,7 +130,7 @@ final class WeightedRouterTest {
   void countsPaymentsInDoubtUntilTheyCanBeResolved() {
     unreachable.add("y");
     for (String acquirer : reserveAcquirers(CAP)) {
-      router.recordResult(acquirer, Status.UNKNOWN);
+      recordResult(router, acquirer, Status.UNKNOWN);
       router.releaseAcquirer(acquirer);
     }
     assertThat(reserveAcquirers(1)).isEmpty();
@@ -151,12 +141,42 @@ final class WeightedRouterTest {
   }
 
   @Test
+  void freesASlotOnceForALateResponse() {
+    unreachable.add("y");
+    recordResults("x", Status.UNKNOWN, CAP);
+    world.runFor(MILLISECONDS.toNanos(2_100));
+    assertThat(reserveAcquirers(CAP)).hasSize(10);
+
+    // The first ten have left already, and the last reference was never in doubt.
+    for (long reference : new long[] {1, 10, 11, 11, CAP, CAP + 1}) {
+      router.recordLateResult("x", reference, createResult(Status.APPROVED));
+    }
+
+    assertThat(reserveAcquirers(CAP)).hasSize(2);
+  }
+
+  @Test
+  void prefersAnAcquirerWithFewerPaymentsInDoubt() {
+    recordResults("x", Status.UNKNOWN, 2 * CAP / 3);
+
+    assertThat(Collections.frequency(reserveAcquirers(1_000), "x")).isBetween(450, 550);
+  }
+
+  @Test
+  void ignoresCallsThatWereNotSent() {
+    recordResults("x", Status.NOT_SENT, 1_000);
+    recordResults("y", Status.APPROVED, 1_000);
+    world.runFor(MILLISECONDS.toNanos(200));
+
+    assertThat(Collections.frequency(reserveAcquirers(2_000), "x")).isBetween(1_420, 1_580);
+  }
+
+  @Test
   void admitsNoMoreThanADistantAcquirerIsAskedAboutBeforeTheDecisionTimeout() {
     long roundTripNanos = MILLISECONDS.toNanos(200);
     Recovery limits = new Recovery(500, 5_000, 8_000, ReversalKey.REFERENCE, 0, false);
     WeightedRouter site =
-        new WeightedRouter(
-            world.startProcess("site"), List.of(createProfile("x", 1, limits)), 1, _ -> true);
+        createRouter("site", List.of(TestProfiles.createProfile("x", 1, limits)), 1);
 
     site.updateRoundTrip("x", roundTripNanos);
 
@@ -177,49 +197,14 @@ final class WeightedRouterTest {
     assertThat(countFreeSlotsAfterTakeovers(12)).isEqualTo(PEAK_IN_FLIGHT_COUNT);
   }
 
-  @Test
-  void probesOpenCircuitOncePerSecondAndClosesIt() {
-    recordResults("x", Status.UNKNOWN, 7);
-    recordResults("x", Status.NOT_SENT, 20);
-    assertThat(router.isCircuitOpen("x")).isFalse();
-    recordResults("x", Status.UNKNOWN, 1);
-
-    for (int second = 0; second < 3; second++) {
-      world.runFor(SECONDS.toNanos(1));
-      assertThat(reserveAcquirers(100)).hasSize(100).containsOnlyOnce("x");
-      recordResults("x", Status.DECLINED, 1);
-    }
-
-    assertThat(Collections.frequency(reserveAcquirers(100), "x")).isGreaterThan(50);
-  }
-
-  @Test
-  void keepsACircuitOpenAlthoughEarlierPaymentsAreStillAnswered() {
-    recordResults("x", Status.UNKNOWN, 8);
-    world.runFor(SECONDS.toNanos(1));
-    assertThat(reserveAcquirers(100)).containsOnlyOnce("x");
-    recordResults("x", Status.APPROVED, 50);
-
-    assertThat(router.isCircuitOpen("x")).isTrue();
-  }
-
-  @Test
-  void ignoresCircuitsWhenAllAreOpen() {
-    recordResults("x", Status.UNKNOWN, 8);
-    recordResults("y", Status.UNKNOWN, 8);
-
-    assertThat(reserveAcquirers(100)).hasSize(100);
-  }
-
   /** Every 15 s, all payments in flight go in doubt. The limits are the six simulators' sums. */
   private int countFreeSlotsAfterTakeovers(int takeoverCount) {
     Recovery limits = new Recovery(500, 850, 8_000, ReversalKey.REFERENCE, 0, false);
     WeightedRouter site =
-        new WeightedRouter(
-            world.startProcess("site"), List.of(createProfile("x", 1, limits)), 1, _ -> true);
+        createRouter("site", List.of(TestProfiles.createProfile("x", 1, limits)), 1);
     for (int index = 0; index < takeoverCount; index++) {
       for (String acquirer : reserveAcquirers(site, PEAK_IN_FLIGHT_COUNT)) {
-        site.recordResult(acquirer, Status.UNKNOWN);
+        recordResult(site, acquirer, Status.UNKNOWN);
         site.releaseAcquirer(acquirer);
       }
       world.runFor(SECONDS.toNanos(15));
@@ -240,8 +225,26 @@ final class WeightedRouterTest {
 
   private void recordResults(String acquirer, Status status, int count) {
     for (int index = 0; index < count; index++) {
-      router.recordResult(acquirer, status);
+      recordResult(router, acquirer, status);
     }
+  }
+
+  private void recordResult(WeightedRouter target, String acquirer, Status status) {
+    target.recordResult(acquirer, ++lastReference, createResult(status));
+  }
+
+  private static AcquirerResult createResult(Status status) {
+    return AcquirerResult.newBuilder().setStatus(status).build();
+  }
+
+  private WeightedRouter createRouter(String node, List<AcquirerProfile> profiles, int loopCount) {
+    Scheduler scheduler = world.startProcess(node);
+    return new WeightedRouter(
+        scheduler,
+        profiles,
+        new AcquirerHealth(profiles, scheduler.getMonotonicNanos()),
+        loopCount,
+        name -> !unreachable.contains(name));
   }
 
   private List<String> reserveAcquirers(int attemptCount) {
@@ -261,23 +264,7 @@ final class WeightedRouterTest {
   }
 
   private static AcquirerProfile createProfile(String name, int weight) {
-    return createProfile(
+    return TestProfiles.createProfile(
         name, weight, new Recovery(20, 20, 38_000, ReversalKey.REFERENCE, 0, false));
-  }
-
-  private static AcquirerProfile createProfile(String name, int weight, Recovery limits) {
-    Endpoint endpoint = new Endpoint("127.0.0.1", 1);
-    return new AcquirerProfile(
-        name,
-        weight,
-        2_000,
-        0,
-        new Connection(
-            Protocol.HTTP_JSON,
-            Map.of(Location.A, endpoint, Location.B, endpoint),
-            "acquirer.test",
-            Path.of("ca.crt")),
-        limits,
-        new Settlement(CaptureKind.TERMINAL, ReportKind.NONE, LocalTime.NOON, ZoneOffset.UTC, 0));
   }
 }

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** A slow, dead or mute acquirer affects only its own payments, judged from its own records. */
 final class AcquirerFailureIT {
-  /** Two gateways with two worker loops each; every loop has its own circuit breakers. */
+  /** Two gateways with two worker loops each. A probe a second for each is the limit. */
   private static final int LOOP_COUNT = 4;
 
   private static final Duration WINDOW = Duration.ofSeconds(5);

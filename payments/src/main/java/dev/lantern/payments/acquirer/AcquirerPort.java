@@ -23,8 +23,9 @@ public interface AcquirerPort {
    *
    * @param sendGuard evaluated immediately before the socket write, for the lease and the send
    *     deadline; if it returns false, the result is NOT_SENT
-   * @param onResult called exactly once, within the profile's timeout, and never from within this
-   *     method
+   * @param onResult called exactly once, and never from within this method. It follows the write
+   *     within the profile's timeout, or up to a send deadline later for an authorization at an
+   *     acquirer that is slow
    */
   void send(AcquirerCall call, BooleanSupplier sendGuard, Consumer<AcquirerResult> onResult);
 

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.AcquirerMetrics;
 import dev.lantern.acquirer.Acquirers;
 import dev.lantern.acquirer.ConnectorContext;
+import dev.lantern.acquirer.routing.AcquirerHealth;
 import dev.lantern.common.DurableFiles;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.config.Endpoint;
@@ -66,12 +67,13 @@ final class AcquirerBenchmark {
   private AcquirerBenchmark(List<AcquirerProfile> profiles) {
     var group = new MultiThreadIoEventLoopGroup(LOOP_COUNT, EpollIoHandler.newFactory());
     AcquirerMetrics metrics = new AcquirerMetrics(new PrometheusRegistry());
+    AcquirerHealth health = new AcquirerHealth(profiles, System.nanoTime());
     while (loops.size() < LOOP_COUNT) {
       EventLoop loop = group.next();
       Scheduler scheduler = new EventLoopScheduler(loop);
       ConnectorContext context =
           new ConnectorContext(
-              scheduler, loop, Location.A, "127.0.0.1", ByteString::toStringUtf8, metrics);
+              scheduler, loop, Location.A, "127.0.0.1", ByteString::toStringUtf8, health, metrics);
       var acquirers = loop.submit(() -> new Acquirers(profiles, context, LOOP_COUNT));
       loops.add(new Loop(scheduler, acquirers.syncUninterruptibly().getNow()));
     }

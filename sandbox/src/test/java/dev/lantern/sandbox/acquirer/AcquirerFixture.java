@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.AcquirerMetrics;
 import dev.lantern.acquirer.Acquirers;
 import dev.lantern.acquirer.ConnectorContext;
+import dev.lantern.acquirer.routing.AcquirerHealth;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.config.Endpoint;
 import dev.lantern.common.runtime.Location;
@@ -188,6 +189,7 @@ final class AcquirerFixture implements AutoCloseable {
             Location.A,
             "127.0.0.1",
             ByteString::toStringUtf8,
+            new AcquirerHealth(profiles, System.nanoTime()),
             new AcquirerMetrics(metrics));
     Acquirers port = new Acquirers(profiles, context, 1);
     port.setLateResultHandler((acquirer, reference, result) ->

@@ -62,6 +62,22 @@ final class ConnectorTest extends SharedFixtureTest {
         .containsExactly(lateResult.getTransactionId());
   }
 
+  /** No other test of this class sends to this acquirer, so its longer timeout affects none. */
+  @Test
+  void extendsTheTimeoutOfAnAcquirerThatAnswersLate() {
+    fixture.setLatency("c", 4_500);
+    List<AcquirerOperation> sales = Stream.generate(Calls::createOperation).limit(3).toList();
+    List<CompletableFuture<AcquirerResult>> results =
+        sales.stream().map(sale -> fixture.startCall("c", createSale(sale))).toList();
+    assertThat(results)
+        .extracting(result -> result.join().getStatus())
+        .containsOnly(Status.UNKNOWN);
+    sales.forEach(this::awaitLateResult);
+
+    assertThat(fixture.getStatus("c", createSale(createOperation()))).isEqualTo(Status.APPROVED);
+    assertThat(getGauge("lantern_acquirer_error_ratio", "c")).isPositive();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
   void reportsUnknownAndNeverResendsWhenConnectionBreaks(String acquirer) {
@@ -177,7 +193,11 @@ final class ConnectorTest extends SharedFixtureTest {
   }
 
   private double getConnectedLoopCount(String acquirer) {
-    return fixture.metrics.scrape(name -> name.equals("lantern_acquirer_connected_loops")).stream()
+    return getGauge("lantern_acquirer_connected_loops", acquirer);
+  }
+
+  private double getGauge(String name, String acquirer) {
+    return fixture.metrics.scrape(name::equals).stream()
         .flatMap(metric -> ((GaugeSnapshot) metric).getDataPoints().stream())
         .filter(point -> acquirer.equals(point.getLabels().get("acquirer")))
         .mapToDouble(GaugeSnapshot.GaugeDataPointSnapshot::getValue)

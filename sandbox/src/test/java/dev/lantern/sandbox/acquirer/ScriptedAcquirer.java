@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.AcquirerMetrics;
 import dev.lantern.acquirer.Acquirers;
 import dev.lantern.acquirer.ConnectorContext;
+import dev.lantern.acquirer.routing.AcquirerHealth;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.config.Endpoint;
 import dev.lantern.common.runtime.Location;
@@ -74,6 +75,7 @@ final class ScriptedAcquirer {
             Location.A,
             HOST,
             ByteString::toStringUtf8,
+            new AcquirerHealth(profiles, System.nanoTime()),
             new AcquirerMetrics(new PrometheusRegistry()));
     acquirers =
         loop.submit(() -> new Acquirers(profiles, context, 1)).syncUninterruptibly().getNow();
