@@ -1,5 +1,6 @@
 package dev.lantern.acquirer.routing;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -164,7 +165,7 @@ public final class AcquirerHealth {
     }
 
     void recordLatency(int durationMicros) {
-      newLatencies.add((durationMicros / 1_000L << COUNT_BITS) + 1);
+      newLatencies.add((MICROSECONDS.toMillis(durationMicros) << COUNT_BITS) + 1);
     }
 
     private long collectResults(double elapsedSeconds) {
