@@ -232,13 +232,18 @@ final class SimulatedCluster {
     return findWitnessLeader().map(WitnessNode::getView).orElse(ClusterView.getDefaultInstance());
   }
 
-  /** Returns whether every shard commits with exactly its assigned replicas in sync. */
+  /** Returns whether every shard commits with exactly its assigned stores in sync. */
   boolean isFullyRedundant() {
     ClusterView view = getView();
     List<Member> processes =
         getMachines(ReplicaMachine.class).stream().map(m -> m.createReport().getMember()).toList();
     for (ShardConfiguration shard : view.getShardsList()) {
-      List<String> nodes = shard.getInSyncList().stream().map(Member::getNode).sorted().toList();
+      List<String> nodes =
+          shard.getInSyncList().stream()
+              .map(Member::getNode)
+              .filter(node -> topology.getNode(node).role() == Role.STORE)
+              .sorted()
+              .toList();
       if (journalCheckers.get(shard.getShard()).getCommittedTerm() != shard.getTerm()
           || !processes.containsAll(shard.getInSyncList())
           || !nodes.equals(shard.getReplicasList().stream().sorted().toList())) {

@@ -344,6 +344,7 @@ class SurvivorAdoptionTest {
     wipeNodes("a-", "b-store-2", "b-gateway", "third-");
     runFor(4);
     List.of(0, SHARD).forEach(shard -> cluster.getJournalChecker(shard).truncateHistory(0));
+    cluster.getProtocolChecker().expectNewCluster();
     cluster
         .getMachines(WitnessMachine.class)
         .getFirst()

@@ -81,10 +81,14 @@ record StatusReporter(
   }
 
   private boolean isFullyReplicated(ShardConfiguration shard) {
-    Set<String> members =
-        getContinuousMembers(shard).map(Topology.Node::name).collect(Collectors.toSet());
+    Set<String> stores =
+        getContinuousMembers(shard)
+            .filter(node -> node.role() == Role.STORE)
+            .map(Topology.Node::name)
+            .collect(Collectors.toSet());
     return shard.getInstalledTerm() == shard.getTerm()
-        && members.equals(Set.copyOf(shard.getReplicasList()));
+        && getContinuousMembers(shard).count() == shard.getInSyncCount()
+        && stores.equals(Set.copyOf(shard.getReplicasList()));
   }
 
   private Stream<Topology.Node> getContinuousMembers(ShardConfiguration shard) {

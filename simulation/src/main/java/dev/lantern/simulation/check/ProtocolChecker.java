@@ -3,8 +3,11 @@ package dev.lantern.simulation.check;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.operation.References;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.EntryRange;
+import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.MembershipChange;
 import dev.lantern.replication.proto.ShardConfiguration;
@@ -15,11 +18,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /**
- * Checks R1 to R4 on the messages that nodes send. Breaking one of these rules loses an entry only
- * under a rare combination of faults, which these checks do not have to wait for.
+ * Checks R1 to R6 and P1 on the messages that nodes send. Breaking one of these rules loses an
+ * entry only under a rare combination of faults, which these checks do not have to wait for.
  */
 public final class ProtocolChecker {
   private record Replica(String node, int shard) {}
@@ -37,6 +41,8 @@ public final class ProtocolChecker {
   private final Map<Integer, Long> versionsByShard = new HashMap<>();
   private final Map<Replica, Long> erasureVersions = new HashMap<>();
   private final Set<Proposal> proposals = new HashSet<>();
+  private final Map<Integer, QuorumChecker> quorumCheckers = new HashMap<>();
+  private IntentLocator intents = new IntentLocator();
   private boolean hasRebuiltWitnesses;
 
   public ProtocolChecker(Topology topology) {
@@ -45,19 +51,55 @@ public final class ProtocolChecker {
 
   /** Sees every message, including those that the network then drops. */
   public void observeMessage(Topology.Node sender, Message message) {
+    intents.observeMessage(message);
     switch (message) {
       case ShardMessage shardMessage -> observeShardMessage(sender, shardMessage);
-      case MembershipChange change ->
-          proposals.add(
-              new Proposal(change.getShard(), change.getExpectedTerm(), change.getInSyncList()));
+      case MembershipChange change -> {
+        proposals.add(
+            new Proposal(change.getShard(), change.getExpectedTerm(), change.getInSyncList()));
+        getQuorumChecker(change.getShard()).observeChange(change);
+      }
       case ViewUpdate update -> update.getView().getShardsList().forEach(this::checkConfiguration);
       default -> {}
+    }
+  }
+
+  /**
+   * P1: when {@code gateway} sends an operation, a standby store has fsynced its intent, unless the
+   * witnesses have recorded the standby as absent.
+   */
+  public void checkSend(Topology.Node gateway, AcquirerCall call) {
+    long reference =
+        switch (call.getKindCase()) {
+          case AUTHORIZE -> call.getAuthorize().getOperation().getReference();
+          case CAPTURE -> call.getCapture().getOperation().getReference();
+          case REFUND -> call.getRefund().getOperation().getReference();
+          default -> 0;
+        };
+    Optional<Set<LogPosition>> positions = intents.findPositions(reference);
+    // Only a leader that resolves a capture sends without a grant (P8).
+    if (reference == 0 || (positions.isEmpty() && call.hasCapture())) {
+      return;
+    }
+    QuorumChecker shard = getQuorumChecker(References.getShard(reference));
+    Location standby = gateway.location().getOtherSite();
+    if (!shard.isRecordedAbsent(standby)
+        && positions.orElse(Set.of()).stream().noneMatch(p -> shard.isStoredAt(standby, p))) {
+      throw new InvariantViolation(
+          "an intent is at the standby before its send",
+          "gateway=%s reference=%d positions=%s".formatted(gateway.name(), reference, positions));
     }
   }
 
   /** Accepts in-sync sets of unknown members, with which rebuilt witnesses start. */
   public void expectRebuiltWitnesses() {
     hasRebuiltWitnesses = true;
+  }
+
+  /** Forgets the terms of a cluster that a new one replaces, whose terms start at 1 again. */
+  public void expectNewCluster() {
+    quorumCheckers.clear();
+    intents = new IntentLocator();
   }
 
   /** Releases a replica whose disk was damaged from its promise. */
@@ -95,7 +137,12 @@ public final class ProtocolChecker {
     }
   }
 
+  private QuorumChecker getQuorumChecker(int shard) {
+    return quorumCheckers.computeIfAbsent(shard, _ -> new QuorumChecker(topology));
+  }
+
   private void observeShardMessage(Topology.Node sender, ShardMessage message) {
+    getQuorumChecker(message.getShard()).observeMessage(message);
     long durableIndex = message.getAppendResult().getDurableIndex();
     Replica replica = new Replica(sender.name(), message.getShard());
     // An acknowledgement counts only for its version (R4). A slow fsync can delay one of an earlier
@@ -122,6 +169,7 @@ public final class ProtocolChecker {
     if (!proposals.contains(new Proposal(shard, configuration.getInstalledTerm(), members))) {
       throw new InvariantViolation("a set comes from its term's leader", configuration.toString());
     }
+    getQuorumChecker(shard).observeConfiguration(configuration);
     Set<Location> absentLocations = EnumSet.allOf(Location.class);
     members.forEach(
         member -> absentLocations.remove(topology.getNode(member.getNode()).location()));
