@@ -7,6 +7,7 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.security.NodeNames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -34,6 +35,11 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
   private static final Logger LOG = LoggerFactory.getLogger(PeerAcceptor.class);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A buffer that shrank to the usual batch would leave a larger one for the next iteration. */
+  private static final int MIN_READ_BYTES = 16 * 1024;
+
+  private static final int MAX_READ_BYTES = 64 * 1024;
+
   private final PeerTransport transport;
   private final PeerDirectory peers;
   private final SslContext tlsContext;
@@ -50,6 +56,7 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
   @Override
   protected void initChannel(Channel channel) {
     if (unauthenticated.tryAdd(channel)) {
+      channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
       channel.pipeline().addLast(new PreambleHandler(channel));
     } else {
       Dialer.abortConnection(channel);
