@@ -56,7 +56,10 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
   @Override
   protected void initChannel(Channel channel) {
     if (unauthenticated.tryAdd(channel)) {
-      channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+      channel
+          .config()
+          .setRecvByteBufAllocator(
+              new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
       channel.pipeline().addLast(new PreambleHandler(channel));
     } else {
       Dialer.abortConnection(channel);

@@ -1,5 +1,6 @@
 package dev.lantern.gateway.http;
 
+import dev.lantern.common.transport.PeriodicTimer;
 import dev.lantern.gateway.request.MerchantHandler;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
@@ -27,7 +28,11 @@ import org.slf4j.LoggerFactory;
 
 /** The merchant connections of one event loop. Methods run on that loop unless they say so. */
 public final class ConnectionGroup {
-  static final long SWEEP_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /**
+   * Most connections of a pool are idle, and visiting one misses the cache several times. So the
+   * sweep's period is as long as the shortest timeout allows: 1.6 s by default.
+   */
+  private static final double SWEEP_PERIOD_PER_RECEIVE_TIMEOUT = 0.16;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionGroup.class);
 
@@ -84,9 +89,12 @@ public final class ConnectionGroup {
     this.idleConnections = new IdleConnections(loop, limits.receiveTimeout());
 
     readAllocator.maxMessagesPerRead(MAX_READS_PER_ITERATION);
-    long slicePeriodNanos = SWEEP_PERIOD_NANOS / SWEEP_SLICE_COUNT;
-    loop.scheduleAtFixedRate(
-        this::sweepNextSlice, slicePeriodNanos, slicePeriodNanos, TimeUnit.NANOSECONDS);
+    long slicePeriodNanos =
+        Math.round(
+            limits.receiveTimeout().toNanos()
+                * SWEEP_PERIOD_PER_RECEIVE_TIMEOUT
+                / SWEEP_SLICE_COUNT);
+    PeriodicTimer.start(loop, slicePeriodNanos, this::sweepNextSlice);
     loop.scheduleWithFixedDelay(
         this::rebalanceConnection,
         REBALANCE_PERIOD_MILLIS,

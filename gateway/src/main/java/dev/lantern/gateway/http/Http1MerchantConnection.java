@@ -3,26 +3,19 @@ package dev.lantern.gateway.http;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseEncoder;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 connection. Pipelined requests are served one at a time, in order. */
@@ -30,6 +23,9 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     implements MerchantConnection {
   private static final MerchantRequest.Head UNKNOWN_HEAD =
       new MerchantRequest.Head("", "", null, null, null, null);
+
+  /** The least time for which a refused client may go on sending, and can read its response. */
+  private static final long DISCARD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final ConnectionGroup group;
   private final Channel channel;
@@ -50,7 +46,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
       ConnectionGroup group, Channel channel, BufferBudget budget, long handshakeNanos) {
     Http1MerchantConnection connection = new Http1MerchantConnection(group, channel, budget);
     connection.handshakeNanos = handshakeNanos;
-    channel.pipeline().addLast(connection.decoder, new HttpResponseEncoder(), connection);
+    channel.pipeline().addLast(connection.decoder, connection);
     return connection;
   }
 
@@ -64,7 +60,11 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (!isDiscardingInput) {
-      processMessage((HttpObject) message);
+      if (message instanceof PlainRequest request) {
+        receiveBody(startExchange(request.createHead()), request.getBody(), /* isLast= */ true);
+      } else {
+        processMessage((HttpObject) message);
+      }
     }
     ReferenceCountUtil.release(message);
   }
@@ -136,7 +136,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     }
     long stateNanos = nowNanos - stateStartNanos;
     if (isDiscardingInput) {
-      return stateNanos > ConnectionGroup.SWEEP_PERIOD_NANOS;
+      return stateNanos > DISCARD_NANOS;
     }
     return stateNanos > (isReceivingHead ? limits.receiveTimeout().toNanos() : idleTimeoutNanos);
   }
@@ -169,8 +169,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
             request.uri(),
             keys.isEmpty() ? null : keys.getFirst(),
             request.headers()::get);
-    exchange = new Exchange(head, budget, System.nanoTime());
-    isReceivingHead = false;
+    startExchange(head);
     isKeepAlive &=
         HttpUtil.isKeepAlive(request) && request.protocolVersion().equals(HttpVersion.HTTP_1_1);
     HttpRefusal refusal =
@@ -181,9 +180,14 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     } else if (HttpUtil.getContentLength(request, 0L) > HttpLimits.MAX_BODY_BYTES) {
       refuseRequest(HttpRefusal.BODY_TOO_LARGE);
     } else if (HttpUtil.is100ContinueExpected(request)) {
-      channel.writeAndFlush(
-          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      channel.writeAndFlush(Http1Responses.encodeContinue());
     }
+  }
+
+  private Exchange startExchange(MerchantRequest.Head head) {
+    isReceivingHead = false;
+    exchange = new Exchange(head, budget, System.nanoTime());
+    return exchange;
   }
 
   private void receiveBody(Exchange current, ByteBuf content, boolean isLast) {
@@ -221,21 +225,10 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     }
     MerchantResponse response =
         current.startSending(offeredResponse, group.getHandler(), System.nanoTime());
-    boolean hasBody = !current.isHeadRequest();
-    FullHttpResponse message =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(response.getStatus()),
-            hasBody ? Unpooled.wrappedBuffer(response.getBody()) : Unpooled.EMPTY_BUFFER);
-    List<AsciiString> headers = response.getHeaderNamesAndValues();
-    for (int index = 0; index < headers.size(); index += 2) {
-      message.headers().add(headers.get(index), headers.get(index + 1));
-    }
-    HttpUtil.setContentLength(message, response.getBody().length);
     boolean isLastResponse = !isKeepAlive;
-    if (isLastResponse) {
-      message.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-    }
+    ByteBuf message =
+        Http1Responses.encodeResponse(
+            channel.alloc(), response, !current.isHeadRequest(), isLastResponse);
     channel.writeAndFlush(message).addListener(unused -> finishExchange(current, isLastResponse));
   }
 

@@ -93,7 +93,14 @@ final class Http1RequestDecoder extends HttpRequestDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> messages)
       throws Exception {
     switch (mode.get()) {
-      case DECODE -> decodePart(context, input, messages);
+      case DECODE -> {
+        if (!hasPartialRequest && PlainRequest.tryParse(input) instanceof PlainRequest request) {
+          messages.add(request);
+          finishRequest(input);
+        } else {
+          decodePart(context, input, messages);
+        }
+      }
       case PAUSE -> {
         hasPipelinedInput = hasRequestBytes(input);
         context.channel().config().setAutoRead(false);
@@ -118,12 +125,16 @@ final class Http1RequestDecoder extends HttpRequestDecoder {
     textBytes = Math.min(MAX_TEXT_BYTES, textBytes + input.readerIndex() - startIndex - bodyBytes);
     maxTextBytes = Math.max(maxTextBytes, textBytes);
     if (lastMessage instanceof LastHttpContent) {
-      hasPartialRequest = false;
-      headerCount = 0;
-      textBytes = 0;
-      wasLastRequestPipelined = hasPipelinedInput;
-      hasPipelinedInput = hasPipelinedInput && hasRequestBytes(input);
+      finishRequest(input);
     }
+  }
+
+  private void finishRequest(ByteBuf input) {
+    hasPartialRequest = false;
+    headerCount = 0;
+    textBytes = 0;
+    wasLastRequestPipelined = hasPipelinedInput;
+    hasPipelinedInput = hasPipelinedInput && hasRequestBytes(input);
   }
 
   /** Some clients send an empty line after a body (RFC 9112, 2.2). */
