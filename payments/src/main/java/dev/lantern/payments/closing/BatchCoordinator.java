@@ -104,7 +104,7 @@ final class BatchCoordinator {
                 ? inquiry.isClosed()
                 : progress.isAnyShardAt(BatchStage.SUBMITTED));
     if (!isClosed && progress.hasGap()) {
-      gapSearch.startSearch();
+      gapSearch.startSearch(progress);
     }
     if (!isClosed && state.getStage() == BatchStage.OPEN) {
       awaitClose(progress, progress.getFirstOperationTimeMs(clock.getNowMs()));

@@ -13,6 +13,7 @@ import dev.lantern.payments.operation.References;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.settlement.BatchProgress;
 import dev.lantern.payments.settlement.CutoffSchedule;
+import dev.lantern.payments.settlement.JournalGaps;
 import dev.lantern.payments.settlement.VerdictRules;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStatus;
@@ -76,13 +77,30 @@ final class GapSearch {
     this.nextInquiryNanos = visibleNanos;
   }
 
-  /** Searches each gap, and resumes whenever it grows, until the session is closed. */
-  void startSearch() {
-    if (isRunning) {
-      return;
+  /**
+   * Searches each gap, and resumes whenever it grows, until the session is closed. The acquirer
+   * must have answered that the oldest batch of {@code progress} is open.
+   */
+  void startSearch(BatchProgress progress) {
+    shards.getShards().forEach(shard -> commitStart(shard, progress.getStatus(shard)));
+    if (!isRunning) {
+      isRunning = true;
+      shards.readStatuses(this::searchGaps);
     }
-    isRunning = true;
-    shards.readStatuses(this::searchGaps);
+  }
+
+  /** Commits an empty searched range, after which the shard admits operations for the acquirer. */
+  private void commitStart(int shard, BatchStatus status) {
+    List<Long> searchedEnds = status.getState().getSearchedGapEndsList();
+    for (GapRange gap : status.getUnsearchedGapsList()) {
+      if (!gap.getIsInferred() && JournalGaps.getSearchedEnd(gap, searchedEnds) == 0) {
+        shards.commitStep(
+            shard,
+            BatchCommand.newBuilder()
+                .setSearchedGap(gap.toBuilder().setEndSequence(gap.getFirstSequence())),
+            () -> {});
+      }
+    }
   }
 
   /** Starts no inquiry within {@code delayNanos}, in which other inquiries use the rate limit. */

@@ -18,15 +18,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Searches an acquirer's list for the operations in doubt whose inquiries fail. A listed approval
- * is reported like a late response (P4), so the first decision still wins (P2). The absence of a
- * line decides nothing (P5).
+ * Searches an acquirer's list for the operations in doubt whose inquiries fail or stay queued. A
+ * listed approval is reported like a late response (P4), so the first decision still wins (P2). The
+ * absence of a line decides nothing (P5).
  */
 final class InDoubtScan {
   private static final Logger LOG = LoggerFactory.getLogger(InDoubtScan.class);
   private static final long PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** A long pass asks the shards again after this many pages, and ends if inquiries succeed. */
+  /**
+   * A long pass asks the shards again after this many pages, and ends if inquiries are answered.
+   */
   private static final int PAGES_PER_STATUS = 50;
 
   private final AcquirerSession session;

@@ -66,6 +66,7 @@ public final class Resolver {
   private static final int EARLY_INQUIRY_COUNT = 8;
   private static final int FAILURE_COUNT_TO_DEMOTE = 4;
   private static final int FAILURE_COUNT_TO_READ_LIST = 3;
+  private static final long QUEUE_DELAY_TO_READ_LIST_NANOS = SECONDS.toNanos(10);
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(500), Duration.ofSeconds(8));
   private static final Set<Status> FAILURE_STATUSES =
       Set.of(Status.UNKNOWN, Status.REJECTED, Status.RATE_LIMITED, Status.NOT_PROCESSED);
@@ -121,14 +122,18 @@ public final class Resolver {
         .count();
   }
 
-  /** Returns the intents in doubt whose own inquiries keep failing, or all if every call does. */
+  /**
+   * Returns the intents in doubt whose own inquiries keep failing or wait behind a backlog, or all
+   * if every call fails.
+   */
   public List<Operation> listUnansweredIntents(String acquirer) {
     long failureCount = consecutiveFailureCountsByAcquirer.getOrDefault(acquirer, 0L);
     return resolutions.values().stream()
         .filter(resolution -> resolution.intent.getAcquirer().equals(acquirer))
         .filter(resolution -> !resolution.isObsolete())
         .filter(resolution ->
-            Math.max(failureCount, resolution.failureCount) >= FAILURE_COUNT_TO_READ_LIST)
+            Math.max(failureCount, resolution.failureCount) >= FAILURE_COUNT_TO_READ_LIST
+                || getNowNanos() - resolution.callDueNanos >= QUEUE_DELAY_TO_READ_LIST_NANOS)
         .map(resolution -> resolution.intent)
         .toList();
   }
@@ -161,6 +166,7 @@ public final class Resolver {
     private final AcquirerProfile profile;
     private final long deadlineNanos;
     private long rankTimeMs;
+    private long callDueNanos;
     private long callNanos;
     private int failureCount;
 
@@ -385,6 +391,7 @@ public final class Resolver {
         return;
       }
       Limit limit = isResubmitting && context.hasFormat2() ? Limit.OPERATIONS : Limit.INQUIRIES;
+      callDueNanos = getNowNanos() + Math.max(0, delayNanos);
       context.dispatcher().submitTask(profile.name(), limit, this, delayNanos);
     }
 

@@ -152,7 +152,13 @@ public final class JournalGaps {
     return ranges;
   }
 
-  private static long getSearchedEnd(GapRange gap, List<Long> searchedEnds) {
+  /** Returns whether an acquirer's {@code searchedEnds} have no entry for the last recovery. */
+  boolean isSearchUnstarted(List<Long> searchedEnds) {
+    return getSearchedEnd(getLastRecordedGap(), searchedEnds) == 0;
+  }
+
+  /** Returns the exclusive end of the searched part of {@code gap}, or 0 before its search. */
+  public static long getSearchedEnd(GapRange gap, List<Long> searchedEnds) {
     return gap.getGapIndex() < searchedEnds.size() ? searchedEnds.get(gap.getGapIndex()) : 0;
   }
 }

@@ -14,6 +14,16 @@ record SearchProgress(ShardSettlement settlement, JournalGaps gaps, AcquirerProf
         && listAcquirers().filter(gaps::mayExtendGap).anyMatch(settlement::hasUnsearchedGap);
   }
 
+  /**
+   * Returns whether a lost history may have closed the batch that a new operation at {@code
+   * acquirer} would join. The search starts only once the acquirer has denied that (S5).
+   */
+  boolean mayBatchBeClosed(String acquirer) {
+    return !gaps.getGaps().isEmpty()
+        && gaps.mayExtendGap(acquirer)
+        && gaps.isSearchUnstarted(settlement.getBatches(acquirer).getSearchedGapEnds());
+  }
+
   /** Returns null unless the last recovery's search has ended, and that is not yet recorded. */
   @Nullable EndSearch findUnrecordedEnd() {
     if (gaps.getGaps().isEmpty()

@@ -132,6 +132,8 @@ final class SettlementService implements SettlementLeader {
   public boolean isAccepting(Operation request) {
     String acquirer = request.getAcquirer();
     if (!profiles.isConfigured(acquirer)
+        || (state.getShardState().hasFormat4()
+            && state.getSearchProgress().mayBatchBeClosed(acquirer))
         || state.getPreGapRefunds().mustWait(request)
         || state.getSuspendedCaptures().isSuspended(request)) {
       return false;

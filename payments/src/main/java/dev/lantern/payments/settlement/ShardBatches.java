@@ -58,6 +58,10 @@ final class ShardBatches {
     return state.setDigest(digest.toDigest()).setNextDigest(nextDigest.toDigest()).build();
   }
 
+  List<Long> getSearchedGapEnds() {
+    return state.getSearchedGapEndsList();
+  }
+
   /** Returns the id of the oldest batch that has not settled. */
   long getOldestBatchId() {
     return state.getBatchId();

@@ -391,7 +391,7 @@ public final class ShardSettlement implements SettlementState {
   }
 
   List<GapRange> findUnsearchedGaps(String acquirer) {
-    return gaps.findUnsearchedRanges(getBatches(acquirer).captureState().getSearchedGapEndsList());
+    return gaps.findUnsearchedRanges(getBatches(acquirer).getSearchedGapEnds());
   }
 
   StuckItems getStuckItems() {
