@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A capture is deferred at a gap, and the lost history decides it. */
 class PendingCaptureAtGapTest {
@@ -139,7 +138,6 @@ class PendingCaptureAtGapTest {
     assertThat(findOpenExceptions(fixture)).isEmpty();
   }
 
-  @ExpectedToFail("failed-capture: one whose rejections all lie in the gap is sent again")
   @Test
   void settlesNoUnsentCaptureThatItsMerchantMayHaveSeenFail() {
     fixture.acquirer.setMode(Mode.DOWN);
@@ -151,6 +149,37 @@ class PendingCaptureAtGapTest {
     releaseHoldAndSettle();
 
     assertThat(getTransaction().isSettled()).isFalse();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RESUBMIT", "MARK_FAILED"})
+  void resubmitsAnOpenCaptureThatTheAcquirerLacksOnlyOnTheOperatorsDecision(Action decision) {
+    Runnable endCut = fixture.cluster.getAcquirerLinks().addCut(_ -> true, false);
+    deferCaptureUntilGap();
+    endCut.run();
+    searchGap(fixture);
+    releaseHoldAndSettle();
+    assertThat(getTransaction().isSettled()).isFalse();
+
+    decideSuspension(decision);
+    fixture.runFor(Duration.ofMinutes(1));
+    fixture.closeBatch();
+
+    assertThat(getTransaction().isSettled()).isEqualTo(decision == Action.RESUBMIT);
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+  }
+
+  @Test
+  void needsNoOperatorForAnOpenCaptureThatTheAcquirerHasApproved() {
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    deferCaptureUntilGap();
+    fixture.acquirer.setMode(Mode.NORMAL);
+    searchGap(fixture);
+
+    releaseHoldAndSettle();
+
+    assertThat(getTransaction().isSettled()).isTrue();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
   }
 
   private void rejectCaptureUntilGap() {

@@ -206,7 +206,7 @@ public final class ShardSettlement implements SettlementState {
     exceptions.recountLostRefunds();
     if (shard.hasFormat3()) {
       getSuspendedRefunds().suspendPendingRefunds();
-      getSuspendedCaptures().suspendRejectedCaptures();
+      getSuspendedCaptures().suspendPendingCaptures();
     }
     batchesByAcquirer.values().forEach(ShardBatches::recordJournalGap);
     batchesByAcquirer.keySet().forEach(automaticRemedies::withholdPendingRefunds);

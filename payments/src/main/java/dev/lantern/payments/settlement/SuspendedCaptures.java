@@ -1,6 +1,7 @@
 package dev.lantern.payments.settlement;
 
 import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.proto.Deferral;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
@@ -10,16 +11,13 @@ import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.shard.ShardState;
 
 /**
- * Leaves to an operator whether a capture that its acquirer was rejecting at a journal gap is sent
- * again (S5). Further rejections decline it without a trace, so only the merchant knows its result.
+ * Leaves to an operator whether a capture that was pending at a journal gap is sent again (S5).
+ * Rejections decline it without a trace, so only the merchant knows its result.
  */
 record SuspendedCaptures(ShardState shard, ExceptionTable exceptions) {
-  void suspendRejectedCaptures() {
-    for (Operation capture : shard.getDeferredOperations().getOperations()) {
-      // Rejections do not decline a capture in doubt.
-      if (capture.getKind() == OperationKind.CAPTURE
-          && capture.getDeferral().getFailedReferencesCount() > 0
-          && !capture.getDeferral().getIsInDoubt()) {
+  void suspendPendingCaptures() {
+    for (Operation capture : SuspendedRefunds.listPendingOperations(shard, OperationKind.CAPTURE)) {
+      if (shard.hasFormat4() || isSuspendedInFormat3(capture.getDeferral())) {
         exceptions.raiseException(
             SettlementException.newBuilder()
                 .setKey(createKey(capture, capture.getReference()))
@@ -28,11 +26,17 @@ record SuspendedCaptures(ShardState shard, ExceptionTable exceptions) {
     }
   }
 
-  /** Returns whether {@code request} is an attempt of a capture that awaits an operator. */
-  boolean isSuspended(Operation request) {
-    return request.getKind() == OperationKind.CAPTURE
-        && Attempts.hasParent(request)
-        && exceptions.findException(createKey(request, request.getParentReference()))
+  private static boolean isSuspendedInFormat3(Deferral deferral) {
+    return deferral.getFailedReferencesCount() > 0 && !deferral.getIsInDoubt();
+  }
+
+  /** Returns whether {@code attempt} belongs to a capture that awaits an operator. */
+  boolean isSuspended(Operation attempt) {
+    long reference = Attempts.getAcquirerReference(attempt);
+    // A new capture has no reference yet.
+    return attempt.getKind() == OperationKind.CAPTURE
+        && reference != 0
+        && exceptions.findException(createKey(attempt, reference))
             instanceof SettlementException exception
         && !exception.getIsClosed();
   }

@@ -10,6 +10,7 @@ import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.shard.OpenOperation;
 import dev.lantern.payments.shard.ShardState;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -18,12 +19,17 @@ import java.util.stream.Stream;
  */
 record SuspendedRefunds(ShardSettlement settlement, ShardState shard, ExceptionTable exceptions) {
   void suspendPendingRefunds() {
-    Stream.concat(
+    listPendingOperations(shard, OperationKind.REFUND)
+        .forEach(refund -> raiseException(ExceptionKind.REFUND_SUSPENDED, refund));
+  }
+
+  /** Returns the merchants' deferred and open operations of {@code kind}, without attempts. */
+  static List<Operation> listPendingOperations(ShardState shard, OperationKind kind) {
+    return Stream.concat(
             shard.getDeferredOperations().getOperations().stream(),
             shard.getOpenOperations().stream().map(OpenOperation::getIntent))
-        .filter(
-            pending -> pending.getKind() == OperationKind.REFUND && !Attempts.hasParent(pending))
-        .forEach(refund -> raiseException(ExceptionKind.REFUND_SUSPENDED, refund));
+        .filter(pending -> pending.getKind() == kind && !Attempts.hasParent(pending))
+        .toList();
   }
 
   /** Returns whether the refund of {@code attempt} awaits an operator. */
