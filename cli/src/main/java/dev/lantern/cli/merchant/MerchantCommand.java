@@ -79,13 +79,17 @@ public final class MerchantCommand {
               names = "--revoke-old",
               description =
                   "Revoke the other keys now. By default they stay valid until revoke-key.")
-          boolean revokeOld) {
+          boolean revokeOld)
+      throws InterruptedException {
     printResult(
         cluster,
         client -> {
           String apiKey = client.generateKey();
           return issueKey(apiKey, () -> client.addKey(id, apiKey, revokeOld));
         });
+    if (revokeOld) {
+      ArchiveWait.awaitRevocation(cluster);
+    }
   }
 
   @Command(name = "revoke-key", description = "Revoke one API key for good.")
@@ -93,8 +97,10 @@ public final class MerchantCommand {
       @Mixin ClusterOptions cluster,
       @Parameters(paramLabel = "ID", description = ID_HELP) String id,
       @Parameters(paramLabel = "KEY_ID", description = "The key id that 'show' prints.")
-          String keyId) {
+          String keyId)
+      throws InterruptedException {
     printResult(cluster, client -> client.changeMerchant(id, "keys", keyId, "revoke"));
+    ArchiveWait.awaitRevocation(cluster);
   }
 
   @Command(
@@ -102,8 +108,10 @@ public final class MerchantCommand {
       description = "Refuse the merchant's requests. Its payments still settle.")
   void disableMerchant(
       @Mixin ClusterOptions cluster,
-      @Parameters(paramLabel = "ID", description = ID_HELP) String id) {
+      @Parameters(paramLabel = "ID", description = ID_HELP) String id)
+      throws InterruptedException {
     printResult(cluster, client -> client.changeMerchant(id, "disable"));
+    ArchiveWait.awaitRevocation(cluster);
   }
 
   @Command(name = "enable", description = "Accept a disabled merchant's requests again.")
