@@ -115,7 +115,7 @@ export class Backup {
     try {
       await cluster.runCommand("settlement adopt", `--file ${adoptionFile}`);
       if (voidIds.length > 0) await cluster.runCommand("settlement void", voidIds.join(" "));
-      await this.#decideSuspendedRefunds(failedIds);
+      await this.#decideSuspensions(failedIds);
     } finally {
       // The merchants' open operations cannot finish during the hold.
       await cluster.runCommand("cluster release-hold", "--reason audit");
@@ -123,11 +123,11 @@ export class Backup {
   }
 
   /** @param {Set<string | undefined>} failedIds the objects that a merchant saw fail */
-  async #decideSuspendedRefunds(failedIds) {
+  async #decideSuspensions(failedIds) {
     const exceptions = parseJsonLines(await this.#cluster.runCommand("settlement exceptions"));
-    const refunds = exceptions.filter((e) => e.kind === "refund_suspended" && !e.closed);
-    logProgress(`${refunds.length} refunds are suspended`);
-    for (const { id, object_id: objectId } of refunds) {
+    const suspensions = exceptions.filter((e) => e.kind.endsWith("_suspended") && !e.closed);
+    logProgress(`${suspensions.length} captures and refunds are suspended`);
+    for (const { id, object_id: objectId } of suspensions) {
       const action = failedIds.has(objectId) ? "mark-failed" : "resubmit";
       await this.#cluster.runCommand(`settlement ${action}`, id);
     }

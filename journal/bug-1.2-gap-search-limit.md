@@ -30,3 +30,12 @@ A model-run check, by reading, found that it holds for references that are alrea
 - A leader could bound the run, by sending nothing to an acquirer without a list after 128 references that no acquirer has confirmed. That needs a way to continue when no other acquirer can take the request.
 
 Neither was built.
+
+## Why they were not built later either
+
+Both were examined by reading and arithmetic only.
+
+- *A skip that follows from the time.* Two recoveries in one time slot would reuse references, so a slot must be about a minute. Each candidate needs 128 inquiries, so a day between the archive and
+  the restore costs 184,000 for each shard: over 7 hours for 12 shards at 80 a second. A wrong clock would also reuse references, and no other safety rule depends on one.
+- *A bounded run.* At 1,000 payments a second in a shard and 2 s at the acquirer, 2,000 references are always unconfirmed, so the rule would exclude acquirers without a list at any real load.
+  Counting sent references in place of confirmed ones proves nothing. When only such acquirers are available, the rule would refuse every payment for good. That trades ordinary checkouts for a case of a restore that `reconcile --search` covers.

@@ -28,3 +28,11 @@ reference, and to give it up after a gap. The code was not kept.
 **Rerun.** A copy of the script follows the new step, and also requires that each refund is paid and readable under the merchant's id. All 8 were, with no open exception.
 
 **Cost.** Format 3, and an option.
+
+## A second look
+
+The further attempt was designed by reading, and not built. Beside the search of every pending refund's reference, it has a third problem. A gateway's report names only a reference, and is retransmitted until a leader answers.
+A late copy of the first send's "not sent" would then end the later attempt under the same reference, although that one was sent, and the refund would be paid twice. Reports would need the attempt's id, and late responses
+from an acquirer have none. The case of a voided attempt would remain.
+
+An untried way covers both cases without touching references: show the acquirer's reference in the refund object once it has succeeded. Every merchant that saw a success then holds what `reconcile` prints.
