@@ -22,8 +22,13 @@ const GAP_CHECK_NAMES = [
   "hidden-from-other-merchants",
   "final-within-10-minutes",
 ];
-/** Release 0.1.0 did not send these. */
-const NEW_EVENT_TYPES = ["charge.refunded", "refund.updated"];
+/** Release 0.3.0 did not send these. */
+const NEW_EVENT_TYPES = [
+  "charge.captured",
+  "charge.failed",
+  "charge.refund.updated",
+  "charge.succeeded",
+];
 /** The statuses that say nothing about a payment. 0 is a timeout or a closed connection. */
 const REFUSAL_STATUSES = [0, 429, 503];
 
@@ -97,7 +102,11 @@ export function getExpectedEventTypes(payment) {
   const hasPaidRefund = countApprovedKeys(payment, "refund") > 0;
   const hasFailedRefund = getExchanges(payment, "refund").some(isRefused);
   const conditions = {
+    "charge.captured": payment.exchanges[0].manual && isCharged(payment),
+    "charge.failed": getOutcome(payment) === "declined",
+    "charge.refund.updated": hasPaidRefund || hasFailedRefund,
     "charge.refunded": hasPaidRefund,
+    "charge.succeeded": isApproved,
     "payment_intent.amount_capturable_updated": isApproved && payment.exchanges[0].manual,
     "payment_intent.canceled": countApprovedKeys(payment, "cancel") > 0,
     "payment_intent.payment_failed":

@@ -61,7 +61,10 @@ paths:
         - $ref: "#/components/parameters/EndingBefore"
         - $ref: "#/components/parameters/Created"
         - {name: idempotency_key, in: query, schema: {type: string}}
-        - {name: "expand[]", in: query, schema: {const: data.payment_method}}
+        - name: "expand[]"
+          in: query
+          description: The paths of one PaymentIntent, each after `data.`.
+          schema: {type: array, items: {type: string}}
       responses:
         "200":
           description: One page, newest first.
@@ -82,7 +85,7 @@ paths:
       summary: Get the current state of a payment
       parameters:
         - $ref: "#/components/parameters/Id"
-        - {name: "expand[]", in: query, schema: {const: payment_method}}
+        - {name: "expand[]", in: query, schema: {$ref: "#/components/schemas/Expansion"}}
       responses:
         "200": {$ref: "#/components/responses/PaymentIntent"}
         "408": {$ref: "#/components/responses/Retryable"}
@@ -151,12 +154,75 @@ paths:
       summary: Get the captured and refunded amounts of a payment's latest_charge
       parameters:
         - $ref: "#/components/parameters/Id"
+        - name: "expand[]"
+          in: query
+          schema:
+            type: array
+            items: {enum: [balance_transaction, refunds, refunds.data.balance_transaction]}
       responses:
-        "200":
-          description: The Charge.
-          content:
-            application/json:
-              schema: {$ref: "#/components/schemas/Charge"}
+        "200": {$ref: "#/components/responses/Charge"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/charges/{id}/refunds:
+    post:
+      operationId: createChargeRefund
+      summary: Refund a Charge, as POST /v1/refunds does
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/RequiredKey"
+        - $ref: "#/components/parameters/Prefer"
+      requestBody:
+        content:
+          application/x-www-form-urlencoded:
+            schema: {$ref: "#/components/schemas/ChargeRefundRequest", unevaluatedProperties: false}
+          application/json:
+            schema: {$ref: "#/components/schemas/ChargeRefundRequest", unevaluatedProperties: false}
+      responses:
+        "200": {$ref: "#/components/responses/Refund"}
+        "202": {$ref: "#/components/responses/PendingRefund"}
+        "402": {$ref: "#/components/responses/CardError"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+    get:
+      operationId: listChargeRefunds
+      summary: List the refunds of a Charge
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/StartingAfter"
+        - $ref: "#/components/parameters/EndingBefore"
+        - $ref: "#/components/parameters/Created"
+        - {name: "expand[]", in: query, schema: {const: data.balance_transaction}}
+      responses:
+        "200": {$ref: "#/components/responses/RefundList"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/charges/{id}/refund:
+    post:
+      operationId: refundCharge
+      summary: Refund a Charge and return it. Only refunds can be expanded
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/RequiredKey"
+        - $ref: "#/components/parameters/Prefer"
+      requestBody:
+        content:
+          application/x-www-form-urlencoded:
+            schema: {$ref: "#/components/schemas/ChargeRefundRequest", unevaluatedProperties: false}
+          application/json:
+            schema: {$ref: "#/components/schemas/ChargeRefundRequest", unevaluatedProperties: false}
+      responses:
+        "200": {$ref: "#/components/responses/Charge"}
+        "202": {$ref: "#/components/responses/PendingRefund"}
+        "402": {$ref: "#/components/responses/CardError"}
         "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
@@ -212,13 +278,7 @@ paths:
             schema: {$ref: "#/components/schemas/RefundRequest"}
       responses:
         "200": {$ref: "#/components/responses/Refund"}
-        "202":
-          description: The outcome is not known yet. Repeat the request with the same key.
-          headers:
-            Retry-After: {$ref: "#/components/headers/RetryAfter"}
-          content:
-            application/json:
-              schema: {$ref: "#/components/schemas/Refund"}
+        "202": {$ref: "#/components/responses/PendingRefund"}
         "402": {$ref: "#/components/responses/CardError"}
         "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
@@ -234,15 +294,9 @@ paths:
         - $ref: "#/components/parameters/Created"
         - {name: payment_intent, in: query, schema: {type: string}}
         - {name: charge, in: query, schema: {type: string}}
+        - {name: "expand[]", in: query, schema: {const: data.balance_transaction}}
       responses:
-        "200":
-          description: One page, newest first.
-          content:
-            application/json:
-              schema:
-                $ref: "#/components/schemas/List"
-                properties:
-                  data: {items: {$ref: "#/components/schemas/Refund"}}
+        "200": {$ref: "#/components/responses/RefundList"}
         "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
@@ -254,6 +308,7 @@ paths:
       summary: Get a refund
       parameters:
         - $ref: "#/components/parameters/Id"
+        - {name: "expand[]", in: query, schema: {$ref: "#/components/schemas/RefundExpansion"}}
       responses:
         "200": {$ref: "#/components/responses/Refund"}
         "408": {$ref: "#/components/responses/Retryable"}
@@ -476,7 +531,7 @@ components:
         capture or refund, and 0 for a repeat or a deferred operation. Only an edge reads it.
       schema: {type: string}
       example: wait=0
-    Limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 10}}
+    Limit: {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 100, default: 10}}
     StartingAfter:
       {name: starting_after, in: query, description: Lists older objects., schema: {type: string}}
     EndingBefore:
@@ -551,6 +606,23 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Refund"}
+    PendingRefund:
+      description: The outcome is not known yet. Repeat the request with the same key.
+      headers:
+        Retry-After: {$ref: "#/components/headers/RetryAfter"}
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Refund"}
+    RefundList:
+      description: One page, newest first.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/RefundList"}
+    Charge:
+      description: The Charge.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Charge"}
     CardError:
       description: >-
         The operation was declined or has failed, and moved no money. Without an embedded object,
@@ -591,7 +663,17 @@ components:
     Currency: {type: string, pattern: "^[a-z]{3}$"}
     Text: {type: [string, "null"]}
     Outcome: {enum: [approved, declined, pending, failed]}
-    Expansion: {type: array, items: {const: payment_method}}
+    Expansion:
+      type: array
+      items:
+        enum:
+          [payment_method, latest_charge, latest_charge.balance_transaction, charges,
+           charges.data.balance_transaction]
+    RefundExpansion: {type: array, items: {enum: [balance_transaction, charge]}}
+    ExpandableTransaction:
+      oneOf:
+        - {type: [string, "null"], pattern: "^txn_"}
+        - $ref: "#/components/schemas/BalanceTransaction"
     Metadata:
       type: object
       maxProperties: 50
@@ -714,14 +796,18 @@ components:
         cancellation_reason: {enum: [abandoned, duplicate, fraudulent, requested_by_customer]}
         expand: {$ref: "#/components/schemas/Expansion"}
     RefundRequest:
-      type: object
-      additionalProperties: false
+      $ref: "#/components/schemas/ChargeRefundRequest"
+      unevaluatedProperties: false
       oneOf:
         - required: [payment_intent]
         - required: [charge]
       properties:
         payment_intent: {type: string}
         charge: {type: string}
+    ChargeRefundRequest:
+      type: object
+      properties:
+        expand: {$ref: "#/components/schemas/RefundExpansion"}
         amount: {$ref: "#/components/schemas/Amount", description: Defaults to all that remains.}
         reason: {enum: [duplicate, fraudulent, requested_by_customer]}
         metadata: {$ref: "#/components/schemas/Metadata"}
@@ -751,7 +837,15 @@ components:
         client_secret: {type: "null"}
         next_action: {type: "null"}
         payment_method_types: {const: [card]}
-        latest_charge: {type: [string, "null"], pattern: "^ch_"}
+        latest_charge:
+          oneOf:
+            - {type: [string, "null"], pattern: "^ch_"}
+            - $ref: "#/components/schemas/Charge"
+        charges:
+          description: Present if expanded, and in versions before 2022-11-15.
+          $ref: "#/components/schemas/List"
+          properties:
+            data: {maxItems: 1, items: {$ref: "#/components/schemas/Charge"}}
         payment_method:
           oneOf:
             - {type: [string, "null"], pattern: "^pm_"}
@@ -804,7 +898,10 @@ components:
         currency: {$ref: "#/components/schemas/Currency"}
         captured: {type: boolean}
         refunded: {type: boolean, description: All of amount_captured is refunded.}
-        balance_transaction: {type: [string, "null"], pattern: "^txn_"}
+        balance_transaction: {$ref: "#/components/schemas/ExpandableTransaction"}
+        refunds:
+          description: Present if expanded, and by default in versions before 2022-11-15.
+          $ref: "#/components/schemas/RefundList"
         payment_method: {type: string, pattern: "^pm_"}
         billing_details: {$ref: "#/components/schemas/BillingDetails"}
         payment_method_details:
@@ -869,10 +966,17 @@ components:
         amount: {$ref: "#/components/schemas/Amount"}
         currency: {$ref: "#/components/schemas/Currency"}
         payment_intent: {type: string, pattern: "^pi_"}
-        charge: {type: string, pattern: "^ch_"}
-        balance_transaction: {type: [string, "null"], pattern: "^txn_"}
+        charge:
+          oneOf:
+            - {type: string, pattern: "^ch_"}
+            - $ref: "#/components/schemas/Charge"
+        balance_transaction: {$ref: "#/components/schemas/ExpandableTransaction"}
         reason: {enum: [duplicate, fraudulent, requested_by_customer, null]}
         metadata: {$ref: "#/components/schemas/Metadata"}
+    RefundList:
+      $ref: "#/components/schemas/List"
+      properties:
+        data: {items: {$ref: "#/components/schemas/Refund"}}
     Balance:
       type: object
       additionalProperties: false
@@ -929,7 +1033,12 @@ components:
             - refund.created
             - refund.failed
             - refund.updated
+            - charge.succeeded
+            - charge.failed
+            - charge.captured
+            - charge.expired
             - charge.refunded
+            - charge.refund.updated
         api_version: {type: string, description: The request's Stripe-Version if it has one.}
         livemode: {type: boolean}
         pending_webhooks: {type: integer}
@@ -1009,6 +1118,7 @@ components:
         network_decline_code: {type: string}
         network_advice_code: {type: string}
         param: {type: string}
+        charge: {type: string, pattern: "^ch_", description: In versions before 2022-11-15.}
         payment_intent: {$ref: "#/components/schemas/PaymentIntent"}
         payment_method: {$ref: "#/components/schemas/PaymentMethod"}
         refund: {$ref: "#/components/schemas/Refund"}

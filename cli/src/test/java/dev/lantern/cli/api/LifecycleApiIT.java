@@ -15,6 +15,7 @@ import java.net.http.HttpRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -54,7 +55,7 @@ final class LifecycleApiIT {
     }
     MerchantClient other = createMerchant();
 
-    assertThat(objects).hasSize(12).contains(REFUNDS + "/" + refund.getId());
+    assertThat(objects).hasSize(15).contains(REFUNDS + "/" + refund.getId());
     for (String object : objects) {
       assertThat(object).endsWith(merchant.get(object).getId());
       assertThat(other.get(object).describeError()).isEqualTo("404 resource_missing id");
@@ -81,6 +82,15 @@ final class LifecycleApiIT {
         .containsExactly(sale.getId());
     merchant.post(hold + "/capture", "").requireSuccess();
     merchant.post(PAYMENTS + "/" + merchant.post(PAYMENTS, AUTHORIZATION).getId() + "/cancel", "");
+    String chargePath = "/v1/charges/" + sale.getText("/latest_charge");
+    for (String action : List.of("/refunds", "/refund")) {
+      assertThat(other.post(chargePath + action, "").describeError())
+          .isEqualTo("404 resource_missing id");
+      merchant.post(chargePath + action, "amount=1").requireSuccess();
+    }
+    assertThat(other.get(chargePath + "/refunds").describeError())
+        .isEqualTo("404 resource_missing id");
+    assertThat(merchant.get(chargePath + "/refunds").listTexts("/id")).hasSize(3);
     merchant.get("/ready");
     WebhookEndpointChecks.checkRoutes(createMerchant(), createMerchant());
     assertThat(openApi.listUncoveredOperations()).isEmpty();
@@ -257,11 +267,16 @@ final class LifecycleApiIT {
                 .get("/v1/balance_transactions/" + charge.getText("/balance_transaction"))
                 .getText("/amount"))
         .isEqualTo("1500");
-    Response events = merchant.get("/v1/events");
+    Response events = merchant.get("/v1/events?limit=100");
     List<String> ids = events.listTexts("/id");
-    assertThat(ids).hasSize(8).doesNotHaveDuplicates();
+    assertThat(ids).hasSize(12).doesNotHaveDuplicates();
     assertThat(events.listTexts("/type"))
-        .startsWith("charge.refunded", "refund.updated", "refund.created", "charge.refunded");
+        .startsWith("charge.refund.updated", "charge.refunded", "refund.updated", "refund.created")
+        .endsWith(
+            "charge.captured",
+            "payment_intent.succeeded",
+            "charge.succeeded",
+            "payment_intent.amount_capturable_updated");
     for (int index = 0; index < ids.size(); index++) {
       List<String> older = ids.subList(index + 1, Math.min(index + 3, ids.size()));
       List<String> newer = ids.subList(Math.max(0, index - 2), index);
@@ -269,7 +284,7 @@ final class LifecycleApiIT {
           "/v1/events", "limit=2&starting_after=" + ids.get(index), older, index + 3 < ids.size());
       assertPage("/v1/events", "limit=2&ending_before=" + ids.get(index), newer, index > 2);
     }
-    assertThat(merchant.get("/v1/events/" + ids.getLast() + "2").getStatus()).isEqualTo(404);
+    assertThat(merchant.get("/v1/events/" + ids.getLast() + "4").getStatus()).isEqualTo(404);
   }
 
   @Test
@@ -356,6 +371,13 @@ final class LifecycleApiIT {
                 .post(PAYMENTS, SALE.replace("pm_card_visa", sale.getText("/payment_method")))
                 .describeError())
         .isEqualTo("400 payment_method");
+  }
+
+  @Nested
+  final class Compatibility extends CompatibilityCases {
+    Compatibility() {
+      super(CLUSTER, merchant);
+    }
   }
 
   private MerchantClient createMerchant() throws IOException {

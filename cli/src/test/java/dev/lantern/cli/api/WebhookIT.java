@@ -76,19 +76,21 @@ final class WebhookIT {
             .getText("/secret");
     Map<String, String> expected = new HashMap<>();
     Response sale = merchant.post(PAYMENTS, SALE);
-    expected.put(sale.getId(), "payment_intent.succeeded");
+    expectSale(expected, sale.getId());
     String holdId = merchant.post(PAYMENTS, MerchantClient.AUTHORIZATION).getId();
     Response decline = merchant.post(PAYMENTS, SALE + "_chargeDeclined");
     expected.put(decline.getText("/error/payment_intent/id"), "payment_intent.payment_failed");
+    expected.put(decline.getText("/error/payment_intent/latest_charge") + " 0", "charge.failed");
     expected.put(holdId, "payment_intent.amount_capturable_updated");
+    expected.put(getChargeKey(holdId), "charge.succeeded");
     waitForEvents(expected);
 
     responseStatus = 500;
     MerchantClient.sendConcurrently(20, _ -> merchant.post(PAYMENTS, SALE))
-        .forEach(payment -> expected.put(payment.getId(), "payment_intent.succeeded"));
+        .forEach(payment -> expectSale(expected, payment.getId()));
     cluster.injectFault("acquirer all reject-recovery");
     cluster.injectFault("acquirer all drop-responses");
-    expected.put(postPending(merchant, PAYMENTS, SALE).getText("/id"), "payment_intent.succeeded");
+    expectSale(expected, postPending(merchant, PAYMENTS, SALE).getText("/id"));
     List<Response> followUps =
         MerchantClient.sendConcurrently(
             2,
@@ -102,13 +104,25 @@ final class WebhookIT {
           .isEqualTo("processing pending");
     }
     expected.put(holdId, "payment_intent.amount_capturable_updated payment_intent.succeeded");
-    expected.put(followUps.getLast().getText("/id"), "refund.created refund.updated");
+    expected.put(getChargeKey(holdId), "charge.captured charge.succeeded");
+    expected.put(
+        followUps.getLast().getText("/id"), "charge.refund.updated refund.created refund.updated");
     expected.put(sale.getText("/latest_charge") + " 300", "charge.refunded");
     cluster.injectFault("kill a");
     cluster.injectFault("acquirer all normal");
     responseStatus = 200;
 
     waitForEvents(expected);
+  }
+
+  private static void expectSale(Map<String, String> expected, String paymentId) {
+    expected.put(paymentId, "payment_intent.succeeded");
+    expected.put(getChargeKey(paymentId), "charge.succeeded");
+  }
+
+  /** Returns the key of the events of a payment's Charge before any refund. */
+  private static String getChargeKey(String paymentId) {
+    return paymentId.replace("pi_", "ch_") + " 0";
   }
 
   private static Response postPending(MerchantClient merchant, String path, String form) {

@@ -9,6 +9,7 @@ import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.gateway.request.RefusalReason;
+import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.proto.Operation;
 import java.util.Objects;
@@ -24,7 +25,7 @@ import tools.jackson.core.JsonGenerator;
 public final class ApiCall {
   static final int MAX_API_VERSION_LENGTH = 64;
 
-  /** The version of a request that names none. Objects are the same in every version. */
+  /** The version of a request that names none. */
   private static final String DEFAULT_API_VERSION = "2026-12-16.endive";
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ApiCall.class);
@@ -81,6 +82,11 @@ public final class ApiCall {
           "Stripe-Version", "it must be at most " + MAX_API_VERSION_LENGTH + " characters long");
     }
     return version.isEmpty() ? DEFAULT_API_VERSION : version;
+  }
+
+  /** Returns whether the request's version includes a payment's Charges and a Charge's Refunds. */
+  boolean includesLists() {
+    return getHead().stripeVersion() instanceof String version && Expansions.includesLists(version);
   }
 
   public Parameters getParameters() {

@@ -2,8 +2,10 @@ package dev.lantern.gateway.api;
 
 import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.request.ApiException;
+import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
+import java.util.List;
 
 /**
  * The cluster's format, as one loop knows it. A request's retry can reach a gateway of the previous
@@ -22,6 +24,22 @@ final class ApiFormat {
 
   boolean hasFormat4() {
     return ClusterFormat.hasFormat4(view);
+  }
+
+  /** Returns {@code ObjectDetails.has_charge_list} for the operation that {@code call} creates. */
+  boolean hasChargeList(ApiCall call) {
+    return call.includesLists() && hasFormat4();
+  }
+
+  /** Validates {@code expand} of a request that creates an operation. */
+  Expansions parseExpansions(ApiCall call, List<String> knownPaths) {
+    Expansions expansions = Expansions.parseExpansions(call.getParameters(), knownPaths);
+    for (String path : expansions.paths()) {
+      if (!path.equals(Expansions.PAYMENT_METHOD)) {
+        requireFormat4("the expansion of " + path);
+      }
+    }
+    return expansions;
   }
 
   /** Refuses with a retryable error, during an upgrade, a request that uses {@code feature}. */

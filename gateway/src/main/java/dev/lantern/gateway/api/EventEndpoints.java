@@ -15,9 +15,11 @@ import tools.jackson.core.JsonGenerator;
 /** The endpoints of Events. */
 final class EventEndpoints {
   private final OperationStore store;
+  private final ApiFormat format;
   private final EventWriter writer;
 
-  EventEndpoints(OperationStore store, boolean isLiveMode) {
+  EventEndpoints(OperationStore store, ApiFormat format, boolean isLiveMode) {
+    this.format = format;
     this.store = store;
     this.writer = new EventWriter(isLiveMode);
   }
@@ -34,7 +36,8 @@ final class EventEndpoints {
             .flatMap(EventType::findTypes)
             .distinct()
             .toList();
-    new EventListQuery(store, call, parameters, types, createWriter(call)).respondWithPage();
+    new EventListQuery(store, call, parameters, types, format.hasFormat4(), createWriter(call))
+        .respondWithPage();
   }
 
   private void retrieveEvent(ApiCall call) {

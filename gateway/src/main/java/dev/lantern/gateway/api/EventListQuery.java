@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /**
- * One request for a page of events. The shards list operations, and a refund has several events, so
+ * One request for a page of events. The shards list operations, and one can have several events, so
  * a page can begin or end inside an operation.
  */
 final class EventListQuery {
@@ -27,6 +27,7 @@ final class EventListQuery {
   private final ListOperations.Builder query;
   private final int limit;
   private final BiConsumer<JsonGenerator, Event> writer;
+  private final boolean hasSubsetListings;
   private List<EventType> types;
   private @Nullable Event cursorEvent;
 
@@ -35,6 +36,7 @@ final class EventListQuery {
       ApiCall call,
       ListParameters parameters,
       List<EventType> types,
+      boolean hasSubsetListings,
       BiConsumer<JsonGenerator, Event> writer) {
     this.store = store;
     this.call = call;
@@ -42,6 +44,7 @@ final class EventListQuery {
     this.query = parameters.getQuery();
     this.limit = query.getLimit();
     this.types = types;
+    this.hasSubsetListings = hasSubsetListings;
     this.writer = writer;
   }
 
@@ -66,7 +69,11 @@ final class EventListQuery {
 
   private void readOperations(int count) {
     List<Listing> listings =
-        types.stream().flatMap(type -> type.getListings().stream()).distinct().toList();
+        types.stream()
+            .map(hasSubsetListings ? EventType::getSmallestListings : EventType::getListings)
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
     if (listings.isEmpty()) {
       ListQuery.respondWithList(call, List.of(), false, writer);
     } else {
@@ -96,12 +103,15 @@ final class EventListQuery {
 
   /**
    * Continues after operations without a selected event, because an empty page would end an SDK's
-   * pagination. Apart from the cursor's, they are refunds that release 0.1.0 decided.
+   * pagination. Such are the captures among approvals, and the operations of an earlier release.
    */
   private void skipPage(OperationPage page) {
     if (!query.getOldestFirst() && page.getViewsCount() >= ListParameters.MAX_LIMIT) {
-      // Every older refund is of that release too.
-      types = types.stream().filter(type -> type.getIndex() == 0).toList();
+      // What follows a full page of an earlier release is of that release too.
+      List<Operation> operations =
+          page.getViewsList().stream().map(OperationView::getOperation).toList();
+      types =
+          types.stream().filter(type -> !operations.stream().allMatch(type::isNewerThan)).toList();
     }
     parameters.restrictToFollowing(getCursor(page.getViewsList().getLast().getOperation()));
     readOperations(ListParameters.MAX_LIMIT);

@@ -9,7 +9,6 @@ import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.proto.ListCursor;
 import dev.lantern.payments.proto.ListOperations;
 import java.util.HashSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class ListParameters {
   private static final Set<String> KEYS =
       Set.of("limit", "starting_after", "ending_before", "created");
-  private static final long DEFAULT_LIMIT = 10;
+  static final int DEFAULT_LIMIT = 10;
   static final int MAX_LIMIT = 100;
   private static final long MAX_UNIX_SECONDS = 100_000_000_000L;
 
@@ -30,7 +29,7 @@ final class ListParameters {
     Set<String> knownKeys = new HashSet<>(KEYS);
     knownKeys.addAll(filterKeys);
     Parameters parameters = call.getParameters().requireKnownKeys(knownKeys);
-    Long limit = parameters.findInteger("limit", 1, MAX_LIMIT);
+    Long limit = parameters.findInteger("limit", 0, MAX_LIMIT);
     String endingBefore = parameters.findText("ending_before");
     if (endingBefore != null && parameters.findText("starting_after") != null) {
       throw parameters.createError("ending_before", "it cannot be combined with starting_after");
@@ -38,8 +37,9 @@ final class ListParameters {
     String cursorKey = endingBefore == null ? "starting_after" : "ending_before";
     String cursorText = parameters.findText(cursorKey);
     this.cursorId = cursorText == null ? null : new ObjectId(type, cursorText, cursorKey);
+    // Spree tests its API key with limit=0.
     query
-        .setLimit(Math.toIntExact(Objects.requireNonNullElse(limit, DEFAULT_LIMIT)))
+        .setLimit(limit == null ? DEFAULT_LIMIT : Math.max(1, limit.intValue()))
         .setOldestFirst(endingBefore != null);
     parseCreatedRange(parameters);
   }

@@ -1,6 +1,7 @@
 package dev.lantern.gateway.api;
 
 import dev.lantern.gateway.api.OperationStore.ObjectId;
+import dev.lantern.gateway.objects.ListWriter;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.ListOperations;
@@ -83,14 +84,7 @@ final class ListQuery {
 
   static <T> void respondWithList(
       ApiCall call, List<T> items, boolean hasMore, BiConsumer<JsonGenerator, T> writer) {
-    call.respondWithObject(json -> {
-      json.writeStartObject()
-          .writeStringProperty("object", "list")
-          .writeStringProperty("url", call.getHead().getPath())
-          .writeBooleanProperty("has_more", hasMore)
-          .writeArrayPropertyStart("data");
-      items.forEach(item -> writer.accept(json, item));
-      json.writeEndArray().writeEndObject();
-    });
+    call.respondWithObject(
+        json -> ListWriter.writeList(json, call.getHead().getPath(), items, hasMore, writer));
   }
 }

@@ -58,10 +58,11 @@ public final class MerchantApi {
     new NewPaymentEndpoint(submissions, cards, format, wallClock, isLiveMode).addRoutes(router);
     new PaymentMethodEndpoints(submissions, store, cards, format, wallClock, isLiveMode)
         .addRoutes(router);
-    new PaymentIntentEndpoints(submissions, store, isLiveMode).addRoutes(router);
-    new RefundEndpoints(submissions, store).addRoutes(router);
+    new PaymentIntentEndpoints(submissions, store, format, isLiveMode).addRoutes(router);
+    new ChargeEndpoints(store, isLiveMode).addRoutes(router);
+    new RefundEndpoints(submissions, store, format, isLiveMode).addRoutes(router);
     new BalanceEndpoints(store, isLiveMode).addRoutes(router);
-    new EventEndpoints(store, isLiveMode).addRoutes(router);
+    new EventEndpoints(store, format, isLiveMode).addRoutes(router);
   }
 
   public void updateView(ClusterView view) {

@@ -8,7 +8,7 @@ import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.request.IdempotencyKeys;
 import dev.lantern.gateway.validation.Amounts;
 import dev.lantern.gateway.validation.CardParameters;
-import dev.lantern.gateway.validation.CommonParameters;
+import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.gateway.validation.PaymentParameters;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -44,15 +44,16 @@ final class NewPaymentEndpoint {
   private void createPayment(ApiCall call) {
     String key = IdempotencyKeys.requireKey(call.getHead());
     Parameters parameters = call.getParameters();
-    boolean isExpanded = CommonParameters.isExpanded(parameters, "payment_method");
+    Expansions expansions = format.parseExpansions(call, Expansions.INTENT_PATHS);
     OperationRequest submission =
         new OperationRequest(
-            call, key, ObjectType.PAYMENT_INTENT, writer.getIntentWriter(isExpanded), null);
+            call, key, ObjectType.PAYMENT_INTENT, writer.getResultWriter(expansions), null);
     submissions.runOrReplay(submission, () -> selectCard(submission, parameters));
   }
 
   private void selectCard(OperationRequest submission, Parameters parameters) {
     PaymentParameters payment = PaymentParameters.parsePayment(parameters, format.hasFormat2());
+    payment.details().setHasChargeList(format.hasChargeList(submission.call()));
     Parameters methodData = parameters.findObject("payment_method_data");
     if (methodData != null) {
       if (parameters.findText(StoredCards.ID_PARAMETER) != null) {

@@ -4,6 +4,7 @@ import dev.lantern.common.JsonDocuments;
 import dev.lantern.gateway.api.OperationStore.ObjectId;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.OperationErrors;
+import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.request.MerchantResponse;
@@ -60,8 +61,10 @@ record OperationRequest(
     MerchantResponse response =
         error == null
             ? createObjectResponse(200, view)
-            : error.createResponse(
-                json -> writer.accept(json.writeName(resultType.getLabel()), view));
+            : error.createResponse(json -> {
+              PaymentWriter.writeErrorCharge(json, view.getOperation());
+              writer.accept(json.writeName(resultType.getLabel()), view);
+            });
     return answer.isReplay() && !call.isCreatorOf(view.getOperation())
         ? response.addHeader(MerchantResponse.IDEMPOTENT_REPLAYED, "true")
         : response.addServerTiming(answer.acquirerMicros());

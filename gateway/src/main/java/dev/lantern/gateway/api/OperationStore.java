@@ -17,7 +17,6 @@ import dev.lantern.payments.proto.ListCursor;
 import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
-import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.OperationView;
 import java.util.List;
@@ -114,9 +113,7 @@ final class OperationStore {
         call,
         id,
         view -> {
-          Operation operation = view.getOperation();
-          if (operation.getKind() == OperationKind.AUTHORIZATION
-              && id.text().equals(EventIds.formatCaptureEventId(operation.getReference()))) {
+          if (EventIds.isCaptureEventId(id.text(), view.getOperation())) {
             findCapture(call, id, selectEvent);
           } else {
             selectEvent.accept(view);

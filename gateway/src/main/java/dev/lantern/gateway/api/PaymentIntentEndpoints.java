@@ -1,15 +1,16 @@
 package dev.lantern.gateway.api;
 
+import static dev.lantern.gateway.validation.Expansions.INTENT_PATHS;
+
 import com.google.protobuf.ByteString;
 import dev.lantern.gateway.api.OperationStore.ObjectId;
-import dev.lantern.gateway.objects.ChargeWriter;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.request.IdempotencyKeys;
-import dev.lantern.gateway.validation.CommonParameters;
+import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
@@ -22,9 +23,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import tools.jackson.core.JsonGenerator;
 
-/**
- * The endpoints of existing PaymentIntents and Charges. {@link NewPaymentEndpoint} creates them.
- */
+/** The endpoints of existing PaymentIntents. {@link NewPaymentEndpoint} creates them. */
 final class PaymentIntentEndpoints {
   private static final List<String> CANCELLATION_REASONS =
       List.of("abandoned", "duplicate", "fraudulent", "requested_by_customer");
@@ -32,13 +31,14 @@ final class PaymentIntentEndpoints {
   private final SubmissionService submissions;
   private final OperationStore store;
   private final PaymentWriter writer;
-  private final ChargeWriter chargeWriter;
+  private final ApiFormat format;
 
-  PaymentIntentEndpoints(SubmissionService submissions, OperationStore store, boolean isLiveMode) {
+  PaymentIntentEndpoints(
+      SubmissionService submissions, OperationStore store, ApiFormat format, boolean isLiveMode) {
     this.submissions = submissions;
     this.store = store;
     this.writer = new PaymentWriter(isLiveMode);
-    this.chargeWriter = new ChargeWriter(isLiveMode);
+    this.format = format;
   }
 
   void addRoutes(Router router) {
@@ -51,7 +51,6 @@ final class PaymentIntentEndpoints {
     router.addOperationRoute(
         "/v1/payment_intents/{id}/confirm",
         call -> submissions.requireUnusedKey(call, () -> refuseConfirmation(call)));
-    router.addRoute("GET", "/v1/charges/{id}", this::retrieveCharge);
   }
 
   private void listPayments(ApiCall call) {
@@ -61,7 +60,7 @@ final class PaymentIntentEndpoints {
             call,
             ObjectType.PAYMENT_INTENT,
             Set.of("expand", "idempotency_key"),
-            createWriter(call, "data.payment_method"));
+            createWriter(call, Expansions.parseItemExpansions(call.getParameters(), INTENT_PATHS)));
     if (!call.getParameters().getKeys().contains("idempotency_key")) {
       query.respondWithListings(List.of(Listing.PAYMENTS));
       return;
@@ -91,19 +90,12 @@ final class PaymentIntentEndpoints {
 
   private void retrievePayment(ApiCall call) {
     call.getParameters().requireKnownKeys(Set.of("expand"));
-    BiConsumer<JsonGenerator, OperationView> viewWriter = createWriter(call, "payment_method");
+    BiConsumer<JsonGenerator, OperationView> viewWriter =
+        createWriter(call, Expansions.parseExpansions(call.getParameters(), INTENT_PATHS));
     store.findCurrent(
         call,
         ObjectId.fromPath(ObjectType.PAYMENT_INTENT, call),
         view -> call.respondWithObject(json -> viewWriter.accept(json, view)));
-  }
-
-  private void retrieveCharge(ApiCall call) {
-    call.getParameters().requireKnownKeys(Set.of());
-    store.findCurrent(
-        call,
-        ObjectId.fromPath(ObjectType.CHARGE, call),
-        view -> call.respondWithObject(json -> chargeWriter.writeCharge(json, view)));
   }
 
   private void capturePayment(ApiCall call) {
@@ -114,7 +106,9 @@ final class PaymentIntentEndpoints {
       throw parameters.createError("final_capture", "a PaymentIntent can be captured only once");
     }
     submissions.submitWithAmount(
-        createSubmission(call), createFollowUp(call, OperationKind.CAPTURE), "amount_to_capture");
+        createSubmission(call),
+        createFollowUp(call, OperationKind.CAPTURE, ObjectDetails.newBuilder()),
+        "amount_to_capture");
   }
 
   private void cancelPayment(ApiCall call) {
@@ -122,11 +116,10 @@ final class PaymentIntentEndpoints {
         call.getParameters()
             .requireKnownKeys(Set.of("cancellation_reason", "expand"))
             .findChoice("cancellation_reason", CANCELLATION_REASONS);
-    ObjectDetails details =
-        ObjectDetails.newBuilder().setReason(Objects.requireNonNullElse(reason, "")).build();
+    ObjectDetails.Builder details =
+        ObjectDetails.newBuilder().setReason(Objects.requireNonNullElse(reason, ""));
     submissions.submitOperation(
-        createSubmission(call),
-        createFollowUp(call, OperationKind.CANCEL).setDetails(details.toByteString()));
+        createSubmission(call), createFollowUp(call, OperationKind.CANCEL, details));
   }
 
   private void refuseConfirmation(ApiCall call) {
@@ -138,7 +131,7 @@ final class PaymentIntentEndpoints {
                     + " If that failed, create another with a new Idempotency-Key.")
             .withCode("payment_intent_unexpected_state")
             .getError(),
-        (json, view) -> writer.writePaymentIntent(json, view, false));
+        createWriter(call, Expansions.NONE));
   }
 
   private OperationRequest createSubmission(ApiCall call) {
@@ -146,20 +139,22 @@ final class PaymentIntentEndpoints {
         call,
         IdempotencyKeys.getOrGenerateKey(call.getHead()),
         ObjectType.PAYMENT_INTENT,
-        createWriter(call, "payment_method"),
+        writer.getResultWriter(format.parseExpansions(call, INTENT_PATHS)),
         ObjectId.fromPath(ObjectType.PAYMENT_INTENT, call));
   }
 
-  private Operation.Builder createFollowUp(ApiCall call, OperationKind kind) {
+  private Operation.Builder createFollowUp(
+      ApiCall call, OperationKind kind, ObjectDetails.Builder details) {
     return Operation.newBuilder()
         .setKind(kind)
+        .setDetails(details.setHasChargeList(format.hasChargeList(call)).build().toByteString())
         .setPaymentReference(
             store.parseReference(ObjectId.fromPath(ObjectType.PAYMENT_INTENT, call)));
   }
 
   private BiConsumer<JsonGenerator, OperationView> createWriter(
-      ApiCall call, String expandableField) {
-    return writer.getIntentWriter(
-        CommonParameters.isExpanded(call.getParameters(), expandableField));
+      ApiCall call, Expansions requestedExpansions) {
+    Expansions expansions = requestedExpansions.addField(Expansions.CHARGES, call.includesLists());
+    return (json, view) -> writer.writePaymentIntent(json, view, expansions);
   }
 }

@@ -159,11 +159,13 @@ final class SubmissionService {
           submission.call(),
           submission.idempotencyKey(),
           refusal,
-          view -> {
+          found -> {
             // A claim holds no outcome: that is in the shard of the payment.
-            if (view.getOperation().getKind() == OperationKind.KEY_CLAIM) {
+            if (found.getOperation().getKind() == OperationKind.KEY_CLAIM) {
               throw refusal;
             }
+            // An expanded balance transaction was pending in the first response.
+            OperationView view = found.toBuilder().clearIsSettled().build();
             SubmissionResult answer =
                 view.getOperation().getOutcome() == Outcome.PENDING
                     ? new SubmissionResult.Pending(view)

@@ -1,11 +1,11 @@
 package dev.lantern.gateway.objects;
 
+import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.payments.operation.Event;
-import dev.lantern.payments.operation.EventType;
 import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;
-import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.OperationView;
 import tools.jackson.core.JsonGenerator;
 
@@ -22,8 +22,7 @@ public final class EventWriter {
   }
 
   public void writeEvent(JsonGenerator json, Event event, String apiVersion) {
-    OperationView view = event.view();
-    Operation operation = view.getOperation();
+    Operation operation = event.getOperation();
     ObjectFields.startObject(
         json, ObjectType.EVENT, EventIds.formatId(event), Operations.getDecidedAtMs(operation));
     json.writeStringProperty("type", event.type().getLabel())
@@ -35,18 +34,25 @@ public final class EventWriter {
     ObjectFields.writeNullableString(
         json, "idempotency_key", KeyEncodings.decodeKey(operation.getIdempotencyKey()));
     json.writeEndObject().writeObjectPropertyStart("data").writeName("object");
-    if (event.type() == EventType.CHARGE_REFUNDED) {
-      chargeWriter.writeCharge(
-          json,
-          OperationView.newBuilder()
-              .setOperation(view.getPayment())
-              .setState(operation.getDecision().getPaymentState())
-              .build());
-    } else if (operation.getKind() == OperationKind.REFUND) {
-      RefundWriter.writeRefund(json, view);
-    } else {
-      paymentWriter.writePaymentIntent(json, view, false);
-    }
+    writeObject(json, event, Expansions.includesLists(apiVersion));
     json.writeEndObject().writeEndObject();
+  }
+
+  private void writeObject(JsonGenerator json, Event event, boolean includesLists) {
+    OperationView view = event.view();
+    switch (event.type()) {
+      case PAYMENT_SUCCEEDED, PAYMENT_AUTHORIZED, PAYMENT_FAILED, PAYMENT_CANCELED ->
+          paymentWriter.writePaymentIntent(
+              json, view, Expansions.NONE.addField(Expansions.CHARGES, includesLists));
+      case REFUND_CREATED, REFUND_FAILED, REFUND_UPDATED, CHARGE_REFUND_UPDATED ->
+          RefundWriter.writeRefund(json, view, Expansions.NONE, null);
+      case CHARGE_REFUNDED -> chargeWriter.writeRefundedCharge(json, view, includesLists);
+      case CHARGE_SUCCEEDED, CHARGE_FAILED, CHARGE_CAPTURED, CHARGE_EXPIRED ->
+          chargeWriter.writeCharge(
+              json,
+              view,
+              Expansions.NONE,
+              includesLists ? OperationPage.getDefaultInstance() : null);
+    }
   }
 }

@@ -3,12 +3,14 @@ package dev.lantern.gateway.objects;
 import static dev.lantern.common.JsonDocuments.createTemplate;
 import static dev.lantern.gateway.objects.ObjectFields.parseDetails;
 import static dev.lantern.gateway.objects.ObjectFields.writeNullableString;
+import static dev.lantern.gateway.validation.Expansions.LATEST_CHARGE;
 
 import dev.lantern.common.money.CurrencyDefinition;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
 import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.validation.ContactFields;
+import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.PaymentStatus;
 import dev.lantern.payments.proto.Operation;
@@ -16,6 +18,7 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.PaymentState;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.BiConsumer;
 import tools.jackson.core.JsonGenerator;
@@ -39,13 +42,13 @@ public final class PaymentWriter {
 
   private final boolean isLiveMode;
   private final SerializableString fixedProperties;
-  private final BiConsumer<JsonGenerator, OperationView> plainIntentWriter =
-      (json, view) -> writePaymentIntent(json, view, false);
-  private final BiConsumer<JsonGenerator, OperationView> expandedIntentWriter =
-      (json, view) -> writePaymentIntent(json, view, true);
+  private final ChargeWriter chargeWriter;
+  private final BiConsumer<JsonGenerator, OperationView> plainResultWriter =
+      (json, view) -> writeResult(json, view, Expansions.NONE);
 
   public PaymentWriter(boolean isLiveMode) {
     this.isLiveMode = isLiveMode;
+    this.chargeWriter = new ChargeWriter(isLiveMode);
     this.fixedProperties =
         createTemplate(
             """
@@ -55,15 +58,39 @@ public final class PaymentWriter {
                 .formatted(isLiveMode));
   }
 
-  /** Returns {@link #writePaymentIntent} as a function that all requests share. */
-  public BiConsumer<JsonGenerator, OperationView> getIntentWriter(boolean isMethodExpanded) {
-    return isMethodExpanded ? expandedIntentWriter : plainIntentWriter;
+  /** Returns the writer of the response to a payment, a capture or a cancellation. */
+  public BiConsumer<JsonGenerator, OperationView> getResultWriter(Expansions expansions) {
+    return expansions.paths().isEmpty()
+        ? plainResultWriter
+        : (json, view) -> writeResult(json, view, expansions);
   }
 
   /** Writes the PaymentIntent of {@code view}: a payment, a capture or a cancellation. */
-  public void writePaymentIntent(JsonGenerator json, OperationView view, boolean isMethodExpanded) {
-    Operation payment = view.hasPayment() ? view.getPayment() : view.getOperation();
-    ObjectDetails details = parseDetails(payment.getDetails());
+  public void writePaymentIntent(JsonGenerator json, OperationView view, Expansions expansions) {
+    writePaymentIntent(json, PaymentSnapshot.fromView(view), expansions);
+  }
+
+  /** Writes {@code error.charge} of a declined payment, if its request's version had that field. */
+  public static void writeErrorCharge(JsonGenerator json, Operation operation) {
+    if (ObjectType.CHARGE.existsFor(operation)
+        && parseDetails(operation.getDetails()).getHasChargeList()) {
+      json.writeStringProperty("charge", ObjectType.CHARGE.formatId(operation.getReference()));
+    }
+  }
+
+  private void writeResult(JsonGenerator json, OperationView view, Expansions expansions) {
+    PaymentSnapshot snapshot = PaymentSnapshot.fromView(view);
+    ObjectDetails request =
+        view.hasPayment() ? parseDetails(view.getOperation().getDetails()) : snapshot.details();
+    writePaymentIntent(
+        json, snapshot, expansions.addField(Expansions.CHARGES, request.getHasChargeList()));
+  }
+
+  private void writePaymentIntent(
+      JsonGenerator json, PaymentSnapshot snapshot, Expansions expansions) {
+    OperationView view = snapshot.view();
+    Operation payment = snapshot.payment();
+    ObjectDetails details = snapshot.details();
     PaymentStatus status = PaymentStatus.getStatus(payment, view.getState());
     CurrencyDefinition units = PaymentUnits.getUnits(view);
     long amount = units.toApiUnits(payment.getAmount());
@@ -85,7 +112,8 @@ public final class PaymentWriter {
         .writeStringProperty("currency", payment.getCurrency())
         .writeStringProperty("capture_method", getCaptureMethod(payment, details))
         .writeRaw(fixedProperties);
-    writeAttempt(json, view, payment, details.getPaymentMethod(), isMethodExpanded);
+    writeCharges(json, snapshot, expansions);
+    writeAttempt(json, snapshot, expansions);
     writeCancellation(json, view.getState());
     writeMerchantFields(json, details);
     json.writeEndObject();
@@ -125,16 +153,33 @@ public final class PaymentWriter {
         .writeStringProperty("funding", "unknown");
   }
 
-  private void writeAttempt(
-      JsonGenerator json,
-      OperationView view,
-      Operation payment,
-      PaymentMethodDetails method,
-      boolean isExpanded) {
+  private void writeCharges(JsonGenerator json, PaymentSnapshot snapshot, Expansions expansions) {
+    long reference = snapshot.payment().getReference();
+    boolean hasCharge = ObjectType.CHARGE.existsFor(snapshot.payment());
+    if (hasCharge && expansions.containsField(LATEST_CHARGE)) {
+      chargeWriter.writeCharge(
+          json.writeName(LATEST_CHARGE), snapshot, expansions.getNested(LATEST_CHARGE), null);
+    } else {
+      writeNullableString(
+          json, LATEST_CHARGE, hasCharge ? ObjectType.CHARGE.formatId(reference) : "");
+    }
+    if (expansions.containsField(Expansions.CHARGES)) {
+      Expansions itemExpansions =
+          expansions.getNested(Expansions.CHARGES).getNested(Expansions.ITEMS);
+      ListWriter.writeList(
+          json.writeName(Expansions.CHARGES),
+          "/v1/charges?payment_intent=" + ObjectType.PAYMENT_INTENT.formatId(reference),
+          hasCharge ? List.of(snapshot) : List.<PaymentSnapshot>of(),
+          false,
+          (itemJson, item) -> chargeWriter.writeCharge(itemJson, item, itemExpansions, null));
+    }
+  }
+
+  private void writeAttempt(JsonGenerator json, PaymentSnapshot snapshot, Expansions expansions) {
+    OperationView view = snapshot.view();
+    Operation payment = snapshot.payment();
+    PaymentMethodDetails method = snapshot.details().getPaymentMethod();
     ApiError error = OperationErrors.findError(payment);
-    boolean hasCharge = ObjectType.CHARGE.existsFor(payment);
-    writeNullableString(
-        json, "latest_charge", hasCharge ? ObjectType.CHARGE.formatId(payment.getReference()) : "");
     if (error != null && view.getState().getCancelReference() != 0) {
       json.writeNullProperty("payment_method").writeRaw(NO_ERROR);
       return;
@@ -142,12 +187,15 @@ public final class PaymentWriter {
     if (error != null) {
       json.writeNullProperty("payment_method").writeObjectPropertyStart("last_payment_error");
       error.writeProperties(json);
+      if (expansions.containsField(Expansions.CHARGES) && ObjectType.CHARGE.existsFor(payment)) {
+        json.writeStringProperty("charge", ObjectType.CHARGE.formatId(payment.getReference()));
+      }
       writePaymentMethod(json.writeName("payment_method"), payment, method);
       json.writeEndObject();
       return;
     }
     json.writeName("payment_method");
-    if (isExpanded) {
+    if (expansions.containsField(Expansions.PAYMENT_METHOD)) {
       writePaymentMethod(json, payment, method);
     } else {
       json.writeString(PaymentMethodIds.formatId(payment, method));

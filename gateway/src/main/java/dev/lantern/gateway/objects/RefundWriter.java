@@ -3,17 +3,25 @@ package dev.lantern.gateway.objects;
 import static dev.lantern.gateway.objects.ObjectFields.writeNullableString;
 
 import dev.lantern.gateway.proto.ObjectDetails;
+import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
 /** Writes Refunds. */
 public final class RefundWriter {
   private RefundWriter() {}
 
-  public static void writeRefund(JsonGenerator json, OperationView view) {
+  /** {@code chargeWriter} writes the expanded {@code charge}; without it, that is an id. */
+  public static void writeRefund(
+      JsonGenerator json,
+      OperationView view,
+      Expansions expansions,
+      @Nullable Consumer<JsonGenerator> chargeWriter) {
     Operation refund = view.getOperation();
     ObjectDetails details = ObjectFields.parseDetails(refund.getDetails());
     long paymentReference = refund.getPaymentReference();
@@ -24,13 +32,20 @@ public final class RefundWriter {
         .writeNumberProperty("amount", PaymentUnits.getUnits(view).toApiUnits(refund.getAmount()))
         .writeStringProperty("currency", refund.getCurrency())
         .writeStringProperty("payment_intent", ObjectType.PAYMENT_INTENT.formatId(paymentReference))
-        .writeStringProperty("charge", ObjectType.CHARGE.formatId(paymentReference));
-    writeNullableString(
-        json,
-        "balance_transaction",
-        refund.getOutcome() == Outcome.APPROVED
-            ? ObjectType.BALANCE_TRANSACTION.formatId(refund.getReference())
-            : "");
+        .writeName(Expansions.CHARGE);
+    if (chargeWriter == null) {
+      json.writeString(ObjectType.CHARGE.formatId(paymentReference));
+    } else {
+      chargeWriter.accept(json);
+    }
+    json.writeName(Expansions.BALANCE_TRANSACTION);
+    if (refund.getOutcome() != Outcome.APPROVED) {
+      json.writeNull();
+    } else if (expansions.containsField(Expansions.BALANCE_TRANSACTION)) {
+      BalanceWriter.writeTransaction(json, view);
+    } else {
+      json.writeString(ObjectType.BALANCE_TRANSACTION.formatId(refund.getReference()));
+    }
     writeNullableString(json, "reason", details.getReason());
     ObjectFields.writeMetadata(json, details.getMetadataList());
     json.writeEndObject();

@@ -3,7 +3,6 @@ package dev.lantern.gateway.validation;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.Contact;
 import dev.lantern.gateway.proto.MetadataEntry;
-import dev.lantern.gateway.request.ApiException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -43,22 +42,6 @@ public final class CommonParameters {
           "metadata", "it can have at most " + MAX_METADATA_KEY_COUNT + " keys");
     }
     return entries;
-  }
-
-  /** Returns whether {@code expand} lists {@code field}, the only one that can be expanded. */
-  public static boolean isExpanded(Parameters parameters, String field) {
-    List<String> fields = parameters.getTextList("expand");
-    for (String requestedField : fields) {
-      if (!requestedField.equals(field)) {
-        throw parameters.createError(
-            "expand",
-            ApiException.quoteInput(requestedField)
-                + " cannot be expanded; only "
-                + field
-                + " can");
-      }
-    }
-    return !fields.isEmpty();
   }
 
   static Contact parseContact(Parameters parameters, List<String> fieldNames) {

@@ -16,7 +16,9 @@ import java.util.Arrays;
 final class AccountBuffer {
   static final int FUNDS_SECTION = 0;
   static final int FIRST_TAIL_SECTION = 1;
-  static final int SECTION_COUNT = FIRST_TAIL_SECTION + Listing.getDescriptor().getValues().size();
+
+  /** The listings after REFUND_FAILED are {@link SubsetListings}, which have no tail. */
+  static final int SECTION_COUNT = FIRST_TAIL_SECTION + Listing.REFUND_FAILED_VALUE + 1;
 
   private static final int BOUNDARIES_OFFSET = Integer.BYTES;
   private static final int HEADER_BYTES = BOUNDARIES_OFFSET + (SECTION_COUNT + 1) * Integer.BYTES;

@@ -41,11 +41,13 @@ public final class MerchantListings {
   private final int shard;
   private final ShardStorage storage;
   private final MerchantAccounts accounts;
+  private final SubsetListings subsets;
 
   public MerchantListings(int shard, ShardStorage storage, MerchantAccounts accounts) {
     this.shard = shard;
     this.storage = storage;
     this.accounts = accounts;
+    this.subsets = new SubsetListings(storage);
   }
 
   /** Returns the order in which {@code query} takes entries. */
@@ -61,6 +63,10 @@ public final class MerchantListings {
 
   /** Adds an entry. {@code timeMs} is never below that of the listing's previous entry. */
   public void appendEntry(int merchant, Listing listing, long timeMs, long reference) {
+    if (SubsetListings.isSubset(listing)) {
+      subsets.appendEntry(merchant, listing, timeMs, reference);
+      return;
+    }
     accounts.queueUpdate(
         new ListingUpdate(storage, merchant, listing, timeMs, References.getSequence(reference)));
   }
@@ -71,6 +77,10 @@ public final class MerchantListings {
     MerchantAccount account = accounts.readAccount(query.getMerchant());
     List<ListCursor> entries = new ArrayList<>();
     for (Listing listing : query.getListingsList()) {
+      if (SubsetListings.isSubset(listing)) {
+        entries.addAll(subsets.findEntries(query, listing, count));
+        continue;
+      }
       ListingTail tail = account.getTail(listing);
       if (!tail.isEmpty()) {
         collectEntries(query, tail.copyPage(), entries);
@@ -78,7 +88,7 @@ public final class MerchantListings {
       }
     }
     return ListEntries.newBuilder()
-        .addAllEntries(entries.stream().sorted(getOrder(query)).limit(count).toList())
+        .addAllEntries(entries.stream().sorted(getOrder(query)).distinct().limit(count).toList())
         .build();
   }
 

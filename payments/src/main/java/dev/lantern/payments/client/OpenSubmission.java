@@ -95,8 +95,8 @@ final class OpenSubmission
   private boolean isKeyClaimed;
   private @Nullable RejectionFence passedFence;
 
-  /** The payment that a capture or refund applies to. */
-  private @Nullable Operation payment;
+  /** Has only the payment that a capture or refund applies to, and a refund's capture. */
+  private @Nullable OperationView payment;
 
   private AcquirerResult acquirerResult = NOT_SENT;
 
@@ -322,7 +322,7 @@ final class OpenSubmission
   }
 
   private void retainPayment(OperationView view) {
-    payment = view.hasPayment() ? view.getPayment() : null;
+    payment = view.hasPayment() ? view.toBuilder().clearOperation().clearState().build() : null;
   }
 
   private void commitResult() {
@@ -351,7 +351,7 @@ final class OpenSubmission
                 : Operations.applyDecision(
                     operation, response.getOutcome(), response.getDecision()));
     if (payment != null) {
-      view = view.toBuilder().setPayment(payment).build();
+      view = view.toBuilder().mergeFrom(payment).build();
     }
     deliverResult(
         isPending

@@ -2,12 +2,14 @@ package dev.lantern.payments.operation;
 
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.Outcome;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The types of events. An operation in an event listing has one event with index 0. A refund has
- * further ones, which are derived from the same record and cost no write.
+ * The types of events. An operation in an event listing has one event with index 0. Its further
+ * ones are derived from the same record.
  */
 public enum EventType {
   PAYMENT_SUCCEEDED("payment_intent.succeeded", 0),
@@ -17,7 +19,13 @@ public enum EventType {
   REFUND_CREATED("refund.created", 0),
   REFUND_FAILED("refund.failed", 0),
   REFUND_UPDATED("refund.updated", 1),
-  CHARGE_REFUNDED("charge.refunded", 2);
+  CHARGE_EXPIRED("charge.expired", 1),
+  CHARGE_REFUNDED("charge.refunded", 2),
+  // Index 1 of an authorization's ids belongs to its capture, and so does index 3.
+  CHARGE_SUCCEEDED("charge.succeeded", 2),
+  CHARGE_FAILED("charge.failed", 2),
+  CHARGE_CAPTURED("charge.captured", 3),
+  CHARGE_REFUND_UPDATED("charge.refund.updated", 3);
 
   private static final List<EventType> TYPES = List.of(values());
 
@@ -37,10 +45,9 @@ public enum EventType {
   /** Returns the types of the events of {@code operation}, in the order of their indexes. */
   public static Stream<EventType> findTypes(Operation operation) {
     Listing listing = Operations.findEventListing(operation);
-    boolean hasDerivedEvents = operation.getDecision().hasPaymentState();
     return TYPES.stream()
-        .filter(type -> type.index == 0 || hasDerivedEvents)
-        .filter(type -> listing != null && type.getListings().contains(listing));
+        .filter(type -> listing != null && type.getListings().contains(listing))
+        .filter(type -> !type.isNewerThan(operation) && type.appliesTo(operation));
   }
 
   public String getLabel() {
@@ -55,14 +62,33 @@ public enum EventType {
   /** Returns the listings whose operations can have an event of this type. */
   public List<Listing> getListings() {
     return switch (this) {
-      case PAYMENT_SUCCEEDED -> List.of(Listing.PAYMENT_SUCCEEDED);
+      case PAYMENT_SUCCEEDED, CHARGE_CAPTURED -> List.of(Listing.PAYMENT_SUCCEEDED);
       case PAYMENT_AUTHORIZED -> List.of(Listing.PAYMENT_AUTHORIZED);
-      case PAYMENT_FAILED -> List.of(Listing.PAYMENT_FAILED);
-      case PAYMENT_CANCELED -> List.of(Listing.PAYMENT_CANCELED);
+      case PAYMENT_FAILED, CHARGE_FAILED -> List.of(Listing.PAYMENT_FAILED);
+      case PAYMENT_CANCELED, CHARGE_EXPIRED -> List.of(Listing.PAYMENT_CANCELED);
       case REFUND_CREATED, CHARGE_REFUNDED -> List.of(Listing.REFUND_SUCCEEDED);
       case REFUND_FAILED -> List.of(Listing.REFUND_FAILED);
-      case REFUND_UPDATED -> List.of(Listing.REFUND_SUCCEEDED, Listing.REFUND_FAILED);
+      case REFUND_UPDATED, CHARGE_REFUND_UPDATED ->
+          List.of(Listing.REFUND_SUCCEEDED, Listing.REFUND_FAILED);
+      case CHARGE_SUCCEEDED -> List.of(Listing.PAYMENT_SUCCEEDED, Listing.PAYMENT_AUTHORIZED);
     };
+  }
+
+  /** As {@link #getListings}, but with a subset where format 4 has one for this type. */
+  public List<Listing> getSmallestListings() {
+    if (this == CHARGE_CAPTURED) {
+      return List.of(Listing.CHARGE_CAPTURED);
+    }
+    return this == CHARGE_EXPIRED ? List.of(Listing.CHARGE_EXPIRED) : getListings();
+  }
+
+  /** Returns whether {@code operation} was decided in a format that lacked this type. */
+  public boolean isNewerThan(Operation operation) {
+    if (this == REFUND_UPDATED || this == CHARGE_REFUNDED) {
+      return operation.getKind() == OperationKind.REFUND
+          && !operation.getDecision().hasPaymentState();
+    }
+    return index > 0 && !operation.getDecision().getHasChargeEvents();
   }
 
   /** Returns whether the label is {@code pattern}, in which a final * matches any suffix. */
@@ -70,5 +96,16 @@ public enum EventType {
     return pattern.endsWith("*")
         ? label.regionMatches(0, pattern, 0, pattern.length() - 1)
         : label.equals(pattern);
+  }
+
+  /** Returns whether {@code operation}, which is in one of this type's listings, has the event. */
+  private boolean appliesTo(Operation operation) {
+    return switch (this) {
+      case CHARGE_SUCCEEDED -> Operations.isPayment(operation.getKind());
+      case CHARGE_FAILED ->
+          Operations.isPayment(operation.getKind()) && operation.getOutcome() == Outcome.DECLINED;
+      case CHARGE_CAPTURED, CHARGE_EXPIRED -> Operations.findSubsetListing(operation) != null;
+      default -> true;
+    };
   }
 }

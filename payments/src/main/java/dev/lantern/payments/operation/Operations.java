@@ -160,6 +160,20 @@ public final class Operations {
     };
   }
 
+  /** Returns the subset of its event listing that {@code operation} is in, or null. */
+  public static @Nullable Listing findSubsetListing(Operation operation) {
+    if (!operation.getDecision().getHasChargeEvents()) {
+      return null;
+    }
+    if (operation.getKind() == OperationKind.CANCEL) {
+      return operation.getIdempotencyKey().isEmpty() ? Listing.CHARGE_EXPIRED : null;
+    }
+    return operation.getKind() == OperationKind.CAPTURE
+            && findEventListing(operation) == Listing.PAYMENT_SUCCEEDED
+        ? Listing.CHARGE_CAPTURED
+        : null;
+  }
+
   public static boolean isEventListing(Listing listing) {
     return listing != Listing.PAYMENTS && listing != Listing.REFUNDS;
   }

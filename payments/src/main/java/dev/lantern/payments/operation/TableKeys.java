@@ -1,5 +1,6 @@
 package dev.lantern.payments.operation;
 
+import dev.lantern.payments.proto.ListCursor;
 import dev.lantern.payments.proto.Listing;
 import java.nio.ByteBuffer;
 
@@ -9,6 +10,8 @@ public enum TableKeys {
   ACCOUNT(1),
   /** By merchant number, listing and the time of the page's first entry. */
   LISTING_PAGE(2),
+  /** Empty, by merchant number, listing, time and reference. */
+  SUBSET_ENTRY(24),
   /** By the payment's sequence number. */
   PAYMENT_STATE(3),
   /** The creation time, by the sequence number of an approved authorization that can expire. */
@@ -57,6 +60,17 @@ public enum TableKeys {
   /** Inverts {@link #createKey(long)}. */
   public static long getNumber(byte[] key) {
     return ByteBuffer.wrap(key).getLong(1);
+  }
+
+  /** Returns a key that ends with the two numbers of {@code cursor}. */
+  public static byte[] createSubsetKey(int merchant, Listing listing, ListCursor cursor) {
+    return ByteBuffer.allocate(2 + Integer.BYTES + 2 * Long.BYTES)
+        .put(SUBSET_ENTRY.prefix)
+        .putInt(merchant)
+        .put((byte) listing.getNumber())
+        .putLong(cursor.getTimeMs())
+        .putLong(cursor.getReference())
+        .array();
   }
 
   public static byte[] createListingKey(int merchant, Listing listing, long timeMs) {

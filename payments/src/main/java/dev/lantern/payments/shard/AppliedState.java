@@ -476,6 +476,7 @@ final class AppliedState implements ShardState {
             intent,
             outcome,
             addPaymentState(intent, outcome, decision)
+                .setHasChargeEvents(hasFormat4() && !lifecycle.isRecoveredCancellation(intent))
                 .setEpoch(epoch)
                 .setDelayMs(journalTimeMs - intent.getCreatedAtMs())
                 .build());
@@ -489,6 +490,9 @@ final class AppliedState implements ShardState {
     if (event != null) {
       addToListing(operation, event);
       eventLog.appendEvent(References.getSequence(operation.getReference()));
+    }
+    if (Operations.findSubsetListing(operation) instanceof Listing subset) {
+      addToListing(operation, subset);
     }
     if (concernsSettlement(operation)) {
       settlement.recordDecision(operation);

@@ -128,13 +128,25 @@ final class PaymentLifecycle {
     return checkAmount(request, payment, state, formatVersion);
   }
 
-  /** It has no key, like an expiry, but only an adopted authorization can expire early. */
   private static boolean repeatsRecoveredCancellation(
       Operation request, Operation payment, PaymentState state) {
     return request.getKind() == OperationKind.CANCEL
         && state.getIsExpired()
-        && !payment.getFingerprint().isEmpty()
-        && state.getCanceledAtMs() - payment.getCreatedAtMs() < AuthorizationExpirer.LIFETIME_MS;
+        && precedesExpiry(payment, state.getCanceledAtMs());
+  }
+
+  /** Returns whether {@code intent} stands for a merchant's cancellation that a restore lost. */
+  boolean isRecoveredCancellation(Operation intent) {
+    return intent.getKind() == OperationKind.CANCEL
+        && intent.getIdempotencyKey().isEmpty()
+        && precedesExpiry(
+            operations.getOperation(intent.getPaymentReference()), intent.getCreatedAtMs());
+  }
+
+  /** A recovered cancellation has no key, like an expiry, but only an adoption expires early. */
+  private static boolean precedesExpiry(Operation payment, long timeMs) {
+    return !payment.getFingerprint().isEmpty()
+        && timeMs - payment.getCreatedAtMs() < AuthorizationExpirer.LIFETIME_MS;
   }
 
   /** An adopted capture has no key, but a payment has one capture, so its amount identifies it. */
@@ -313,9 +325,14 @@ final class PaymentLifecycle {
     if (!Operations.isFollowUp(operation.getKind())) {
       return view;
     }
-    return view.toBuilder()
-        .setPayment(operations.getOperation(operation.getPaymentReference()))
-        .build();
+    Operation payment = operations.getOperation(operation.getPaymentReference());
+    OperationView.Builder result = view.toBuilder().setPayment(payment);
+    // A refund is admitted only after the capture is final.
+    if (operation.getKind() == OperationKind.REFUND
+        && payment.getKind() == OperationKind.AUTHORIZATION) {
+      addCapture(result, getState(payment));
+    }
+    return result.build();
   }
 
   /** Returns the view with the payment's current state. */
@@ -324,9 +341,17 @@ final class PaymentLifecycle {
     if (!view.hasState()) {
       return view;
     }
-    return view.toBuilder()
-        .setState(getState(view.hasPayment() ? view.getPayment() : operation))
-        .build();
+    PaymentState state = getState(view.hasPayment() ? view.getPayment() : operation);
+    OperationView.Builder current = view.toBuilder().setState(state);
+    addCapture(current, state);
+    return current.build();
+  }
+
+  private void addCapture(OperationView.Builder view, PaymentState state) {
+    long reference = state.getCaptureReference();
+    if (reference != 0 && reference != view.getOperation().getReference()) {
+      view.getCaptureBuilder().setOperation(operations.getOperation(reference));
+    }
   }
 
   /**

@@ -185,14 +185,21 @@ final class QueryService {
         isEvent
             ? state.getLifecycle().createResultView(operation)
             : state.getLifecycle().createCurrentView(operation);
+    OperationView.Builder result = view.toBuilder().setIsSettled(isSettled(operation));
+    if (view.hasCapture() && !isEvent) {
+      result.getCaptureBuilder().setIsSettled(isSettled(view.getCapture().getOperation()));
+    }
+    return result.build();
+  }
+
+  private boolean isSettled(Operation operation) {
     // A deferred capture or refund is posted by the attempt that decided it.
     long postedReference = Attempts.getAttemptReference(operation);
     Operation posted =
         postedReference == operation.getReference()
             ? operation
             : state.getOperations().getOperation(postedReference);
-    boolean isSettled =
-        state.getLedger().hasSettled(posted) && !state.getSettlement().isMissingFromReports(posted);
-    return view.toBuilder().setIsSettled(isSettled).build();
+    return state.getLedger().hasSettled(posted)
+        && !state.getSettlement().isMissingFromReports(posted);
   }
 }

@@ -25,7 +25,6 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.Rejection;
-import dev.lantern.testkit.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -344,9 +343,9 @@ final class PaymentLifecycleTest {
     cluster.completeOperation(
         createFollowUp(CAPTURE, "capture", cluster.findByKey("k0").getOperation(), 0));
 
-    advanceLeaderClock(TimeUnit.DAYS.toMillis(7) - TimeUnit.MINUTES.toMillis(5));
+    cluster.advanceLeaderClock(TimeUnit.DAYS.toMillis(7) - TimeUnit.MINUTES.toMillis(5));
     assertThat(getStatus()).isEqualTo(PaymentStatus.REQUIRES_CAPTURE);
-    advanceLeaderClock(TimeUnit.DAYS.toMillis(7));
+    cluster.advanceLeaderClock(TimeUnit.DAYS.toMillis(7));
 
     assertThat(cluster.findByKey("pay").getState().getIsExpired()).isTrue();
     assertThat(cluster.shards)
@@ -379,7 +378,7 @@ final class PaymentLifecycleTest {
     settlement.proposeAdoption(reference);
     cluster.runForSeconds(1);
 
-    advanceLeaderClock(TimeUnit.DAYS.toMillis(8));
+    cluster.advanceLeaderClock(TimeUnit.DAYS.toMillis(8));
 
     assertThat(settlement.decisions.getLast().getPaymentReference()).isEqualTo(reference);
   }
@@ -393,11 +392,11 @@ final class PaymentLifecycleTest {
     for (int index = 0; index < 40; index++) {
       cluster.completeOperation(createPayment(OperationKind.AUTHORIZATION, "k" + index, 50));
     }
-    advanceLeaderClock(TimeUnit.DAYS.toMillis(5));
+    cluster.advanceLeaderClock(TimeUnit.DAYS.toMillis(5));
     settlement.proposeAdoption(reference);
     cluster.runForSeconds(1);
 
-    advanceLeaderClock(TimeUnit.DAYS.toMillis(8));
+    cluster.advanceLeaderClock(TimeUnit.DAYS.toMillis(8));
 
     for (int index = 0; index < 40; index++) {
       assertThat(cluster.findByKey("k" + index).getState().getIsExpired()).isTrue();
@@ -438,16 +437,6 @@ final class PaymentLifecycleTest {
     return cluster
         .completeOperation(createPayment(OperationKind.AUTHORIZATION, "pay", 1_000))
         .getOperation();
-  }
-
-  private void advanceLeaderClock(long offsetMs) {
-    SimulatedProcess leader = cluster.getProcess("a-store");
-    leader.setWallClockErrorMillis(offsetMs);
-    // This cluster has no witnesses to confirm the time.
-    leader
-        .getWallClock()
-        .setReference(leader.getWallClock().getSystemMillis(), leader.getMonotonicNanos());
-    cluster.runForSeconds(61);
   }
 
   private PaymentStatus getStatus() {

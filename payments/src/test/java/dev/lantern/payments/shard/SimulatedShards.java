@@ -301,6 +301,16 @@ final class SimulatedShards {
     return shards.stream().mapToInt(TestShardGroup::getCommandCount).sum();
   }
 
+  void advanceLeaderClock(long offsetMs) {
+    SimulatedProcess leader = getProcess("a-store");
+    leader.setWallClockErrorMillis(offsetMs);
+    // This cluster has no witnesses to confirm the time.
+    leader
+        .getWallClock()
+        .setReference(leader.getWallClock().getSystemMillis(), leader.getMonotonicNanos());
+    runForSeconds(61);
+  }
+
   void setFormatVersion(int version) {
     formatVersion = version;
     publishView();
