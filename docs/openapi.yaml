@@ -662,6 +662,10 @@ components:
       maximum: 999999999999
     Currency: {type: string, pattern: "^[a-z]{3}$"}
     Text: {type: [string, "null"]}
+    Descriptor:
+      description: Latin characters with at least one letter, and none of < > \ ' " *.
+      type: string
+      maxLength: 22
     Outcome: {enum: [approved, declined, pending, failed]}
     Expansion:
       type: array
@@ -756,6 +760,9 @@ components:
         error_on_requires_action: {type: boolean}
         off_session: {const: false}
         return_url: {type: string, maxLength: 2048}
+        statement_descriptor: {$ref: "#/components/schemas/Descriptor"}
+        statement_descriptor_suffix: {$ref: "#/components/schemas/Descriptor"}
+        transfer_group: {type: string, maxLength: 1000, description: Has no effect.}
     PaymentMethodRequest:
       type: object
       additionalProperties: false
@@ -787,7 +794,11 @@ components:
       additionalProperties: false
       properties:
         amount_to_capture: {$ref: "#/components/schemas/Amount"}
+        amount: {$ref: "#/components/schemas/Amount", description: In place of amount_to_capture.}
         final_capture: {const: true}
+        metadata: {$ref: "#/components/schemas/Metadata", description: Added to the payment's.}
+        statement_descriptor: {type: string, description: Must be the payment's.}
+        statement_descriptor_suffix: {type: string, description: Must be the payment's.}
         expand: {$ref: "#/components/schemas/Expansion"}
     CancelRequest:
       type: object
@@ -857,6 +868,7 @@ components:
         canceled_at: {type: [integer, "null"]}
         cancellation_reason:
           enum: [abandoned, automatic, duplicate, fraudulent, requested_by_customer, null]
+        statement_descriptor: {type: string, description: Present if it was given.}
         description: {$ref: "#/components/schemas/Text"}
         receipt_email: {$ref: "#/components/schemas/Text"}
         statement_descriptor_suffix: {$ref: "#/components/schemas/Text"}
@@ -877,6 +889,9 @@ components:
         status: {enum: [succeeded, failed], description: Of the authorization; see captured.}
         paid: {type: boolean, description: The authorization is approved.}
         disputed: {const: false}
+        statement_descriptor: {type: string, description: Present if it was given.}
+        calculated_statement_descriptor:
+          {type: [string, "null"], maxLength: 22, description: What the acquirer received.}
         livemode: {type: boolean}
         payment_intent: {type: string, pattern: "^pi_"}
         failure_code: {$ref: "#/components/schemas/Text"}

@@ -4,11 +4,13 @@ import static dev.lantern.cli.api.MerchantClient.AUTHORIZATION;
 import static dev.lantern.cli.api.MerchantClient.PAYMENTS;
 import static dev.lantern.cli.api.MerchantClient.SALE;
 import static dev.lantern.cli.api.MerchantClient.createKey;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.cli.api.MerchantClient.Response;
 import dev.lantern.cli.fixture.TestCluster;
 import java.net.http.HttpRequest;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -147,6 +149,40 @@ abstract class CompatibilityCases {
                   .listTexts("/id"))
           .containsExactly(events.getText(item + "/id"));
     }
+  }
+
+  @Test
+  void aCaptureAddsToTheMetadataFromThenOn() {
+    String key = createKey();
+    String descriptor = "&statement_descriptor=SHOP&statement_descriptor_suffix=R1";
+    String form = AUTHORIZATION + descriptor + "&transfer_group=R1&metadata[a]=1&metadata[b]=1";
+    Response hold = merchant.post(PAYMENTS, form, key);
+    String path = PAYMENTS + "/" + hold.getId();
+    String furtherKeys =
+        IntStream.range(0, 49).mapToObj("metadata[%d]=x"::formatted).collect(joining("&"));
+    assertThat(merchant.post(path + "/capture", furtherKeys).describeError())
+        .isEqualTo("400 metadata");
+    assertThat(merchant.post(path + "/capture", "statement_descriptor_suffix=R2").describeError())
+        .isEqualTo("400 statement_descriptor_suffix");
+    assertThat(merchant.post(path + "/capture", "amount=1&amount_to_capture=2").describeError())
+        .isEqualTo("400 amount");
+    assertThat(merchant.post(path + "/capture", "application_fee_amount=1").describeError())
+        .isEqualTo("400 parameter_unknown application_fee_amount");
+
+    Response capture =
+        merchant.post(path + "/capture", "amount=1500&metadata[b]=2&metadata[c]=2" + descriptor);
+    Response refund =
+        merchant.post("/v1/refunds", "payment_intent=" + hold.getId() + EXPAND + "charge");
+
+    assertThat(capture.requireSuccess().getText("/amount_received")).isEqualTo("1500");
+    assertThat(capture.getJson("/metadata"))
+        .hasToString("{\"a\":\"1\",\"b\":\"2\",\"c\":\"2\"}")
+        .isEqualTo(merchant.get(path).getJson("/metadata"))
+        .isEqualTo(refund.getJson("/charge/metadata"));
+    assertThat(merchant.get("/v1/events?type=charge.refunded").getJson("/data/0/data/object"))
+        .isEqualTo(refund.getJson("/charge"));
+    assertThat(refund.getText("/charge/calculated_statement_descriptor")).isEqualTo("SHOP* R1");
+    assertThat(merchant.post(PAYMENTS, form, key).http().body()).isEqualTo(hold.http().body());
   }
 
   private Response postWithOldVersion(String path, String form, String key) {

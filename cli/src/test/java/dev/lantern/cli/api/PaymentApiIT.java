@@ -176,7 +176,7 @@ final class PaymentApiIT {
         =usd              | =lyd               | 400 currency
         =true             | =true&off_session=true | 400 off_session
         =true             | =true&off_session=recurring | 400 off_session
-        =true             | =true&statement_descriptor_suffix=A | 400 statement_descriptor_suffix
+        =true             | =true&statement_descriptor_suffix=* | 400 statement_descriptor_suffix
         2000&currency=usd | 2001&currency=kwd  | 400 amount
         =usd              | =xxx               | 400 currency
         =true             | =false             | 400 confirm

@@ -1,5 +1,6 @@
 package dev.lantern.gateway.api;
 
+import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.validation.Expansions;
@@ -40,6 +41,13 @@ final class ApiFormat {
       }
     }
     return expansions;
+  }
+
+  /** Calls {@link #requireFormat4(String)} if {@code parameters} have any of {@code newKeys}. */
+  void requireFormat4(Parameters parameters, List<String> newKeys) {
+    if (!hasFormat4()) {
+      parameters.getKeys().stream().filter(newKeys::contains).forEach(this::requireFormat4);
+    }
   }
 
   /** Refuses with a retryable error, during an upgrade, a request that uses {@code feature}. */

@@ -5,17 +5,23 @@ import dev.lantern.gateway.card.TestCards;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.parameters.Parameters;
+import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.request.IdempotencyKeys;
 import dev.lantern.gateway.validation.Amounts;
 import dev.lantern.gateway.validation.CardParameters;
 import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.gateway.validation.PaymentParameters;
+import dev.lantern.gateway.validation.StatementDescriptors;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /** {@code POST /v1/payment_intents}, which creates and confirms a PaymentIntent. */
 final class NewPaymentEndpoint {
+  private static final List<String> FORMAT_4_KEYS =
+      List.of(StatementDescriptors.DESCRIPTOR, "transfer_group");
+
   private final SubmissionService submissions;
   private final StoredCards cards;
   private final ApiFormat format;
@@ -53,7 +59,7 @@ final class NewPaymentEndpoint {
 
   private void selectCard(OperationRequest submission, Parameters parameters) {
     PaymentParameters payment = PaymentParameters.parsePayment(parameters, format.hasFormat2());
-    payment.details().setHasChargeList(format.hasChargeList(submission.call()));
+    addFormat4Details(submission.call(), parameters, payment.details());
     Parameters methodData = parameters.findObject("payment_method_data");
     if (methodData != null) {
       if (parameters.findText(StoredCards.ID_PARAMETER) != null) {
@@ -76,6 +82,18 @@ final class NewPaymentEndpoint {
     }
   }
 
+  private void addFormat4Details(
+      ApiCall call, Parameters parameters, ObjectDetails.Builder details) {
+    format.requireFormat4(parameters, FORMAT_4_KEYS);
+    // Release 0.3.0 accepts an empty suffix.
+    if (parameters.findText(StatementDescriptors.SUFFIX) != null) {
+      format.requireFormat4(StatementDescriptors.SUFFIX);
+    }
+    StatementDescriptors.parseDescriptors(
+        parameters, call.getMerchant().details().getName(), details);
+    details.setHasChargeList(format.hasChargeList(call));
+  }
+
   private void submitPayment(
       OperationRequest submission, PaymentParameters payment, CardParameters method) {
     Amounts.checkBrandLimit(payment.amount(), method.details().getBrand());
@@ -85,6 +103,9 @@ final class NewPaymentEndpoint {
             .setKind(payment.isManualCapture() ? OperationKind.AUTHORIZATION : OperationKind.SALE)
             .setAmount(payment.currency().toMinorUnits(payment.amount()))
             .setCurrency(payment.currency().code());
-    submissions.submitOperation(submission, operation, method.card().toAuthorizeCall());
+    submissions.submitOperation(
+        submission,
+        operation,
+        method.card().toAuthorizeCall(payment.details().getCalculatedStatementDescriptor()));
   }
 }

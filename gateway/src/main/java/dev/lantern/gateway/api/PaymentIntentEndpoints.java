@@ -4,12 +4,13 @@ import static dev.lantern.gateway.validation.Expansions.INTENT_PATHS;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.gateway.api.OperationStore.ObjectId;
+import dev.lantern.gateway.objects.ObjectFields;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PaymentWriter;
-import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.request.IdempotencyKeys;
+import dev.lantern.gateway.validation.CaptureParameters;
 import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.proto.Listing;
@@ -99,16 +100,26 @@ final class PaymentIntentEndpoints {
   }
 
   private void capturePayment(ApiCall call) {
-    Parameters parameters =
-        call.getParameters()
-            .requireKnownKeys(Set.of("amount_to_capture", "final_capture", "expand"));
-    if (parameters.findText("final_capture") != null && !parameters.getFlag("final_capture")) {
-      throw parameters.createError("final_capture", "a PaymentIntent can be captured only once");
+    CaptureParameters capture = CaptureParameters.parseCapture(call.getParameters());
+    OperationRequest submission = createSubmission(call);
+    Operation.Builder operation =
+        createFollowUp(call, OperationKind.CAPTURE, capture.details().toBuilder());
+    format.requireFormat4(call.getParameters(), CaptureParameters.FORMAT_4_KEYS);
+    if (!capture.dependsOnPayment()) {
+      submissions.submitWithAmount(submission, operation, capture.amountKey());
+      return;
     }
-    submissions.submitWithAmount(
-        createSubmission(call),
-        createFollowUp(call, OperationKind.CAPTURE, ObjectDetails.newBuilder()),
-        "amount_to_capture");
+    store.findOriginalLazily(
+        call,
+        ObjectId.fromPath(ObjectType.PAYMENT_INTENT, call),
+        payment ->
+            submissions.runOrReplay(
+                submission,
+                () -> {
+                  capture.checkAgainstPayment(
+                      ObjectFields.parseDetails(payment.get().getOperation().getDetails()));
+                  submissions.submitWithAmount(submission, operation, capture.amountKey());
+                }));
   }
 
   private void cancelPayment(ApiCall call) {

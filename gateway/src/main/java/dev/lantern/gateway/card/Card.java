@@ -31,12 +31,13 @@ public record Card(String number, int expiryMonth, int expiryYear, String cvc) {
         .setExpiryYear(expiryYear);
   }
 
-  public AuthorizeCall toAuthorizeCall() {
+  public AuthorizeCall toAuthorizeCall(String statementDescriptor) {
     return AuthorizeCall.newBuilder()
         .setCardNumber(number)
         .setExpiryMonth(expiryMonth)
         .setExpiryYear(expiryYear)
         .setCvc(cvc)
+        .setStatementDescriptor(statementDescriptor)
         .build();
   }
 

@@ -72,6 +72,8 @@ public final class ChargeWriter {
     writeTransaction(json, snapshot, expansions);
     writeMethod(json, payment, details.getPaymentMethod());
     PaymentWriter.writeMerchantFields(json, details);
+    writeNullableString(
+        json, "calculated_statement_descriptor", details.getCalculatedStatementDescriptor());
     if (refunds != null) {
       Expansions itemExpansions =
           expansions.getNested(Expansions.REFUNDS).getNested(Expansions.ITEMS);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param capture the capture that is pending or approved
  * @param details the payment's, with the metadata of {@code capture}
  */
-public record PaymentSnapshot(
+record PaymentSnapshot(
     OperationView view,
     Operation payment,
     PaymentState state,
@@ -42,7 +42,7 @@ public record PaymentSnapshot(
   }
 
   /** Returns {@code details} with the metadata of {@code update}, whose values take precedence. */
-  public static ObjectDetails mergeMetadata(ObjectDetails details, ObjectDetails update) {
+  private static ObjectDetails mergeMetadata(ObjectDetails details, ObjectDetails update) {
     if (update.getMetadataCount() == 0) {
       return details;
     }

@@ -228,6 +228,10 @@ public final class PaymentWriter {
   }
 
   static void writeMerchantFields(JsonGenerator json, ObjectDetails details) {
+    // Absent unless it is set, because a replay of an earlier release's payment gains no field.
+    if (!details.getStatementDescriptor().isEmpty()) {
+      json.writeStringProperty("statement_descriptor", details.getStatementDescriptor());
+    }
     if (details.getDescription().isEmpty()
         && details.getReceiptEmail().isEmpty()
         && details.getStatementDescriptorSuffix().isEmpty()

@@ -11,7 +11,7 @@ import java.util.function.BiConsumer;
 
 /** Validates the parameters that several endpoints share. */
 public final class CommonParameters {
-  private static final int MAX_METADATA_KEY_COUNT = 50;
+  static final int MAX_METADATA_KEY_COUNT = 50;
   private static final int MAX_METADATA_KEY_LENGTH = 40;
   private static final int MAX_VALUE_LENGTH = 500;
 

@@ -56,11 +56,6 @@ final class PaymentOptions {
         "off_session",
         "false",
         "Lantern cannot mark a payment as merchant-initiated for the issuer");
-    if (parameters.findText("statement_descriptor_suffix") != null) {
-      throw parameters.createError(
-          "statement_descriptor_suffix",
-          "it is not supported, because Lantern sends no statement descriptor to the acquirer");
-    }
   }
 
   private static void requireDefault(

@@ -40,7 +40,9 @@ public record PaymentParameters(
           "receipt_email",
           "return_url",
           "shipping",
-          "statement_descriptor_suffix");
+          StatementDescriptors.DESCRIPTOR,
+          StatementDescriptors.SUFFIX,
+          "transfer_group");
   private static final List<String> CAPTURE_METHODS =
       List.of("automatic", "automatic_async", "manual");
   private static final List<String> CONFIRMATION_METHODS = List.of("automatic", "manual");
@@ -111,5 +113,6 @@ public record PaymentParameters(
     parameters.findChoice("confirmation_method", CONFIRMATION_METHODS);
     parameters.getFlag("error_on_requires_action");
     parameters.getOptionalText("return_url", MAX_URL_LENGTH);
+    parameters.getOptionalText("transfer_group", MAX_DESCRIPTION_LENGTH);
   }
 }

@@ -82,6 +82,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
 
   int submissionCount;
   long submittedAgeNanos;
+  AuthorizeCall submittedCard = AuthorizeCall.getDefaultInstance();
   int connectionCloseCount;
   boolean isConnectionRetired;
   boolean isStopping;
@@ -197,6 +198,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
     submissionCount++;
     submittedAgeNanos = ageNanos;
     submissions.add(request);
+    submittedCard = card;
     if (followUpRejection != Rejection.NOT_REJECTED && Operations.isFollowUp(request.getKind())) {
       onAnswer.accept(new SubmissionResult.Rejected(followUpRejection));
       return;
@@ -258,7 +260,8 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
     MerchantDirectory merchants = new MerchantDirectory();
     merchants.applyChanges(
         MerchantChanges.newBuilder()
-            .addMerchants(MerchantRecord.newBuilder().setNumber(1).addApiKeys(key))
+            .addMerchants(
+                MerchantRecord.newBuilder().setNumber(1).setName("Café O'Neill").addApiKeys(key))
             .build());
     return merchants;
   }

@@ -1,0 +1,67 @@
+package dev.lantern.gateway.validation;
+
+import dev.lantern.gateway.parameters.Parameters;
+import dev.lantern.gateway.proto.ObjectDetails;
+import java.text.Normalizer;
+import java.util.regex.Pattern;
+
+/** Validates and composes the text that names a payment on the cardholder's statement. */
+public final class StatementDescriptors {
+  public static final String DESCRIPTOR = "statement_descriptor";
+  public static final String SUFFIX = "statement_descriptor_suffix";
+
+  private static final int MAX_LENGTH = 22;
+  private static final int MAX_PREFIX_LENGTH = 10;
+  private static final Pattern ACCENT = Pattern.compile("\\p{M}");
+  private static final Pattern FORBIDDEN_CHARACTER = Pattern.compile("[^ -~]|[<>\\\\'\"*]");
+  private static final Pattern LETTER = Pattern.compile("[A-Za-z]");
+
+  private StatementDescriptors() {}
+
+  /**
+   * Stores the descriptor parameters, if there are any, and the text for the acquirer. A suffix
+   * follows the start of the descriptor or, without one, of {@code merchantName}.
+   */
+  public static void parseDescriptors(
+      Parameters parameters, String merchantName, ObjectDetails.Builder details) {
+    String descriptor = parseText(parameters, DESCRIPTOR);
+    String suffix = parseText(parameters, SUFFIX);
+    if (descriptor.isEmpty() && suffix.isEmpty()) {
+      return;
+    }
+    String text = convertToAscii(descriptor.isEmpty() ? merchantName : descriptor);
+    if (!suffix.isEmpty()) {
+      String prefix = truncateText(text, MAX_PREFIX_LENGTH);
+      text = (prefix.isEmpty() ? "" : prefix + "* ") + convertToAscii(suffix);
+    }
+    details
+        .setStatementDescriptor(descriptor)
+        .setStatementDescriptorSuffix(suffix)
+        .setCalculatedStatementDescriptor(truncateText(text, MAX_LENGTH));
+  }
+
+  private static String parseText(Parameters parameters, String key) {
+    String text = parameters.getOptionalText(key, MAX_LENGTH);
+    if (text.isEmpty()) {
+      return text;
+    }
+    String plainText = removeAccents(text);
+    if (FORBIDDEN_CHARACTER.matcher(plainText).find() || !LETTER.matcher(plainText).find()) {
+      throw parameters.createError(
+          key, "it must have a letter, only Latin characters, and none of < > \\ ' \" *");
+    }
+    return text;
+  }
+
+  private static String convertToAscii(String text) {
+    return FORBIDDEN_CHARACTER.matcher(removeAccents(text)).replaceAll("").strip();
+  }
+
+  private static String removeAccents(String text) {
+    return ACCENT.matcher(Normalizer.normalize(text, Normalizer.Form.NFD)).replaceAll("");
+  }
+
+  private static String truncateText(String text, int maxLength) {
+    return text.substring(0, Math.min(text.length(), maxLength)).strip();
+  }
+}
