@@ -516,7 +516,9 @@ components:
     RequiredKey:
       name: Idempotency-Key
       in: header
-      required: true
+      description: >-
+        Required, except for a refund without an amount, or if an operator lets the merchant send
+        requests without it.
       schema: {type: string, minLength: 1, maxLength: 255, description: At most 255 bytes.}
     OptionalKey:
       name: Idempotency-Key

@@ -34,15 +34,24 @@ final class MerchantConfigureCommand implements Runnable {
           "Refuse the guessable ids of cards that release 0.3.0 or an earlier one stored.")
   private @Nullable Boolean refusesShortCardIds;
 
+  @Option(
+      names = "--accept-keyless-requests",
+      arity = "1",
+      paramLabel = "true|false",
+      description =
+          "Accept payments and refunds without an Idempotency-Key. Each one that the merchant"
+              + " repeats then moves money again.")
+  private @Nullable Boolean acceptsKeylessRequests;
+
   @Override
   public void run() {
     if (ids.isEmpty() != isForAllMerchants) {
       throw new OperationException("Give either merchant ids or --all");
     }
-    if (refusesShortCardIds == null) {
-      throw new OperationException("Give --refuse-short-card-ids");
+    if (refusesShortCardIds == null && acceptsKeylessRequests == null) {
+      throw new OperationException("Give --refuse-short-card-ids or --accept-keyless-requests");
     }
-    Options options = new Options(refusesShortCardIds);
+    Options options = new Options(refusesShortCardIds, acceptsKeylessRequests);
     try (MerchantClient client = new MerchantClient(cluster)) {
       List<String> selectedIds = new ArrayList<>(ids);
       if (isForAllMerchants) {

@@ -6,10 +6,12 @@ import static dev.lantern.cli.api.MerchantClient.SALE;
 import static dev.lantern.cli.api.MerchantClient.createKey;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.lantern.cli.api.MerchantClient.Response;
 import dev.lantern.cli.fixture.TestCluster;
 import java.net.http.HttpRequest;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -183,6 +185,36 @@ abstract class CompatibilityCases {
         .isEqualTo(refund.getJson("/charge"));
     assertThat(refund.getText("/charge/calculated_statement_descriptor")).isEqualTo("SHOP* R1");
     assertThat(merchant.post(PAYMENTS, form, key).http().body()).isEqualTo(hold.http().body());
+  }
+
+  @Test
+  void onlyARefundOfTheRemainderNeedsNoKeyUntilAnOperatorSetsTheOption() {
+    String refundForm = "payment_intent=" + merchant.post(PAYMENTS, SALE).getId();
+    assertThat(postWithoutKey("/v1/refunds", refundForm + "&amount=1").describeError())
+        .isEqualTo("400 parameter_missing Idempotency-Key");
+    assertThat(postWithoutKey("/v1/refunds", refundForm).getText("/amount")).isEqualTo("2000");
+    assertThat(postWithoutKey("/v1/refunds", refundForm).describeError())
+        .isEqualTo("400 charge_already_refunded");
+
+    cluster.runCommand(
+        "merchant", "configure", merchant.getMerchantId(), "--accept-keyless-requests", "true");
+
+    Response sale = postUntilAccepted(PAYMENTS, SALE);
+    assertThat(merchant.post(PAYMENTS, SALE, sale.getHeader("Idempotency-Key")).http().body())
+        .isEqualTo(sale.http().body());
+    Response refund = postUntilAccepted("/v1/refunds", "amount=1&payment_intent=" + sale.getId());
+    assertThat(refund.getText("/amount")).isEqualTo("1");
+  }
+
+  /** Each gateway learns of a merchant's change by itself. */
+  private Response postUntilAccepted(String path, String form) {
+    return await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> postWithoutKey(path, form), response -> response.getStatus() == 200);
+  }
+
+  private Response postWithoutKey(String path, String form) {
+    return merchant.sendUntilFinal(merchant.createPost(path, form));
   }
 
   private Response postWithOldVersion(String path, String form, String key) {

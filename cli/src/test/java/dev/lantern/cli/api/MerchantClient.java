@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lantern.cli.fixture.TestCluster;
 import dev.lantern.common.Json;
+import dev.lantern.payments.merchants.MerchantIds;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -77,6 +78,7 @@ public final class MerchantClient {
   private final OpenApiDocument openApi;
   private final String baseUrl;
   private final String apiKey;
+  private final String merchantId;
 
   public MerchantClient(TestCluster cluster, OpenApiDocument openApi, int merchantIndex)
       throws IOException {
@@ -84,6 +86,7 @@ public final class MerchantClient {
     this.openApi = openApi;
     this.baseUrl = cluster.getManifest().url();
     this.apiKey = cluster.getApiKey(merchantIndex);
+    this.merchantId = MerchantIds.formatId(merchantIndex + 1);
   }
 
   static String createKey() {
@@ -98,6 +101,10 @@ public final class MerchantClient {
                     () -> request.apply(index), Thread::startVirtualThread))
             .toList();
     return responses.stream().map(CompletableFuture::join).toList();
+  }
+
+  String getMerchantId() {
+    return merchantId;
   }
 
   String getApiKey() {

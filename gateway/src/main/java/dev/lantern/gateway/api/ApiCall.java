@@ -6,6 +6,7 @@ import dev.lantern.gateway.parameters.ParameterTree;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.request.ApiException;
+import dev.lantern.gateway.request.IdempotencyKeys;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.gateway.request.RefusalReason;
@@ -37,6 +38,7 @@ public final class ApiCall {
   private final Consumer<MerchantResponse> responder;
   private MerchantRequest.@Nullable Head head;
   private @Nullable ParameterTree parameterTree;
+  private @Nullable String generatedKey;
   private int callTag;
   private boolean isAnswered;
 
@@ -89,6 +91,27 @@ public final class ApiCall {
     return getHead().stripeVersion() instanceof String version && Expansions.includesLists(version);
   }
 
+  /**
+   * Returns the key of the call's operation. A request without one gets a generated key, which the
+   * response carries so that the merchant can repeat the request safely.
+   */
+  String assignIdempotencyKey() {
+    String key = IdempotencyKeys.getOrGenerateKey(getHead());
+    generatedKey = getHead().idempotencyKey() == null ? key : null;
+    return key;
+  }
+
+  /**
+   * Refuses a request without a key, unless the merchant accepts that a repetition moves money
+   * again. Call it in {@link SubmissionService#runOrReplay}: an edge's earlier attempt can have
+   * reached a gateway that had another copy of the option.
+   */
+  void requireKeyOrOption() {
+    if (!merchant.details().getOptions().getAcceptsKeylessRequests()) {
+      IdempotencyKeys.requireKey(getHead());
+    }
+  }
+
   public Parameters getParameters() {
     return new Parameters(getParameterTree());
   }
@@ -109,6 +132,9 @@ public final class ApiCall {
     }
     isAnswered = true;
     permit.release();
+    if (generatedKey != null) {
+      response.addHeader(MerchantResponse.IDEMPOTENCY_KEY, generatedKey);
+    }
     responder.accept(response);
   }
 

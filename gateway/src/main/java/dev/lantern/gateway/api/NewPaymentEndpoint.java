@@ -6,7 +6,6 @@ import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.ObjectDetails;
-import dev.lantern.gateway.request.IdempotencyKeys;
 import dev.lantern.gateway.validation.Amounts;
 import dev.lantern.gateway.validation.CardParameters;
 import dev.lantern.gateway.validation.Expansions;
@@ -48,7 +47,7 @@ final class NewPaymentEndpoint {
   }
 
   private void createPayment(ApiCall call) {
-    String key = IdempotencyKeys.requireKey(call.getHead());
+    String key = call.assignIdempotencyKey();
     Parameters parameters = call.getParameters();
     Expansions expansions = format.parseExpansions(call, Expansions.INTENT_PATHS);
     OperationRequest submission =
@@ -58,6 +57,7 @@ final class NewPaymentEndpoint {
   }
 
   private void selectCard(OperationRequest submission, Parameters parameters) {
+    submission.call().requireKeyOrOption();
     PaymentParameters payment = PaymentParameters.parsePayment(parameters, format.hasFormat2());
     addFormat4Details(submission.call(), parameters, payment.details());
     Parameters methodData = parameters.findObject("payment_method_data");

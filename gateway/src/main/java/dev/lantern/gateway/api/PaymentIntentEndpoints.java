@@ -9,7 +9,6 @@ import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.request.ApiException;
-import dev.lantern.gateway.request.IdempotencyKeys;
 import dev.lantern.gateway.validation.CaptureParameters;
 import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.payments.operation.KeyEncodings;
@@ -148,7 +147,7 @@ final class PaymentIntentEndpoints {
   private OperationRequest createSubmission(ApiCall call) {
     return new OperationRequest(
         call,
-        IdempotencyKeys.getOrGenerateKey(call.getHead()),
+        call.assignIdempotencyKey(),
         ObjectType.PAYMENT_INTENT,
         writer.getResultWriter(format.parseExpansions(call, INTENT_PATHS)),
         ObjectId.fromPath(ObjectType.PAYMENT_INTENT, call));

@@ -7,7 +7,6 @@ import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
-import dev.lantern.gateway.request.IdempotencyKeys;
 import dev.lantern.gateway.validation.CardParameters;
 import dev.lantern.payments.proto.OperationKind;
 import java.security.SecureRandom;
@@ -48,7 +47,7 @@ final class PaymentMethodEndpoints {
     OperationRequest submission =
         new OperationRequest(
             call,
-            IdempotencyKeys.getOrGenerateKey(call.getHead()),
+            call.assignIdempotencyKey(),
             ObjectType.PAYMENT_METHOD,
             (json, view) -> writer.writePaymentMethod(json, view.getOperation()),
             null);

@@ -7,7 +7,6 @@ import dev.lantern.gateway.objects.RefundWriter;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.request.ApiException;
-import dev.lantern.gateway.request.IdempotencyKeys;
 import dev.lantern.gateway.validation.CommonParameters;
 import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.payments.proto.Listing;
@@ -90,20 +89,35 @@ final class RefundEndpoints {
 
   private void submitRefund(
       ApiCall call, ObjectId paymentId, BiConsumer<JsonGenerator, OperationView> writer) {
-    String key = IdempotencyKeys.requireKey(call.getHead());
+    String key = call.assignIdempotencyKey();
     Parameters parameters = call.getParameters();
     ObjectDetails details =
         ObjectDetails.newBuilder()
             .setReason(Objects.requireNonNullElse(parameters.findChoice("reason", REASONS), ""))
             .addAllMetadata(CommonParameters.parseMetadata(parameters))
             .build();
-    submissions.submitWithAmount(
-        new OperationRequest(call, key, ObjectType.REFUND, writer, paymentId),
+    Operation.Builder refund =
         Operation.newBuilder()
             .setKind(OperationKind.REFUND)
             .setPaymentReference(store.parseReference(paymentId))
-            .setDetails(details.toByteString()),
-        "amount");
+            .setDetails(details.toByteString());
+    OperationRequest submission =
+        new OperationRequest(call, key, ObjectType.REFUND, writer, paymentId);
+    submissions.runOrReplay(
+        submission,
+        () -> {
+          checkKey(call);
+          submissions.submitWithAmount(submission, refund, "amount");
+        });
+  }
+
+  /** A refund of all that remains needs no key, because it leaves nothing for a repetition. */
+  private void checkKey(ApiCall call) {
+    if (call.getParameters().findText("amount") != null) {
+      call.requireKeyOrOption();
+    } else if (call.getHead().idempotencyKey() == null) {
+      format.requireFormat4("a refund without an Idempotency-Key");
+    }
   }
 
   /** Only an approved refund records its Charge's totals, which a replay must repeat. */

@@ -46,8 +46,8 @@ public final class IdempotencyKeys {
   }
 
   /**
-   * Returns the key of a request that is harmless to repeat. One that has none gets a random key,
-   * which an edge's replays share (I2).
+   * Returns the request's key. One that has none gets a random key, which an edge's replays share
+   * (I2).
    */
   public static String getOrGenerateKey(MerchantRequest.Head head) {
     return head.idempotencyKey() == null

@@ -20,6 +20,7 @@ import dev.lantern.payments.merchants.ApiKeys;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.merchants.proto.ApiKeyRecord;
 import dev.lantern.payments.merchants.proto.MerchantChanges;
+import dev.lantern.payments.merchants.proto.MerchantOptions;
 import dev.lantern.payments.merchants.proto.MerchantRecord;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.FindOperation;
@@ -253,6 +254,16 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   @Override
   public void recordResponse(MerchantResponse response, long durationNanos) {
     // The responses are recorded where the merchant receives them.
+  }
+
+  void setOptions(MerchantOptions.Builder options) {
+    MerchantRecord merchant = settings.merchants().findByNumber(1).details();
+    settings
+        .merchants()
+        .applyChanges(
+            MerchantChanges.newBuilder()
+                .addMerchants(merchant.toBuilder().setOptions(options))
+                .build());
   }
 
   private static MerchantDirectory createMerchants() {

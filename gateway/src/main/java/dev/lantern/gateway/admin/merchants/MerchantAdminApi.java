@@ -52,14 +52,16 @@ public final class MerchantAdminApi {
   public record OperationRequest(String operationId) {}
 
   /** A merchant's options. In a request, null leaves an option unchanged. */
-  public record Options(@Nullable Boolean refuseShortCardIds) {
+  public record Options(
+      @Nullable Boolean refuseShortCardIds, @Nullable Boolean acceptKeylessRequests) {
     static Options fromMessage(MerchantOptions options) {
-      return new Options(options.getRefusesShortCardIds());
+      return new Options(options.getRefusesShortCardIds(), options.getAcceptsKeylessRequests());
     }
 
     MerchantOptions toMessage() {
       MerchantOptions.Builder options = MerchantOptions.newBuilder();
       Optional.ofNullable(refuseShortCardIds).ifPresent(options::setRefusesShortCardIds);
+      Optional.ofNullable(acceptKeylessRequests).ifPresent(options::setAcceptsKeylessRequests);
       return options.build();
     }
   }
