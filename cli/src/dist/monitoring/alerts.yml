@@ -107,6 +107,20 @@ groups:
         annotations:
           summary: "The {{ $labels.role }} {{ $labels.node }} is silent or reports a fault"
           runbook: docs/runbook.md#lanternnodeunhealthy
+      - alert: LanternNodeSlow
+        expr: max by (node, role, location) (max_over_time(lantern_node_slow[2m])) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.role }} {{ $labels.node }} is much slower than its peers"
+          runbook: docs/runbook.md#lanternnodeslow
+      - alert: LanternActiveSiteSlow
+        expr: max by (site) (lantern_site_slow * lantern_site_active) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} is slow, and the epoch has not left it"
+          runbook: docs/runbook.md#lanternactivesiteslow
       - alert: LanternScrapeFailing
         expr: up{job="lantern"} == 0
         for: 5m

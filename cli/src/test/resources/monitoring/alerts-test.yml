@@ -20,6 +20,9 @@ tests:
       - {series: 'lantern_gateway_added_latency_seconds_bucket{le="0.5"}', values: 0+1000x2000}
       - {series: 'lantern_gateway_added_latency_seconds_bucket{le="+Inf"}', values: 0+1000x2000}
       - {series: 'lantern_node_healthy{node="a-store-1", role="store", location="a"}', values: 1x2000}
+      - {series: 'lantern_node_slow{node="a-store-1", role="store", location="a"}', values: 0x1617 1 0x381}
+      - {series: 'lantern_site_slow{site="a"}', values: 1x2000}
+      - {series: 'lantern_site_active{site="a"}', values: 0x2000}
       - {series: 'lantern_node_healthy{node="b-store-1", role="store", location="b"}', values: 1x2000}
       - {series: 'lantern_peer_reachable{peer="b-store-1"}', values: 1x2000}
       - {series: 'up{job="lantern"}', values: 1x2000}
@@ -80,6 +83,9 @@ tests:
       - {series: 'lantern_gateway_added_latency_seconds_bucket{le="0.5"}', values: 0+1000x2000}
       - {series: 'lantern_gateway_added_latency_seconds_bucket{le="+Inf"}', values: 0+1000x2000}
       - {series: 'lantern_node_healthy{node="a-store-1", role="store", location="a"}', values: 0x2000}
+      - {series: 'lantern_node_slow{node="a-store-1", role="store", location="a"}', values: 1x2000}
+      - {series: 'lantern_site_slow{site="a"}', values: 1x2000}
+      - {series: 'lantern_site_active{site="a"}', values: 1x2000}
       - {series: 'lantern_node_healthy{node="b-store-1", role="store", location="b"}', values: 1x2000}
       - {series: 'lantern_peer_reachable{peer="b-store-1"}', values: 0x2000}
       - {series: 'up{job="lantern"}', values: 0x2000}
@@ -132,6 +138,8 @@ tests:
           - {labels: '{alertname="LanternRequestsHeld"}', value: 1}
           - {labels: '{alertname="LanternConnectionsNearLimit"}', value: 1}
           - {labels: '{alertname="LanternNodeUnhealthy"}', value: 1}
+          - {labels: '{alertname="LanternNodeSlow"}', value: 1}
+          - {labels: '{alertname="LanternActiveSiteSlow"}', value: 1}
           - {labels: '{alertname="LanternScrapeFailing"}', value: 1}
           - {labels: '{alertname="LanternStandbyOutOfSync"}', value: 1}
           - {labels: '{alertname="LanternStandbyCannotServe"}', value: 1}

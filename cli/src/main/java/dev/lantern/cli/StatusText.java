@@ -1,5 +1,7 @@
 package dev.lantern.cli;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.lantern.replication.witness.ClusterStatus;
 import dev.lantern.witness.ExternalSystems;
 import dev.lantern.witness.InDoubtSummary;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Formats the cluster's status for a terminal, the most urgent facts first. */
 final class StatusText {
   private static final int HISTORY_ROW_COUNT = 5;
+  private static final int MIN_SHOWN_STALLED_PERCENT = 10;
 
   private final StringBuilder text = new StringBuilder();
 
@@ -28,6 +31,7 @@ final class StatusText {
     StatusText output = new StatusText();
     output.appendSummary(status, inDoubt, external);
     output.appendSitesAndNodes(status);
+    output.appendStalls(status);
     output.appendTable(
         List.of("SHARD", "STATE", "TERM", "LEADER", "STANDBY LAG", "IN SYNC"),
         status.shards().stream().filter(shard -> listsAllShards || hasProblem(shard)).toList(),
@@ -58,6 +62,11 @@ final class StatusText {
       rows.add(
           List.of(
               "Acquirers", "UNREACHABLE: " + String.join(", ", external.unreachableAcquirers())));
+    }
+    for (ClusterStatus.Site slowSite : status.sites()) {
+      if (slowSite.slowness() != null) {
+        rows.add(List.of("Slow", "site " + slowSite.name() + ": " + slowSite.slowness()));
+      }
     }
     if (status.retiredSite() != null) {
       rows.add(
@@ -106,6 +115,23 @@ final class StatusText {
                 describeHealth(node)
                     + (node.inService() ? "" : ", not in service")
                     + (node.name().equals(status.witnessLeader()) ? ", group leader" : "")));
+  }
+
+  private void appendStalls(ClusterStatus status) {
+    appendTable(
+        List.of("NODE", "STALLED % OF EACH 5 S, OLDEST FIRST"),
+        status.nodes().stream()
+            .filter(node ->
+                listStalledPercents(node).stream().anyMatch(it -> it >= MIN_SHOWN_STALLED_PERCENT))
+            .toList(),
+        node ->
+            List.of(
+                node.name(),
+                listStalledPercents(node).stream().map("%2d"::formatted).collect(joining(" "))));
+  }
+
+  private static List<Integer> listStalledPercents(ClusterStatus.Node node) {
+    return node.speed() == null ? List.of() : node.speed().stalledPercents();
   }
 
   private void appendHistory(ClusterStatus status) {
@@ -157,7 +183,9 @@ final class StatusText {
     if (node.fault() != null) {
       return "FAILED: " + node.fault();
     }
-    return node.rebuild() == null ? "ok" : "rebuilding";
+    return node.findSlowness()
+        .map(cause -> "SLOW: " + cause)
+        .orElse(node.rebuild() == null ? "ok" : "rebuilding");
   }
 
   private static String describeArchive(@Nullable Long ageMs) {

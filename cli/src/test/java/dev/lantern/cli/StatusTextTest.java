@@ -38,6 +38,25 @@ class StatusTextTest {
         .containsPattern("a-store-1 +a +- +- +rebuilding");
   }
 
+  @Test
+  void namesASlowSiteAndNodeWithItsHistory() {
+    String text =
+        formatStatus(
+            """
+            {"sites": [{"name": "a", "slowness": "a-store-1 waited for its disk"}],
+             "nodes": [{"name": "a-store-1", "location": "a", "in_service": true,
+                        "speed": {"slowness": "waited for its disk", "stalled_percents": [0, 40, 75]}},
+                       {"name": "a-store-2", "location": "a", "in_service": true,
+                        "speed": {"stalled_percents": [0, 9, 0]}}]}\
+            """);
+
+    assertThat(text)
+        .containsPattern("Slow +site a: a-store-1 waited for its disk")
+        .containsPattern("a-store-1 +a +- +- +SLOW: waited for its disk")
+        .containsPattern("a-store-2 +a +- +- +ok")
+        .endsWith("OLDEST FIRST\na-store-1   0 40 75\n");
+  }
+
   private static String formatStatus(String addedMembers) {
     ObjectNode status = Json.MAPPER.readValue(OLD_STATUS, ObjectNode.class);
     status.setAll(Json.MAPPER.readValue(addedMembers, ObjectNode.class));

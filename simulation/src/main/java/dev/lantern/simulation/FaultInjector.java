@@ -25,6 +25,7 @@ final class FaultInjector {
     KILL,
     POWER_LOSS,
     PAUSE,
+    SLOWDOWN,
     HUNG_DISK,
     DISK_DAMAGE,
     ISOLATION,
@@ -112,6 +113,11 @@ final class FaultInjector {
       case PAUSE -> {
         machines.forEach(machine -> machine.setPaused(true));
         yield () -> machines.forEach(machine -> machine.setPaused(false));
+      }
+      case SLOWDOWN -> {
+        Slowdown slowdown = Slowdown.draw(random);
+        cluster.addTrace(slowdown.toString());
+        yield slowdown.start(cluster, isTarget);
       }
       case HUNG_DISK -> {
         machines.forEach(machine -> machine.setDiskHung(true));

@@ -21,12 +21,16 @@ final class FaultyNetwork implements SimulatedWorld.LinkModel {
   private static final long THIRD_LOCATION_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
   private static final long BETWEEN_SITES_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final long MAX_STRAY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long MIN_RETRANSMISSION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /** A node, and the time of the last arrival on each of its outgoing links. */
   @SuppressWarnings("ArrayRecordComponent") // Endpoints are never compared.
   private record Endpoint(Topology.Node node, int index, long[] lastArrivalNanos) {}
 
+  private record Loss(BiPredicate<Topology.Node, Topology.Node> isAffected, double probability) {}
+
   private final SimulatedWorld world;
+  private final List<Loss> losses = new ArrayList<>();
 
   private final List<BiPredicate<Topology.Node, Topology.Node>> cuts = new ArrayList<>();
   private final Map<String, Endpoint> endpointsByName = new HashMap<>();
@@ -45,6 +49,16 @@ final class FaultyNetwork implements SimulatedWorld.LinkModel {
   Runnable addCut(BiPredicate<Topology.Node, Topology.Node> cut) {
     cuts.add(cut);
     return () -> cuts.remove(cut);
+  }
+
+  /**
+   * Delays messages as TCP does on links that lose packets with {@code probability}, until the
+   * returned action runs. Later messages wait behind a retransmission.
+   */
+  Runnable addLoss(BiPredicate<Topology.Node, Topology.Node> isAffected, double probability) {
+    Loss loss = new Loss(isAffected, probability);
+    losses.add(loss);
+    return () -> losses.remove(loss);
   }
 
   /** Sets the share of messages that are lost, duplicated or delayed by seconds. */
@@ -74,6 +88,22 @@ final class FaultyNetwork implements SimulatedWorld.LinkModel {
     };
   }
 
+  /** A message that waits behind a lost one is retransmitted with it. */
+  private long drawRetransmissionNanos(Endpoint from, Endpoint to) {
+    long delayNanos = 0;
+    for (Loss loss : losses) {
+      if (loss.isAffected().test(from.node(), to.node())
+          && from.lastArrivalNanos()[to.index()] - world.getNowNanos() < 2 * BETWEEN_SITES_NANOS) {
+        // The timeout doubles with each loss.
+        while (delayNanos < MAX_STRAY_DELAY_NANOS
+            && world.getRandom().nextDouble() < loss.probability()) {
+          delayNanos = 2 * delayNanos + MIN_RETRANSMISSION_NANOS;
+        }
+      }
+    }
+    return delayNanos;
+  }
+
   private long drawOrderedDelay(Endpoint from, Endpoint to) {
     Location source = from.node().location();
     Location destination = to.node().location();
@@ -86,7 +116,10 @@ final class FaultyNetwork implements SimulatedWorld.LinkModel {
     long arrivalNanos =
         Math.max(
             from.lastArrivalNanos()[to.index()],
-            world.getNowNanos() + latencyNanos + world.getRandom().nextLong(latencyNanos / 4));
+            world.getNowNanos()
+                + latencyNanos
+                + world.getRandom().nextLong(latencyNanos / 4)
+                + drawRetransmissionNanos(from, to));
     from.lastArrivalNanos()[to.index()] = arrivalNanos;
     return arrivalNanos - world.getNowNanos();
   }

@@ -113,6 +113,7 @@ public final class Simulator {
       case "replication" -> Schedule::runSchedule;
       case "settlement" -> createSettlementRunner(Set.of());
       case "edge" -> EdgeSchedule::runSchedule;
+      case "slow" -> SlowSchedule::runSchedule;
       case "both" ->
           (seed, trace) ->
               findRunner(seed % 2 == 0 ? "replication" : "settlement").runSchedule(seed, trace);
@@ -138,7 +139,7 @@ public final class Simulator {
 
   private static void exitWithUsage() {
     System.err.println(
-        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|FAULT,...]");
+        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|slow|FAULT,...]");
     System.err.println("FAULT is one of " + List.of(SettlementFault.values()));
     System.exit(2);
   }

@@ -26,6 +26,7 @@ public final class SimulatedProcess implements Scheduler {
       new ArrayList<>();
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private long wallClockErrorMillis;
+  private long collectionPauseNanos;
   private boolean isAlive = true;
   private boolean isPaused;
 
@@ -63,6 +64,16 @@ public final class SimulatedProcess implements Scheduler {
 
   public void setWallClockErrorMillis(long wallClockErrorMillis) {
     this.wallClockErrorMillis = wallClockErrorMillis;
+  }
+
+  /** Attributes {@code durationNanos} of a {@link #pause} to the garbage collector. */
+  public void addCollectionPauseNanos(long durationNanos) {
+    collectionPauseNanos += durationNanos;
+  }
+
+  @Override
+  public long getCollectionPauseNanos() {
+    return collectionPauseNanos;
   }
 
   /** Returns the network of the loop with {@code loopIndex}. */

@@ -83,6 +83,8 @@ record WitnessMetrics(
     sites.addValues(
         "site_active", "The site has the epoch", s -> s.name().equals(status.activeSite()) ? 1 : 0);
     sites.addValues(
+        "site_slow", "The site depends on a slow node", s -> s.slowness() == null ? 0 : 1);
+    sites.addValues(
         "site_live_gateways", "Gateways that report", ClusterStatus.Site::liveGatewayCount);
     sites.addValues(
         "site_ingress_reachable",
@@ -107,6 +109,21 @@ record WitnessMetrics(
                 Labels.of("node", node.name(), "role", node.role(), "location", node.location()));
     nodes.addValues(
         "node_healthy", "The node reports and has no fault", n -> n.fault() == null ? 1 : 0);
+    nodes.addValues(
+        "node_slow",
+        "The node is much slower than its peers",
+        n -> n.findSlowness().isPresent() ? 1 : 0);
+    nodes.addValues(
+        "node_stalled_ratio",
+        "The share of the last 5 s in which the node could not work",
+        n -> n.speed() == null ? 0 : n.speed().stalledPercents().getLast() / 100.0);
+    nodes.addValues(
+        "node_intent_latency_seconds",
+        "The mean intent latency of the fastest shard that the store leads, or 0 without any",
+        n ->
+            n.speed() == null
+                ? 0
+                : Objects.requireNonNullElse(n.speed().intentLatencyMs(), 0L) / 1e3);
     nodes.addValues(
         "node_journal_bytes",
         "Journal bytes that the node retains",

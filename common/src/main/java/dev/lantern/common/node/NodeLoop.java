@@ -70,6 +70,11 @@ public final class NodeLoop implements Scheduler {
   }
 
   @Override
+  public long getCollectionPauseNanos() {
+    return CollectionPauses.getTotalNanos();
+  }
+
+  @Override
   public WallClock getWallClock() {
     return wallClock;
   }

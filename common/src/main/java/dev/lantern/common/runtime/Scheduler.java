@@ -24,6 +24,11 @@ public interface Scheduler extends Executor {
     return getWallClock().getMillis();
   }
 
+  /** Returns the total time for which the garbage collector has stopped the process. */
+  default long getCollectionPauseNanos() {
+    return 0;
+  }
+
   /** Runs {@code task} on this loop after at least {@code delayNanos}. */
   Cancellable schedule(long delayNanos, Runnable task);
 

@@ -11,9 +11,10 @@ import java.util.function.LongSupplier;
 
 /**
  * Measures the periods in which a node cannot work for a cause that is not its load (E5). It runs
- * on the control loop, which serves no payment, so a backlog of payments does not delay it.
+ * on the control loop, which serves no payment, so a backlog of payments does not delay it. The
+ * garbage collector's pauses grow with the load, and are left out.
  */
-final class StallMonitor {
+public final class StallMonitor {
   /** A stall of 50 ms delays a sample by at least {@link #MIN_LATENESS_NANOS}. */
   private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -38,21 +39,28 @@ final class StallMonitor {
   private long stallCount;
   private long lastSampleNanos;
   private long lastWaitNanos;
+  private long lastCollectionNanos;
 
   /**
    * Starts to sample. Each supplier returns how much longer than usual its oldest open operation
    * has taken so far, or 0.
    */
-  StallMonitor(Scheduler scheduler, LongSupplier diskWaitNanos, LongSupplier networkWaitNanos) {
+  public StallMonitor(
+      Scheduler scheduler, LongSupplier diskWaitNanos, LongSupplier networkWaitNanos) {
     this.scheduler = scheduler;
     this.diskWaitNanos = diskWaitNanos;
     this.networkWaitNanos = networkWaitNanos;
-    scheduler.schedule(STARTUP_NANOS, this::scheduleSample);
+    this.lastSampleNanos = scheduler.getMonotonicNanos() + STARTUP_NANOS;
+    scheduler.schedule(STARTUP_NANOS + SAMPLE_PERIOD_NANOS, this::runTimer);
   }
 
   /** Returns the stalls that have not ended, or did within the last second, oldest first. */
-  List<Stall> listRecentStalls() {
+  public List<Stall> listRecentStalls() {
     long nowNanos = scheduler.getMonotonicNanos();
+    // After a stall the report's timer can run before the sample's.
+    if (nowNanos - lastSampleNanos >= SAMPLE_PERIOD_NANOS + MIN_LATENESS_NANOS) {
+      takeSample();
+    }
     recentStalls.removeIf(stall -> nowNanos - stall.endNanos() > RETENTION_NANOS);
     return recentStalls.stream()
         .map(stall ->
@@ -64,9 +72,9 @@ final class StallMonitor {
         .toList();
   }
 
-  private void scheduleSample() {
-    lastSampleNanos = scheduler.getMonotonicNanos();
-    scheduler.schedule(SAMPLE_PERIOD_NANOS, this::takeSample);
+  private void runTimer() {
+    takeSample();
+    scheduler.schedule(SAMPLE_PERIOD_NANOS, this::runTimer);
   }
 
   private void takeSample() {
@@ -74,16 +82,19 @@ final class StallMonitor {
     long latenessNanos = nowNanos - lastSampleNanos - SAMPLE_PERIOD_NANOS;
     long diskNanos = diskWaitNanos.getAsLong();
     long waitNanos = Math.max(diskNanos, networkWaitNanos.getAsLong());
-    if (latenessNanos >= MIN_LATENESS_NANOS) {
-      addStall(StallCause.STALL_CAUSE_SCHEDULING, latenessNanos, nowNanos);
-    } else if (waitNanos >= MAX_WAIT_NANOS) {
+    long collectionNanos = scheduler.getCollectionPauseNanos();
+    long stalledNanos = latenessNanos - (collectionNanos - lastCollectionNanos);
+    lastCollectionNanos = collectionNanos;
+    if (stalledNanos >= MIN_LATENESS_NANOS) {
+      addStall(StallCause.STALL_CAUSE_SCHEDULING, stalledNanos, nowNanos);
+    } else if (latenessNanos < MIN_LATENESS_NANOS && waitNanos >= MAX_WAIT_NANOS) {
       recordWait(
           waitNanos == diskNanos ? StallCause.STALL_CAUSE_DISK : StallCause.STALL_CAUSE_NETWORK,
           waitNanos,
           nowNanos);
     }
     lastWaitNanos = waitNanos;
-    scheduleSample();
+    lastSampleNanos = nowNanos;
   }
 
   /** A wait that has grown since the previous sample is still for the same operation. */

@@ -6,6 +6,7 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.cluster.ClusterFormat;
+import dev.lantern.replication.cluster.StallMonitor;
 import dev.lantern.replication.cluster.WitnessLink;
 import dev.lantern.replication.proto.EdgeReport;
 import java.util.List;
@@ -21,6 +22,7 @@ public final class EdgeReporter {
       Topology topology,
       Supplier<List<String>> reachableGateways) {
     long incarnation = scheduler.getRandom().nextLong();
+    StallMonitor stalls = new StallMonitor(scheduler, () -> 0, () -> 0);
     scheduler.schedulePeriodically(
         WitnessLink.REPORT_PERIOD_NANOS,
         () -> {
@@ -29,6 +31,7 @@ public final class EdgeReporter {
                   .setIncarnation(incarnation)
                   .setSentNanos(scheduler.getMonotonicNanos())
                   .setFormatVersion(ClusterFormat.CURRENT)
+                  .addAllStalls(stalls.listRecentStalls())
                   .addAllReachableGateways(reachableGateways.get())
                   .build();
           for (Topology.Node witness : topology.getNodes(Role.WITNESS)) {

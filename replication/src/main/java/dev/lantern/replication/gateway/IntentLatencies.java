@@ -13,7 +13,7 @@ public final class IntentLatencies {
   private final AtomicLongArray countsByShard;
   private final AtomicLongArray latencyNanosByShard;
 
-  IntentLatencies(int shardCount) {
+  public IntentLatencies(int shardCount) {
     countsByShard = new AtomicLongArray(shardCount);
     latencyNanosByShard = new AtomicLongArray(shardCount);
   }

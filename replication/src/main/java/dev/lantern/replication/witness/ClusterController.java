@@ -8,6 +8,7 @@ import dev.lantern.replication.proto.MembershipChange;
 import dev.lantern.replication.proto.OperatorCommand;
 import dev.lantern.replication.proto.WitnessState;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -23,6 +24,9 @@ final class ClusterController {
   private final Consumer<String> eventLog;
   private final CandidateSelector selector;
   private final MembershipRules membership;
+  private final SlowNodes slowNodes;
+  private final SlowLeaders slowLeaders;
+  private final SlowSiteDetector slowSites;
   private final LeaderPolicy leaders;
   private final TakeoverDetector detector;
   private final EpochPolicy epochs;
@@ -37,9 +41,12 @@ final class ClusterController {
     this.eventLog = eventLog;
     this.selector = new CandidateSelector(topology, health);
     this.membership = new MembershipRules(topology, eventLog);
-    this.leaders = new LeaderPolicy(topology, health, selector, eventLog);
+    this.slowNodes = new SlowNodes(topology, health);
+    this.slowLeaders = new SlowLeaders(topology, health, slowNodes);
+    this.slowSites = new SlowSiteDetector(topology, health, selector, slowNodes);
+    this.leaders = new LeaderPolicy(topology, health, selector, slowNodes, slowLeaders, eventLog);
     this.detector = new TakeoverDetector(health, selector, leaders, timings);
-    this.epochs = new EpochPolicy(health, detector, leaders, eventLog);
+    this.epochs = new EpochPolicy(health, detector, slowSites, leaders, eventLog);
     this.commands = new OperatorCommands(topology, health, selector, epochs);
     this.gateways = new GatewayMembership(health);
   }
@@ -47,6 +54,13 @@ final class ClusterController {
   void observeCluster(ClusterView view) {
     leaders.observeShards(view);
     detector.observeSites(view);
+    slowSites.observeSites(view);
+  }
+
+  /** Called once a tick, before {@link #observeCluster}. */
+  void compareSpeeds(ClusterView view) {
+    slowNodes.compareNodes(view);
+    slowLeaders.compareLeaders(view);
   }
 
   void startLeading() {
@@ -55,6 +69,10 @@ final class ClusterController {
 
   ShardProgress getProgress(int shard) {
     return leaders.getProgress(shard);
+  }
+
+  SpeedReporter createSpeedReporter() {
+    return new SpeedReporter(health, slowNodes, slowLeaders, slowSites);
   }
 
   SiteAssessment assessSite(ClusterView view, Location site) {
@@ -87,11 +105,14 @@ final class ClusterController {
     ClusterView.Builder view = next.getViewBuilder();
     if (view.getEpoch() == epoch && view.getPhase() != EpochPhase.EPOCH_PHASE_REVOKING) {
       leaders.repairLeaders(view);
+      leaders.replaceStallingLeaders(view);
     }
+    updateSlowStores(view);
     if (view.getEpoch() == epoch
         && view.getPhase() == EpochPhase.EPOCH_PHASE_ACTIVE
         && health.getNowMillis() >= nextPlacementMillis) {
       nextPlacementMillis = health.getNowMillis() + PLACEMENT_INTERVAL_MILLIS;
+      leaders.relieveSlowLeaders(view);
       leaders.rebalanceLeaders(view);
       new ReplicaPlacement(topology, next, Location.A, health::isRunning, eventLog)
           .advancePlacement();
@@ -100,6 +121,14 @@ final class ClusterController {
     }
     gateways.updateGateways(view);
     records.assignClusterId(previous, view, wallClockMillis);
+  }
+
+  private void updateSlowStores(ClusterView.Builder next) {
+    List<String> stores = slowNodes.listSlowStores();
+    if (!stores.equals(next.getSlowStoresList())) {
+      next.clearSlowStores().addAllSlowStores(stores);
+      eventLog.accept("The slow stores have changed: slowStores=" + stores);
+    }
   }
 
   CommandResult applyCommand(

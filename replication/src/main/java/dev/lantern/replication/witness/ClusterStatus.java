@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,7 @@ public record ClusterStatus(
    *
    * @param reachableAcquirerCount of the best connected gateway
    * @param reachableAcquirers those that any gateway reaches; null from a witness of release 0.1.0
+   * @param slowness the slow node whose work no other of the site can take, or null
    */
   public record Site(
       String name,
@@ -90,7 +92,8 @@ public record ClusterStatus(
       boolean ingressReachable,
       int reachableAcquirerCount,
       @Nullable List<String> reachableAcquirers,
-      int servableShardCount) {}
+      int servableShardCount,
+      @Nullable String slowness) {}
 
   /**
    * One node.
@@ -98,6 +101,7 @@ public record ClusterStatus(
    * @param fault why the node counts as failed, or null
    * @param inService false for a store that is retired or not yet added
    * @param rebuild null unless a working store rebuilds replicas
+   * @param speed null for a witness, and from a witness of release 0.3.0
    */
   public record Node(
       String name,
@@ -108,7 +112,23 @@ public record ClusterStatus(
       int replicaCount,
       int leaderCount,
       long journalBytes,
-      @Nullable RebuildSummary rebuild) {}
+      @Nullable RebuildSummary rebuild,
+      @Nullable Speed speed) {
+    public Optional<String> findSlowness() {
+      return Optional.ofNullable(speed).map(Speed::slowness);
+    }
+  }
+
+  /**
+   * How promptly a node works.
+   *
+   * @param slowness why the node counts as slow, or null
+   * @param stalledPercents the share of each 5 s of the last minute in which it could not work,
+   *     oldest first
+   * @param intentLatencyMs the recent mean of the fastest shard that it leads, or null
+   */
+  public record Speed(
+      @Nullable String slowness, List<Integer> stalledPercents, @Nullable Long intentLatencyMs) {}
 
   /**
    * One shard.

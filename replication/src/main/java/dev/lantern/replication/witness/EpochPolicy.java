@@ -10,12 +10,13 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * Moves the epoch (E2 to E4).
+ * Moves the epoch (E2 to E5).
  *
  * <pre>
- * ACTIVE   -> DRAINING   an operator requested a switchover
+ * ACTIVE   -> DRAINING   an operator requested a switchover, or the site is slow
  * ACTIVE   -> REVOKING   the takeover detector confirmed a fault
- * DRAINING -> REVOKING   every live gateway has drained, or a fault was confirmed
+ * DRAINING -> REVOKING   every live gateway has drained, a slow site's time is up, or a fault was
+ *                        confirmed
  * DRAINING -> ACTIVE     the incoming site failed, or the drain timed out
  * REVOKING -> ACTIVE     in the next epoch, once every lease has ended
  * </pre>
@@ -24,22 +25,33 @@ import java.util.function.Consumer;
  */
 final class EpochPolicy {
   private static final long DRAIN_TIMEOUT_MILLIS = 25_000;
+
+  /**
+   * New requests wait during a drain, so a slow site gets only the time to send the payments that
+   * have an intent. Its gateways report the acquirers' answers to the next epoch (P4).
+   */
+  private static final long SLOW_DRAIN_MILLIS = 400;
+
   private static final int MAX_HISTORY_SIZE = 100;
 
   private final ClusterHealth health;
   private final TakeoverDetector detector;
+  private final SlowSiteDetector slowSites;
   private final LeaderPolicy leaders;
   private final Consumer<String> eventLog;
   private long drainRevision;
   private long drainStartMillis;
+  private boolean isDrainingSlowSite;
 
   EpochPolicy(
       ClusterHealth health,
       TakeoverDetector detector,
+      SlowSiteDetector slowSites,
       LeaderPolicy leaders,
       Consumer<String> eventLog) {
     this.health = health;
     this.detector = detector;
+    this.slowSites = slowSites;
     this.leaders = leaders;
     this.eventLog = eventLog;
   }
@@ -56,6 +68,11 @@ final class EpochPolicy {
       startTransition(next, EpochPhase.EPOCH_PHASE_REVOKING, takeoverReason.get());
     } else if (view.getPhase() == EpochPhase.EPOCH_PHASE_DRAINING) {
       advanceDrain(next);
+    } else {
+      slowSites
+          .findMoveReason()
+          .filter(_ -> findSwitchoverObstacle(view).isEmpty())
+          .ifPresent(reason -> startTransition(next, EpochPhase.EPOCH_PHASE_DRAINING, reason));
     }
     next.getViewBuilder()
         .setIsTakeoverPending(
@@ -95,14 +112,18 @@ final class EpochPolicy {
     if (drainRevision != next.getTransitionRevision()) {
       drainRevision = next.getTransitionRevision();
       drainStartMillis = health.getNowMillis();
+      isDrainingSlowSite = false;
     }
+    isDrainingSlowSite |= slowSites.findMoveReason().isPresent();
+    long drainMillis = health.getNowMillis() - drainStartMillis;
     Optional<String> obstacle = findStandbyDisadvantage(view);
     if (obstacle.isPresent()) {
       cancelDrain(next, obstacle.get());
-    } else if (health.getLiveGateways(getStandbySite(view).getOtherSite()).stream()
-        .allMatch(this::isDrained)) {
+    } else if ((isDrainingSlowSite && drainMillis >= SLOW_DRAIN_MILLIS)
+        || health.getLiveGateways(getStandbySite(view).getOtherSite()).stream()
+            .allMatch(this::isDrained)) {
       startTransition(next, EpochPhase.EPOCH_PHASE_REVOKING, next.getTransitionReason());
-    } else if (health.getNowMillis() - drainStartMillis >= DRAIN_TIMEOUT_MILLIS) {
+    } else if (drainMillis >= DRAIN_TIMEOUT_MILLIS) {
       cancelDrain(next, "work was still in flight after " + DRAIN_TIMEOUT_MILLIS + " ms");
     }
   }

@@ -29,6 +29,8 @@ final class LeaderPolicy {
   private final Topology topology;
   private final ClusterHealth health;
   private final CandidateSelector selector;
+  private final SlowNodes slowNodes;
+  private final SlowLeaders slowLeaders;
   private final SurvivingLogs survivors;
   private final Consumer<String> eventLog;
   private final List<ShardProgress> progressByShard;
@@ -38,10 +40,14 @@ final class LeaderPolicy {
       Topology topology,
       ClusterHealth health,
       CandidateSelector selector,
+      SlowNodes slowNodes,
+      SlowLeaders slowLeaders,
       Consumer<String> eventLog) {
     this.topology = topology;
     this.health = health;
     this.selector = selector;
+    this.slowNodes = slowNodes;
+    this.slowLeaders = slowLeaders;
     this.survivors = new SurvivingLogs(topology, health);
     this.eventLog = eventLog;
     this.progressByShard =
@@ -72,6 +78,46 @@ final class LeaderPolicy {
             .ifPresent(store -> appointLeader(next, shard, store, progress.getCause()));
       }
     }
+  }
+
+  /**
+   * Hands every shard of a stalling store to an in-sync follower, without asking the store (E5).
+   */
+  void replaceStallingLeaders(ClusterView.Builder next) {
+    for (ShardConfiguration shard : List.copyOf(next.getShardsList())) {
+      String leader = shard.getLeader().getNode();
+      if (shard.hasLeader() && slowNodes.isStalling(leader)) {
+        // The stores of a site that stalls as a whole are found slow a moment apart.
+        long maxStalledMillis = slowNodes.getStalledMillis(leader) / SlowNodes.PEER_RATIO;
+        findSuccessors(next.build(), shard)
+            .filter(store -> slowNodes.getStalledMillis(store) <= maxStalledMillis)
+            .findFirst()
+            .ifPresent(store ->
+                appointLeader(next, shard, store, leader + " " + slowNodes.describeStalls(leader)));
+      }
+    }
+  }
+
+  /** Hands one shard of a store that grants intents late to an in-sync follower (E5). */
+  void relieveSlowLeaders(ClusterView.Builder next) {
+    for (ShardConfiguration shard : next.getShardsList().reversed()) {
+      String leader = shard.getLeader().getNode();
+      if (shard.getShard() != Topology.SYSTEM_SHARD
+          && slowLeaders.isStillSlow(leader)
+          && findSuccessors(next.build(), shard).findFirst().orElse(null) instanceof String store) {
+        String cause =
+            "%s takes %d ms for an intent"
+                .formatted(leader, slowLeaders.findLatencyMillis(leader).orElse(0));
+        appointLeader(next, shard, store, cause);
+        return;
+      }
+    }
+  }
+
+  /** Returns the stores that could take over {@code shard} without copying an entry. */
+  private Stream<String> findSuccessors(ClusterView view, ShardConfiguration shard) {
+    return selector.findCandidates(view, shard, getActiveSite(view), this::isPrompt).stream()
+        .filter(store -> selector.isContinuousMember(store, shard) && !shard.getAdoptSurvivors());
   }
 
   /** Raises every shard's term for the epoch of {@code next}, with a leader where one exists. */
@@ -121,7 +167,7 @@ final class LeaderPolicy {
               .filter(replica -> selector.isContinuousMember(replica, shard))
               .findFirst()
               .filter(replica -> !replica.equals(shard.getLeader().getNode()))
-              .filter(health::isSteady);
+              .filter(this::isPrompt);
       if (store.isPresent()) {
         appointLeader(next, shard, store.get(), "it is the preferred leader");
         nextRebalanceMillis = nowMillis + REBALANCE_INTERVAL_MILLIS;
@@ -178,7 +224,14 @@ final class LeaderPolicy {
   }
 
   private Optional<String> findSteadyStore(List<String> stores) {
-    return stores.stream().filter(health::isSteady).findFirst();
+    return stores.stream()
+        .filter(this::isPrompt)
+        .findFirst()
+        .or(() -> stores.stream().filter(health::isSteady).findFirst());
+  }
+
+  private boolean isPrompt(String store) {
+    return health.isSteady(store) && !slowNodes.isSlow(store) && !slowLeaders.isSlow(store);
   }
 
   private Stream<String> getActiveReplicas(ClusterView view, ShardConfiguration shard) {

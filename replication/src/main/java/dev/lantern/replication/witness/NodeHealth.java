@@ -25,6 +25,7 @@ final class NodeHealth {
   private final Map<Integer, ReplicaReport> replicasByShard = new HashMap<>();
 
   private final RecentResponses recentResponses = new RecentResponses();
+  private StallHistory stallHistory = new StallHistory();
   private NodeReport report = NodeReport.getDefaultInstance();
   private NodeReport outdatedReport = NodeReport.getDefaultInstance();
   private Optional<NodeSettings> settings = Optional.empty();
@@ -66,7 +67,9 @@ final class NodeHealth {
     } else {
       previousIncarnation = report.getIncarnation();
       settings = Optional.empty();
+      stallHistory = new StallHistory();
     }
+    stallHistory.recordReport(next.getStallsList(), nowMillis);
     if (next.hasSettings()) {
       settings = Optional.of(next.getSettings());
     }
@@ -129,6 +132,10 @@ final class NodeHealth {
       }
     }
     return report.getViewRevision() > view.getRevision();
+  }
+
+  StallHistory getStallHistory() {
+    return stallHistory;
   }
 
   RecentResponses getRecentResponses() {

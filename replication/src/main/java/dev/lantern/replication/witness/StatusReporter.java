@@ -106,7 +106,8 @@ record StatusReporter(
         assessment.isIngressReachable() && !health.areAllEdgesDown(),
         assessment.acquirerCount(),
         diagnosis.listReachableAcquirers(site),
-        assessment.servableShards().cardinality());
+        assessment.servableShards().cardinality(),
+        controller.createSpeedReporter().findSlowness(view, site));
   }
 
   private ClusterStatus.Node describeNode(WitnessState state, Topology.Node node) {
@@ -124,7 +125,8 @@ record StatusReporter(
         (int) shards.stream().filter(shard -> isHostedBy(shard, name)).count(),
         (int) shards.stream().filter(shard -> shard.getLeader().getNode().equals(name)).count(),
         replicas.stream().mapToLong(ReplicaReport::getJournalBytes).sum(),
-        fault == null ? RebuildSummary.summarizeReplicas(replicas) : null);
+        fault == null ? RebuildSummary.summarizeReplicas(replicas) : null,
+        node.role() == Role.WITNESS ? null : controller.createSpeedReporter().describeNode(name));
   }
 
   private ClusterStatus.Shard describeShard(ShardConfiguration shard, Location standbySite) {

@@ -174,6 +174,7 @@ public final class WitnessNode {
     if (state.hasView()) {
       topology.unlistRemovedNodes(this::isInUse);
       shareObservation();
+      controller.compareSpeeds(state.getView());
       controller.observeCluster(state.getView());
       isAwaitingFirstReports =
           isAwaitingFirstReports
@@ -298,6 +299,7 @@ public final class WitnessNode {
               .setIncarnation(report.getIncarnation())
               .setSentNanos(report.getSentNanos())
               .setFormatVersion(report.getFormatVersion())
+              .addAllStalls(report.getStallsList())
               .setEdge(report)
               .build());
     }

@@ -3,13 +3,17 @@ package dev.lantern.replication.witness;
 import dev.lantern.replication.gateway.GatewayHost;
 import dev.lantern.replication.gateway.GatewayMode;
 import dev.lantern.replication.gateway.GatewayWitnessClient;
+import dev.lantern.replication.gateway.IntentLatencies;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.ResponseCounts;
+import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.testkit.SimulatedProcess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
 /** A real {@link GatewayWitnessClient} with a scripted gateway around it. */
 final class ModelGateway implements GatewayHost {
@@ -29,13 +33,16 @@ final class ModelGateway implements GatewayHost {
   int decidedAuthorizationCount;
   int undecidedAuthorizationCount;
   long workerDelayNanos;
+  ToLongFunction<ShardConfiguration> intentLatencyMillis = _ -> 65;
   private final WitnessCluster cluster;
   private final ResponseCounts.Builder responses = ResponseCounts.newBuilder();
+  private final IntentLatencies intentLatencies;
   private long requestCount;
 
   ModelGateway(WitnessCluster cluster, SimulatedProcess process) {
     this.cluster = cluster;
     this.process = process;
+    this.intentLatencies = new IntentLatencies(cluster.topology.getPaymentShardCount() + 1);
     Executor workerLoop = task -> process.schedule(workerDelayNanos, task);
     this.client =
         new GatewayWitnessClient(
@@ -78,6 +85,15 @@ final class ModelGateway implements GatewayHost {
         .setDecidedAuthorizationCount(decidedAuthorizationCount)
         .setUndecidedAuthorizationCount(undecidedAuthorizationCount)
         .build();
+  }
+
+  @Override
+  public List<IntentLatencies> getIntentLatencies() {
+    for (int shard = 1; receivesRequests && shard < view.getShardsCount(); shard++) {
+      long latencyMillis = intentLatencyMillis.applyAsLong(view.getShards(shard));
+      intentLatencies.recordGrant(shard, TimeUnit.MILLISECONDS.toNanos(latencyMillis));
+    }
+    return List.of(intentLatencies);
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.lantern.payments.resolution.GatewayPorts;
 import dev.lantern.replication.gateway.GatewayHost;
 import dev.lantern.replication.gateway.GatewayMode;
 import dev.lantern.replication.gateway.GatewayWitnessClient;
+import dev.lantern.replication.gateway.IntentLatencies;
 import dev.lantern.replication.gateway.Lease;
 import dev.lantern.replication.gateway.ShardClient;
 import dev.lantern.replication.proto.ClusterView;
@@ -169,6 +170,11 @@ public final class GatewayMachine extends Machine {
     @Override
     public long getMerchantRequestCount() {
       return requestCount + (api == null ? 0 : api.getRequestCount());
+    }
+
+    @Override
+    public List<IntentLatencies> getIntentLatencies() {
+      return List.of(shardClient.getIntentLatencies());
     }
 
     @Override

@@ -28,6 +28,7 @@ public abstract class Machine {
   private final Topology.Node node;
   private @Nullable SimulatedProcess process;
   private boolean isDiskHung;
+  private long addedDiskNanos;
   private Function<Topology.Node, Supplier<NodeSettings>> settingsLoader =
       _ -> NodeSettings::getDefaultInstance;
   private MachineSpeed speed = MachineSpeed.UNLIMITED;
@@ -86,6 +87,11 @@ public abstract class Machine {
     isDiskHung = isHung;
   }
 
+  /** Delays each operation of the journal's disk by {@code delayNanos}. */
+  public final void setAddedDiskNanos(long delayNanos) {
+    addedDiskNanos = delayNanos;
+  }
+
   public final void setSpeed(MachineSpeed speed) {
     this.speed = speed;
   }
@@ -112,6 +118,10 @@ public abstract class Machine {
 
   protected final boolean isDiskHung() {
     return isDiskHung;
+  }
+
+  protected final long getAddedDiskNanos() {
+    return addedDiskNanos;
   }
 
   protected final SimulatedWorld getWorld() {
