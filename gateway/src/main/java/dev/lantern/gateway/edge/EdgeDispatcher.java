@@ -418,7 +418,7 @@ public final class EdgeDispatcher implements MerchantHandler {
     @Override
     public EdgeStatus createEdgeStatus() {
       return EdgeStatus.newBuilder()
-          .setLagNanos(slowness.getMeanLagNanos())
+          .setLagNanos(slowness.getExpectedLagNanos())
           .setIsUnready(!isReady())
           .build();
     }

@@ -30,10 +30,15 @@ final class SlowEdgeDetector {
   private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
   private static final long MEAN_TIME_CONSTANT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * The other edges compare with this mean too, so that a quiet moment of a noisy host is no gain.
+   */
+  private static final long USUAL_TIME_CONSTANT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private static final OutlierPolicy POLICY =
       new OutlierPolicy(
           /* ratio= */ 1,
-          /* latencyMargin= */ Duration.ofMillis(30),
+          /* latencyMargin= */ Duration.ofMillis(60),
           /* errorMargin= */ 1,
           /* confirmation= */ Duration.ofMillis(300),
           /* toleratedDutyCycle= */ 0.02,
@@ -41,8 +46,8 @@ final class SlowEdgeDetector {
           /* maxEjection= */ Duration.ofMinutes(2),
           /* recovery= */ Duration.ZERO);
 
-  /** One stall counts as at most this long, which is below the confirmation. */
-  private static final long MAX_COUNTED_STALL_NANOS = TimeUnit.MILLISECONDS.toNanos(240);
+  /** Only lags below this count, so that one stall stays below the confirmation. */
+  private static final long MAX_COUNTED_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(335);
 
   /** The least factor between this loop's mean lag and the other edges'. */
   private static final int MIN_LAG_RATIO = 4;
@@ -61,6 +66,7 @@ final class SlowEdgeDetector {
   private final Scheduler scheduler;
   private final Host host;
   private final PeerSignal meanLag;
+  private final PeerSignal usualLag;
   private final OutlierDetector<Subject> stalls;
   private long lastSampleNanos;
   private long nextEvictionNanos;
@@ -77,6 +83,7 @@ final class SlowEdgeDetector {
     this.lastSampleNanos = scheduler.getMonotonicNanos();
     this.nextEvictionNanos = lastSampleNanos;
     this.meanLag = new PeerSignal(MEAN_TIME_CONSTANT_NANOS, lastSampleNanos);
+    this.usualLag = new PeerSignal(USUAL_TIME_CONSTANT_NANOS, lastSampleNanos);
     this.stalls = new OutlierDetector<>(POLICY, lastSampleNanos);
     scheduler.schedulePeriodically(SAMPLE_PERIOD_NANOS, this::takeSample);
   }
@@ -84,6 +91,11 @@ final class SlowEdgeDetector {
   /** Returns whether {@code GET /ready} should fail. */
   boolean isSlow() {
     return isSlow;
+  }
+
+  /** Returns the lag that merchants must expect if another edge sends them here. */
+  long getExpectedLagNanos() {
+    return Math.max(getMeanLagNanos(), usualLag.getLatencyNanos(0, scheduler.getMonotonicNanos()));
   }
 
   long getMeanLagNanos() {
@@ -100,8 +112,9 @@ final class SlowEdgeDetector {
     lastSampleNanos = nowNanos;
     for (long dueNanos = firstDueNanos; nowNanos - dueNanos >= 0; dueNanos += SAMPLE_PERIOD_NANOS) {
       long lagNanos = nowNanos - dueNanos;
-      boolean isCounted = lagNanos < MAX_COUNTED_STALL_NANOS;
+      boolean isCounted = lagNanos < MAX_COUNTED_LAG_NANOS;
       meanLag.recordLatency(lagNanos, nowNanos);
+      usualLag.recordLatency(lagNanos, nowNanos);
       stalls.recordMeasurement(Subject.THIS_LOOP, isCounted ? lagNanos : 0);
       stalls.recordMeasurement(Subject.LOOP_WITHOUT_LAG, 0);
       stalls.evaluatePeers(dueNanos);

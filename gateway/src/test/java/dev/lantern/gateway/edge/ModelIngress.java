@@ -96,6 +96,17 @@ final class ModelIngress {
     }
   }
 
+  /** Pauses {@code node} for a tenth of the time, in pauses of exponential length. */
+  void startStolenTime(String node, long meanStallMillis) {
+    SimulatedProcess process = world.findProcess(node).orElseThrow();
+    long meanNanos = MILLISECONDS.toNanos(meanStallMillis);
+    long stallNanos = (long) (world.getRandom().nextExponential() * meanNanos);
+    long runNanos = (long) (world.getRandom().nextExponential() * 9 * meanNanos);
+    process.pause();
+    world.schedule(stallNanos, process::resume);
+    world.schedule(stallNanos + runNanos + 1, () -> startStolenTime(node, meanStallMillis));
+  }
+
   void stopStalls() {
     isStalling = false;
   }

@@ -14,8 +14,8 @@ final class SlowEdgeTest {
 
   @ParameterizedTest
   @CsvSource({
-    "94, 100, 1000",
-    "200, 400, 1100",
+    "94, 100, 1700",
+    "200, 400, 1300",
     "450, 900, 1500",
     "900, 1000, 2000",
     "300, 3000, 3450",
@@ -53,6 +53,15 @@ final class SlowEdgeTest {
     ingress.runFor(phaseMillis);
     ingress.startStalls("edge2", 200, 400);
     ingress.runFor(20_000);
+
+    assertThat(first.closeCount + second.closeCount).isZero();
+  }
+
+  @Test
+  void keepsItsMerchantsOnHostsThatStealATenthOfTheTime() {
+    ingress.startStolenTime("edge1", 20);
+    ingress.startStolenTime("edge2", 20);
+    ingress.runFor(600_000);
 
     assertThat(first.closeCount + second.closeCount).isZero();
   }
