@@ -36,6 +36,10 @@ final class EventQueue {
   private final @Nullable Event[] lastEvents = new Event[BUCKET_COUNT];
   private final BitSet occupiedBuckets = new BitSet(BUCKET_COUNT);
   private final PriorityQueue<Event> distantEvents = new PriorityQueue<>(ORDER);
+
+  /** Still in the wheel. Without it, many events for one time would each walk past the others. */
+  private @Nullable Event newestEvent;
+
   private long removedTimeNanos;
   private long nextSequence;
 
@@ -50,7 +54,11 @@ final class EventQueue {
     int bucket = getBucket(timeNanos);
     Event last = lastEvents[bucket];
     Event previous = last != null && last.timeNanos <= timeNanos ? last : null;
-    Event next = previous == null ? firstEvents[bucket] : null;
+    if (previous == null && newestEvent != null && newestEvent.timeNanos == timeNanos) {
+      previous = newestEvent;
+    }
+    newestEvent = event;
+    Event next = previous == null ? firstEvents[bucket] : previous.next;
     while (next != null && next.timeNanos <= timeNanos) {
       previous = next;
       next = next.next;
@@ -81,6 +89,9 @@ final class EventQueue {
     removedTimeNanos = event.timeNanos;
     if (isDistant) {
       return distantEvents.remove();
+    }
+    if (event.equals(newestEvent)) {
+      newestEvent = null;
     }
     firstEvents[bucket] = event.next;
     if (event.next == null) {
