@@ -9,4 +9,7 @@ An inquiry is the better source: it has the approval code, and it decides declin
 
 **Test.** `QueuedInquiryTest` has 600 sales in doubt at one inquiry a second, and fails without the fix. The seed passes on release 0.3.0 with the fix applied.
 
+`VoidPriorityTest`'s case with 660 authorizations in doubt expects voids of the sales behind them, which the list now approves. It keeps its assertions, and the list is rejected until the first void.
+A new case beside it has the working list.
+
 **Cost.** After a takeover whose backlog lasts over 10 s, the recent end of each host's list is read every 10 s until that backlog is gone. That was not measured at peak load.

@@ -44,6 +44,8 @@ already tolerates a network that holds any of these calls until a cut heals: a v
 `CallForwardingTest`, the schedules' fault `site_link`, and the planted bug `FORWARD_NO_CALL`. In every simulated run `ForwardingChecker` permits a write without a lease only once
 for each request of a lease holder, and within 1 s of it.
 
+On real processes the tester's script passes (one run): none of 16 sales in doubt got 402 and settled. The 9 that had reached `e` were approved, the epoch did not move, and no refund or exception followed.
+
 ## What remains
 
 - If the link between the sites is cut as well, no path exists. A path through the third location was not built.

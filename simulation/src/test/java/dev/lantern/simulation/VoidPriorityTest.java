@@ -49,14 +49,8 @@ class VoidPriorityTest {
 
   @Test
   void voidsSalesInDoubtBeforeTheCutoffBehindABacklogOfAuthorizationsInDoubt() {
-    Recovery recovery = new Recovery(2, 10, 1_000, ReversalKey.REFERENCE, 0, false);
-    SettlementFixture fixture =
-        new SettlementFixture(AcquirerContract.E, recovery, 1, Duration.ofSeconds(330));
-    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
-    createAuthorizations(fixture, 660);
-    fixture.startPayments(20);
-    fixture.runFor(Duration.ofSeconds(2));
-    fixture.acquirer.setMode(Mode.NORMAL);
+    SettlementFixture fixture = createSalesBehindAuthorizationsInDoubt();
+    RecoveryScenarios.rejectListUntilVoids(fixture);
 
     fixture.runUntilMs(fixture.cutoffMs);
     fixture.acquirer.runCutoff();
@@ -65,6 +59,29 @@ class VoidPriorityTest {
     assertThat(fixture.getSentCalls(REVERSE))
         .extracting(sent -> sent.call().getReverse().getOriginalKind())
         .contains(TransactionKind.TRANSACTION_KIND_SALE);
+  }
+
+  @Test
+  void approvesListedSalesBehindABacklogOfAuthorizationsInDoubt() {
+    SettlementFixture fixture = createSalesBehindAuthorizationsInDoubt();
+
+    runPastCutoff(fixture);
+
+    fixture.readOutcomes();
+    assertThat(countSettledStrays(fixture)).isZero();
+    assertThat(RecoveryScenarios.findApprovals(fixture, OperationKind.SALE)).isNotEmpty();
+  }
+
+  private static SettlementFixture createSalesBehindAuthorizationsInDoubt() {
+    Recovery recovery = new Recovery(2, 10, 1_000, ReversalKey.REFERENCE, 0, false);
+    SettlementFixture fixture =
+        new SettlementFixture(AcquirerContract.E, recovery, 1, Duration.ofSeconds(330));
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    createAuthorizations(fixture, 660);
+    fixture.startPayments(20);
+    fixture.runFor(Duration.ofSeconds(2));
+    fixture.acquirer.setMode(Mode.NORMAL);
+    return fixture;
   }
 
   @Test
