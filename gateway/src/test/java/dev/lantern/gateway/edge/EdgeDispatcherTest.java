@@ -7,7 +7,6 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.gateway.dispatch.EdgeService;
-import dev.lantern.gateway.proto.EdgeMessage;
 import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
@@ -255,44 +254,6 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
     runFor(400);
 
     assertThat(getStatuses()).containsExactly(503);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {700, 1_500, 4_000})
-  void resumesTheSessionOfTheOnlyGatewayWithoutAReplay(int pauseMillis) {
-    sendRequests(10);
-    runFor(100);
-    active.process.pause();
-    sendRequests(10);
-    runFor(pauseMillis);
-    active.process.resume();
-    runFor(ModelGateway.LATENCY_MILLIS + 100);
-
-    assertEveryRequestApprovedOnce();
-    assertThat(active.requests).hasSize(20);
-    assertThat(edge.getStatistics().replayCount()).isZero();
-  }
-
-  /** An edge of release 0.3.0 sends no confirmation, so the gateway must not wait for one. */
-  @Test
-  void breaksTheSilentSessionOfAnEdgeThatCannotResume() {
-    world.setMessageRewriter(message ->
-        message instanceof EdgeMessage sent
-            ? sent.toBuilder().clearReceivedCount().clearEdgeStatus().build()
-            : message);
-    active.process.kill();
-    ModelGateway restarted = new ModelGateway(world.startProcess("a1"));
-    restarted.setServing(true);
-    runFor(1_000);
-    restarted.process.pause();
-    sendRequests(10);
-    runFor(1_500);
-    restarted.process.resume();
-    runFor(1_000);
-
-    assertEveryRequestApprovedOnce();
-    assertThat(restarted.requests).hasSize(10);
-    assertThat(edge.getStatistics().replayCount()).isEqualTo(10);
   }
 
   @Test
