@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.HdrHistogram.Histogram;
 
 /** Two real edges before two model gateways at each site, all with two loops. Site a serves. */
@@ -51,6 +53,11 @@ final class ModelIngress {
   private boolean isStalling = true;
 
   ModelIngress() {
+    this(UnaryOperator.identity());
+  }
+
+  ModelIngress(UnaryOperator<Message> messageRewriter) {
+    world.setMessageRewriter(messageRewriter);
     world.setLinkModel((source, destination, message) -> {
       if (message instanceof EdgeMessage sent) {
         probeCount += sent.hasEdgeStatus() ? 1 : 0;
