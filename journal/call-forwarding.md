@@ -46,6 +46,10 @@ for each request of a lease holder, and within 1 s of it.
 
 On real processes the tester's script passes (one run): none of 16 sales in doubt got 402 and settled. The 9 that had reached `e` were approved, the epoch did not move, and no refund or exception followed.
 
+Of 1,200 random settlement schedules and 600 with `site_link`, a restore and cluster faults, one failed. Every disk of the active site was rolled back while the standby reached no acquirer, so neither site could serve.
+The cut was meant to end after the cutoff, but the schedule ended it only after its wait for redundancy. A timer now ends it, and that seed passes. The active site did not
+rebuild that shard from the standby's stores in the meantime, which was not examined.
+
 ## What remains
 
 - If the link between the sites is cut as well, no path exists. A path through the third location was not built.

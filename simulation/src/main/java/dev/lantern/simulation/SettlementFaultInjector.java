@@ -42,9 +42,9 @@ final class SettlementFaultInjector {
   private final Merchants merchants;
   private final FaultHistory history;
   private final List<Runnable> repairs = new ArrayList<>();
+  private final List<Runnable> siteLinkRepairs = new ArrayList<>();
   private final Map<KindCase, ModelAcquirer> outageTriggers = new EnumMap<>(KindCase.class);
   private boolean hasGatewayLinkFault;
-  private boolean hasSiteLinkFault;
 
   SettlementFaultInjector(SimulatedCluster cluster, Merchants merchants, FaultHistory history) {
     this.cluster = cluster;
@@ -114,8 +114,12 @@ final class SettlementFaultInjector {
   /** Ends every fault that is not permanent. */
   void endTransientFaults() {
     outageTriggers.clear();
-    hasSiteLinkFault = false;
     List.copyOf(repairs).forEach(this::runRepair);
+  }
+
+  void repairSiteLinks() {
+    siteLinkRepairs.forEach(Runnable::run);
+    siteLinkRepairs.clear();
   }
 
   private void startOutage(ModelAcquirer acquirer) {
@@ -160,10 +164,9 @@ final class SettlementFaultInjector {
   /** One site reaches each acquirer, so this is no outage in the {@link FaultHistory}. */
   private void cutSiteLinks(ModelAcquirer acquirer) {
     String activeSite = cluster.getView().getActiveSite();
-    if (hasSiteLinkFault || activeSite.isEmpty()) {
+    if (!siteLinkRepairs.isEmpty() || activeSite.isEmpty()) {
       return;
     }
-    hasSiteLinkFault = true;
     Location site = Location.parseLabel(activeSite);
     closeSiteLinks(site, acquirer);
     ModelAcquirer other = pickElement(cluster.getAcquirerLinks().getAcquirers());
@@ -174,7 +177,8 @@ final class SettlementFaultInjector {
 
   private void closeSiteLinks(Location site, ModelAcquirer acquirer) {
     cluster.addTrace("Site " + site.getLabel() + " loses " + acquirer.getProfile().name());
-    repairs.add(cluster.getAcquirerLinks().closeLinks(node -> node.location() == site, acquirer));
+    siteLinkRepairs.add(
+        cluster.getAcquirerLinks().closeLinks(node -> node.location() == site, acquirer));
   }
 
   private Predicate<Topology.Node> pickAtEachSite(Topology topology, Role role) {

@@ -150,6 +150,8 @@ public final class SettlementSchedule {
         scheduleAtMs(timeMs, () -> injector.injectFault(fault));
       }
     }
+    // The wait for a recovery can outlast the day, and may need a takeover by the cut site.
+    scheduleAtMs(cutoffMs + AFTER_CUTOFF_MS, injector::repairSiteLinks);
     if (faults.contains(RESTORE) && archive == null) {
       runUntilMs(drawFaultTimeMs());
       archive = new SimulatedArchive(cluster);
