@@ -31,6 +31,9 @@ final class SlowLeaders {
   /** The first grants of a term include the wait for the election. */
   private static final long NEW_TERM_MILLIS = 1_000;
 
+  /** The stores of a new active site are cold, and differ in their backlogs. */
+  private static final long NEW_EPOCH_MILLIS = 10_000;
+
   /** A window with fewer grants continues, for up to {@link #MAX_WINDOW_MILLIS}. */
   private static final int MIN_GRANT_COUNT = 3;
 
@@ -54,6 +57,8 @@ final class SlowLeaders {
   private final List<ShardLatency> latenciesByShard;
   private final Map<String, IntentTotals> countedTotalsByGateway = new HashMap<>();
   private final Map<String, Long> latencyMillisByStore = new TreeMap<>();
+  private long epoch;
+  private long nextComparisonMillis;
 
   SlowLeaders(Topology topology, ClusterHealth health, SlowNodes slowNodes) {
     this.health = health;
@@ -75,7 +80,11 @@ final class SlowLeaders {
             shard.getLeader().getNode(), latencyMillis.getAsLong(), Math::min);
       }
     }
-    if (ClusterFormat.hasFormat4(view)) {
+    if (view.getEpoch() != epoch && epoch != 0) {
+      nextComparisonMillis = nowMillis + NEW_EPOCH_MILLIS;
+    }
+    epoch = view.getEpoch();
+    if (ClusterFormat.hasFormat4(view) && nowMillis >= nextComparisonMillis) {
       latencyMillisByStore.forEach((store, latencyMillis) ->
           detector.recordMeasurement(store, TimeUnit.MILLISECONDS.toNanos(latencyMillis)));
     }

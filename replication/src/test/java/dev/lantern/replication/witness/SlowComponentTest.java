@@ -156,6 +156,16 @@ class SlowComponentTest {
   }
 
   @Test
+  void comparesNoLeadersInTheFirstSecondsOfAnEpoch() {
+    cluster.executeCommand(OperatorAction.OPERATOR_ACTION_SWITCHOVER, "b");
+    cluster.waitUntilServing("b", 2000);
+    setIntentLatency(shard -> isLedBy(shard, "b-store-2") ? 400 : 65);
+
+    requireNoMoveFor(10_000);
+    cluster.waitUntil(() -> countLedShards("b-store-2") == 0, 4500);
+  }
+
+  @Test
   void takesNoMoreShardsFromAnOverloadedStoreThanItMust() {
     long shardCount = countLedShards("a-store-2");
     setIntentLatency(shard ->
@@ -214,7 +224,7 @@ class SlowComponentTest {
   }
 
   private void setIntentLatency(ToLongFunction<ShardConfiguration> latencyMillis) {
-    cluster.getGateways("a").forEach(gateway -> gateway.intentLatencyMillis = latencyMillis);
+    cluster.getGateways(cluster.getView().getActiveSite()).forEach(gateway -> gateway.intentLatencyMillis = latencyMillis);
   }
 
   /** A new epoch raises every term. */
