@@ -146,10 +146,12 @@ final class SlowSchedule {
   private Incident drawIncident(long maxStallMillis) {
     Incident incident =
         switch (random.nextInt(6)) {
-          case 0 ->
-              new Incident(
-                  new Slowdown.Starvation(random.nextLong(30, 100), random.nextDouble(0.6, 0.9)),
-                  3_500);
+          case 0 -> {
+            double stolenShare = random.nextDouble(0.6, 0.9);
+            yield new Incident(
+                new Slowdown.Starvation(random.nextLong(30, 100), stolenShare),
+                stolenShare < 0.75 ? 6_000 : 3_500);
+          }
           case 1 -> new Incident(new Slowdown.SlowDisk(random.nextLong(150, 400)), 4_000);
           case 2 -> new Incident(new Slowdown.LossyLink(random.nextDouble(0.2, 0.3)), 12_000);
           default -> {

@@ -114,7 +114,7 @@ final class EpochPolicy {
       drainStartMillis = health.getNowMillis();
       isDrainingSlowSite = false;
     }
-    isDrainingSlowSite |= slowSites.findMoveReason().isPresent();
+    isDrainingSlowSite |= slowSites.hasRecentReason();
     long drainMillis = health.getNowMillis() - drainStartMillis;
     Optional<String> obstacle = findStandbyDisadvantage(view);
     if (obstacle.isPresent()) {

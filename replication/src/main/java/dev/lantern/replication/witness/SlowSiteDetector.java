@@ -20,7 +20,7 @@ final class SlowSiteDetector {
   /** Stalls that follow the epoch to the other site are caused by the load, and would come back. */
   private static final long MOVE_INTERVAL_MILLIS = 600_000;
 
-  /** An epoch that starts within this time of a reason is taken to have moved for that reason. */
+  /** A drain or a new epoch within this time of a reason is attributed to that reason. */
   private static final long MOVE_DURATION_MILLIS = 5_000;
 
   /** About 15 s of a shard's entries at peak. Copying more would cost more than the stalls do. */
@@ -46,8 +46,8 @@ final class SlowSiteDetector {
   void observeSites(ClusterView view) {
     long nowMillis = health.getNowMillis();
     if (view.getEpoch() != epoch && epoch != 0) {
-      boolean wasSlow = nowMillis - lastReasonMillis < MOVE_DURATION_MILLIS;
-      nextMoveMillis = nowMillis + (wasSlow ? MOVE_INTERVAL_MILLIS : NEW_EPOCH_GRACE_MILLIS);
+      nextMoveMillis =
+          nowMillis + (hasRecentReason() ? MOVE_INTERVAL_MILLIS : NEW_EPOCH_GRACE_MILLIS);
     }
     epoch = view.getEpoch();
     reason = nowMillis < nextMoveMillis ? Optional.empty() : evaluateSites(view);
@@ -59,6 +59,11 @@ final class SlowSiteDetector {
   /** Returns why the epoch should leave the active site for its slowness, if it should. */
   Optional<String> findMoveReason() {
     return reason;
+  }
+
+  /** Stalls near a threshold give a reason in one tick and none in the next. */
+  boolean hasRecentReason() {
+    return health.getNowMillis() - lastReasonMillis < MOVE_DURATION_MILLIS;
   }
 
   /** Describes the slowness of {@code site}, whether it is active or not, if it is slow. */

@@ -224,7 +224,9 @@ class SlowComponentTest {
   }
 
   private void setIntentLatency(ToLongFunction<ShardConfiguration> latencyMillis) {
-    cluster.getGateways(cluster.getView().getActiveSite()).forEach(gateway -> gateway.intentLatencyMillis = latencyMillis);
+    cluster
+        .getGateways(cluster.getView().getActiveSite())
+        .forEach(gateway -> gateway.intentLatencyMillis = latencyMillis);
   }
 
   /** A new epoch raises every term. */
