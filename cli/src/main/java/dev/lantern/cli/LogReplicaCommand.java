@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "log-replica",
-    description = "Run a log replica, which holds the journal tail while a site is absent.")
+    description = "Run a log replica, which keeps the journal entries that the standby may lack.")
 final class LogReplicaCommand extends RoleCommand {
   LogReplicaCommand() {
     super(Role.LOG_REPLICA);

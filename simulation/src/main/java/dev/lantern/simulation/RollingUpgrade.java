@@ -14,8 +14,8 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps a new cluster at the format of release 0.1.0 for a while. Every node runs today's code, but
- * reports no format version, as a node of that release would.
+ * Keeps a new cluster at the format of an earlier release for a while. Every node runs today's
+ * code, but reports the format version that a node of that release would.
  */
 final class RollingUpgrade {
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -26,8 +26,13 @@ final class RollingUpgrade {
   private long upgradeRevision = Long.MAX_VALUE;
   private boolean isFinished;
 
-  /** Requires that {@code cluster} has not run yet. */
+  /** Starts from release 0.1.0, which reports no format version. */
   RollingUpgrade(SimulatedCluster cluster, FaultHistory history) {
+    this(cluster, history, 0);
+  }
+
+  /** Requires that {@code cluster} has not run yet. */
+  RollingUpgrade(SimulatedCluster cluster, FaultHistory history, int formatVersion) {
     this.cluster = cluster;
     this.history = history;
     WitnessRecord.Builder record =
@@ -35,7 +40,7 @@ final class RollingUpgrade {
             InitialState.createContent(cluster.getTopology(), cluster.getReplicasPerSite()))
             .orElseThrow()
             .toBuilder();
-    record.getAcceptedBuilder().getStateBuilder().getViewBuilder().clearFormatVersion();
+    record.getAcceptedBuilder().getStateBuilder().getViewBuilder().setFormatVersion(formatVersion);
     for (WitnessMachine witness : cluster.getMachines(WitnessMachine.class)) {
       witness.kill();
       witness.setContent(RecordFormat.encodeRecord(record.build()));
@@ -46,7 +51,7 @@ final class RollingUpgrade {
         .getWorld()
         .setMessageRewriter(message ->
             message instanceof NodeReport report
-                ? report.toBuilder().clearFormatVersion().build()
+                ? report.toBuilder().setFormatVersion(formatVersion).build()
                 : message);
     history.setUpgradedAtMs(Long.MAX_VALUE);
   }

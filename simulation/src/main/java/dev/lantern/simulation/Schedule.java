@@ -1,5 +1,6 @@
 package dev.lantern.simulation;
 
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.simulation.acquirer.ModelAcquirer;
@@ -20,6 +21,9 @@ public final class Schedule {
 
   /** A schedule's cost grows with its shards, so only one in this many has 4 to 128. */
   private static final int LARGE_CLUSTER_INTERVAL = 100;
+
+  /** One schedule in this many starts at format 3, whose commit rule has one path. */
+  private static final int UPGRADE_INTERVAL = 8;
 
   /** What a run that passed has exercised. */
   public record Result(
@@ -69,6 +73,11 @@ public final class Schedule {
 
   private Result run() {
     ClusterWaiter waiter = new ClusterWaiter(cluster);
+    if (world.getRandom().nextInt(UPGRADE_INTERVAL) == 0) {
+      RollingUpgrade upgrade =
+          new RollingUpgrade(cluster, new FaultHistory(), FormatVersions.FORMAT_3);
+      world.schedule(world.getRandom().nextLong(FAULT_PHASE_NANOS), upgrade::finishUpgrade);
+    }
     FaultInjector faults = new FaultInjector(cluster);
     world.runFor(world.getRandom().nextLong(TimeUnit.SECONDS.toNanos(4)));
     Merchants merchants = new Merchants(cluster);

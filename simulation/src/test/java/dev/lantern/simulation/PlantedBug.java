@@ -11,7 +11,7 @@ enum PlantedBug {
           "log.sync(",
           "log.sync(() -> {}); ((java.util.concurrent.Executor) Runnable::run).execute(")),
   SKIP_THE_SEAL(
-      "committed entries survive|conflicts with the cluster",
+      "a new term seals every commit path",
       new Edit(
           "replication.shard.Election",
           "switch (evaluateQuorum())",
@@ -33,6 +33,44 @@ enum PlantedBug {
           "base = configuration.getBase();",
           "base = context.log().getPositionAt(context.replicatedLog().getCommitIndex());"),
       new Edit("replication.witness.MembershipRules", "return wasAbsent &&", "return false &&")),
+  /** The rule before format 4. */
+  SEAL_ANY_ONE_MEMBER(
+      "a new term seals every commit path",
+      new Edit(
+          "replication.shard.SealQuorum",
+          "quorum.isBlockedBy(continuousLocations)",
+          "!continuousLocations.isEmpty()")),
+  TRUST_TWO_RESTARTED_LOCATIONS(
+      "a new term seals every commit path",
+      new Edit(
+          "replication.shard.SealQuorum",
+          "!quorum.isBlockedBy(trustedLocations)",
+          "!quorum.isBlockedBy(trustedLocations) && restartedLocations.size() < 2")),
+  ADVANCE_THE_BASE_TO_THE_COMMIT_INDEX(
+      "the standby holds the base",
+      new Edit("replication.shard.InSyncSet", "index = Math.min(index, otherSiteIndex);", "")),
+  PROPOSE_A_SET_BEFORE_IT_HAS_CAUGHT_UP(
+      "a proposed set holds every committed entry",
+      new Edit(
+          "replication.shard.FollowerGroup",
+          "|| !holdsCommittedEntries(inSyncSet.createQuorum(members))",
+          "")),
+  COMMIT_WITHOUT_THE_PROPOSED_SET(
+      "set holds every committed entry",
+      new Edit("replication.shard.FollowerGroup", "quorums.add(pendingQuorum);", ""),
+      new Edit(
+          "replication.shard.FollowerGroup",
+          "quorums.add(inSyncSet.createQuorum(nextMembers));",
+          "")),
+  GRANT_BEFORE_THE_STANDBY_HAS_THE_INTENT(
+      "an intent is at the standby before its send",
+      new Edit("replication.shard.Leader", "applier.getAppliedIndex() <= grantableIndex", "true")),
+  CONFIRM_A_READ_WITHIN_THE_SITE(
+      "reads are current",
+      new Edit(
+          "replication.shard.FollowerGroup",
+          "return getCommittedValue(acknowledgedRounds);",
+          "return inSyncSet.getQuorum().getMinimumAt(inSyncSet.getOtherSite().getOtherSite(), acknowledgedRounds);")),
   RESEND_AN_IN_DOUBT_PAYMENT(
       "an operation is sent once",
       new Edit(

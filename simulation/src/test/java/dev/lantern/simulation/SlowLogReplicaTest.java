@@ -49,6 +49,7 @@ class SlowLogReplicaTest {
     fixture.applyToSite(Location.A, Machine::kill);
     fixture.waitUntil("site b commits", () -> isInstalled(fixture, 2), Duration.ofSeconds(15));
     List<Long> terms = listTerms(fixture);
+    assertThat(terms).allMatch(term -> term <= 3);
     fixture.runFor(Duration.ofSeconds(30));
 
     assertThat(listTerms(fixture)).isEqualTo(terms);

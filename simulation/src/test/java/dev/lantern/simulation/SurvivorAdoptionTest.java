@@ -69,9 +69,11 @@ class SurvivorAdoptionTest {
     killNodes("a-store-2");
     runFor(staleSeconds);
     stopPayments();
-    killNodes("b-");
     int systemEntryCount = cluster.getJournalChecker(0).getCommittedEntries().size();
     int paymentEntryCount = cluster.getJournalChecker(SHARD).getCommittedEntries().size();
+    // The last of these entries can have committed through the log replicas.
+    runFor(1);
+    killNodes("b-");
     runFor(3);
     wipeNodes("a-store-1", LOG_REPLICAS);
     long survivingIndex = getLastIndex("b-store-1");

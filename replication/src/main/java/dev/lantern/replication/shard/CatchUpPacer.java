@@ -35,7 +35,9 @@ final class CatchUpPacer {
    * backlog must wait too, since it would commit all of that.
    */
   boolean shouldPace(Append append) {
-    boolean expectsLargeBacklog = append.hasBase() || context.loop().snapshotActivity().isActive();
+    boolean expectsLargeBacklog =
+        (append.hasBase() && !append.getIsBaseAdvancing())
+            || context.loop().snapshotActivity().isActive();
     return backlogCount > 0 || (isBacklog(append.getRange()) && expectsLargeBacklog);
   }
 

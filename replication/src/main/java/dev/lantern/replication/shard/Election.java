@@ -1,5 +1,6 @@
 package dev.lantern.replication.shard;
 
+import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.proto.LogPosition;
@@ -32,6 +33,9 @@ final class Election implements ShardRole {
 
   /** Restarted members may have old disks, so the others get this long to offer a better log. */
   private static final int RESTART_GRACE_TICKS = 40;
+
+  /** After this long the cause can be this candidate's own link, and another one gets a turn. */
+  static final int LOG_REPLICA_TIMEOUT_TICKS = 80;
 
   private final ShardContext context;
   private final Fetcher fetcher;
@@ -74,6 +78,25 @@ final class Election implements ShardRole {
 
   int getStallTicks() {
     return stallTicks;
+  }
+
+  /** Returns whether this candidate needs a log replica's seal if the other site is lost (R5). */
+  static boolean needsLogReplicaSeal(ShardContext context, ShardConfiguration configuration) {
+    Location otherSite = context.getLocation(context.getSelf().getNode()).getOtherSite();
+    return configuration.getInstalledSite().equals(otherSite.getLabel());
+  }
+
+  /** Returns whether the election waits for a log replica, as another candidate's would too. */
+  boolean isWaitingForLogReplica() {
+    if (phase == Phase.COPYING) {
+      return fetcher.isBusy()
+          && context.isLogReplica(fetcher.getSourceNode())
+          && stallTicks < LOG_REPLICA_TIMEOUT_TICKS;
+    }
+    return phase == Phase.SEALING
+        && needsLogReplicaSeal(context, configuration)
+        && stallTicks < LOG_REPLICA_TIMEOUT_TICKS
+        && sealedLogs.keySet().stream().map(Member::getNode).noneMatch(context::isLogReplica);
   }
 
   /**
@@ -256,6 +279,8 @@ final class Election implements ShardRole {
       commitIndex = Math.max(commitIndex, configuration.getBase().getIndex());
     }
     replicatedLog.advanceCommitIndex(Math.min(commitIndex, context.log().getLastIndex()));
+    replicatedLog.recordBase(configuration.getInitialBase());
+    sealedLogs.values().forEach(summary -> replicatedLog.recordBase(summary.getBase()));
     onAdopted.accept(findConservativeBase());
   }
 }

@@ -18,6 +18,7 @@ final class Follower implements ShardRole {
   private long durableVersion;
   private long newestRound;
   private @Nullable LogPosition base;
+  private boolean isBaseAdvancing;
   private long leaderStartIndex;
   private int silentTicks;
 
@@ -31,6 +32,11 @@ final class Follower implements ShardRole {
   /** Returns the base that the leader has installed or is about to propose. */
   @Nullable LogPosition getBase() {
     return base;
+  }
+
+  /** Returns whether the standby is in the leader's set, and has fsynced {@link #getBase}. */
+  boolean isBaseAdvancing() {
+    return isBaseAdvancing;
   }
 
   /** Returns whether this log replica lacks entries after the base that the leader lacks too. */
@@ -56,6 +62,7 @@ final class Follower implements ShardRole {
     if (append.getRound() >= newestRound) {
       newestRound = append.getRound();
       base = append.hasBase() ? append.getBase() : null;
+      isBaseAdvancing = append.getIsBaseAdvancing();
       leaderStartIndex = append.getStartIndex();
     }
     if (applier != null && applier.isSuspended()) {
@@ -86,6 +93,7 @@ final class Follower implements ShardRole {
               .setNeedsSnapshot(needsSnapshot));
       return false;
     }
+    context.replicatedLog().recordBase(append.getBase());
     ShardLog log = context.log();
     log.raisePromise(term, append.getVersion());
     if (range.getEntriesCount() == 0 && (isPaced || !log.isDurable())) {
@@ -107,7 +115,7 @@ final class Follower implements ShardRole {
     return true;
   }
 
-  /** Makes a log replica start at the base (R4), or returns false if it starts after it. */
+  /** Makes a log replica start no later than the base (R4), or returns false if it does not. */
   private boolean prepareLogReplica(Append append) {
     if (applier != null) {
       return true;
@@ -115,9 +123,18 @@ final class Follower implements ShardRole {
     if (!append.hasBase() || context.log().getStart().getIndex() > append.getBase().getIndex()) {
       return false;
     }
-    if (!context.log().containsPosition(append.getBase())) {
-      // The absent site has fsynced every committed entry that such a log can hold.
-      context.replicatedLog().resetTo(append.getBase());
+    LogPosition start = append.getBase();
+    if (append.getIsBaseAdvancing()) {
+      // The base overtakes a replica that is slower than the standby. Only a gap needs a reset.
+      start = append.getRange().getPrevious();
+      if (start.getIndex() > append.getBase().getIndex()
+          || context.replicatedLog().includesPosition(start)) {
+        return true;
+      }
+    }
+    if (!context.log().containsPosition(start)) {
+      // The standby has fsynced every committed entry that such a log can hold.
+      context.replicatedLog().resetTo(start);
     }
     return true;
   }

@@ -2,6 +2,7 @@ package dev.lantern.replication.shard;
 
 import static dev.lantern.replication.shard.ReplicationSettings.FAILURE_TIMEOUT_TICKS;
 
+import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.proto.Append;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +31,7 @@ final class FollowerGroup {
   /** A follower that is further behind the leader never becomes required. */
   private static final int JOIN_LAG_TICKS = 5;
 
-  /** A follower that is no further behind delays commits little when it becomes required. */
+  /** A follower that is no further behind, beyond its round trip, delays commits little. */
   private static final int PROMPT_LAG_TICKS = 2;
 
   /** How long a candidate waits for the remaining replicas once it has a valid set. */
@@ -43,10 +45,22 @@ final class FollowerGroup {
   private final RejoinBackoff rejoinBackoff = new RejoinBackoff();
   private final Map<String, FollowerStream> streamsByNode = new LinkedHashMap<>();
 
-  /** Followers outside the set whose acknowledgements are already required (R3). */
+  private final SlowFollowers slowFollowers;
+  private final ToLongFunction<Member> durableIndexes = this::getDurableIndex;
+  private final ToLongFunction<Member> acknowledgedRounds = this::getAcknowledgedRound;
+
+  /** Followers outside the set that the leader is about to propose. */
   private final Set<Member> joiningMembers = new LinkedHashSet<>();
 
-  private Set<Member> requiredMembers = Set.of();
+  /**
+   * The installed set, the pending one, and the one that the leader will propose next. Waiting for
+   * the last of these lets it catch up with the commit index, as R3 demands.
+   */
+  private List<CommitQuorum> quorums;
+
+  private boolean isProposalDue;
+  private long ownDurableIndex;
+  private long grantableIndex;
   private long round;
   private int tickCount;
 
@@ -54,11 +68,17 @@ final class FollowerGroup {
   private boolean needsMember = true;
 
   FollowerGroup(
-      ShardContext context, InSyncSet inSyncSet, StateMachine stateMachine, long termStartIndex) {
+      ShardContext context,
+      InSyncSet inSyncSet,
+      SlowFollowers slowFollowers,
+      StateMachine stateMachine,
+      long termStartIndex) {
     this.context = context;
     this.stateMachine = stateMachine;
     this.termStartIndex = termStartIndex;
     this.inSyncSet = inSyncSet;
+    this.quorums = List.of(inSyncSet.getQuorum());
+    this.slowFollowers = slowFollowers;
     this.history = new ProgressHistory(termStartIndex);
   }
 
@@ -83,24 +103,46 @@ final class FollowerGroup {
     return streamsByNode.get(node);
   }
 
-  /** Returns the lowest {@code acknowledgement} among the leader and every required follower. */
-  long getMinimum(long ownValue, ToLongFunction<FollowerStream> acknowledgement) {
-    if (!isInstalled()) {
-      return 0;
-    }
-    long minimum = ownValue;
-    for (Member member : requiredMembers) {
-      FollowerStream stream = streamsByNode.get(member.getNode());
-      boolean isSameProcess = stream != null && member.equals(stream.getMember());
-      minimum = Math.min(minimum, isSameProcess ? acknowledgement.applyAsLong(stream) : 0);
-    }
-    return minimum;
+  /** Returns whether the journal after the base is retained until the other site returns (R4). */
+  boolean hasTail() {
+    return inSyncSet.getBase() != null && !inSyncSet.isBaseAdvancing();
   }
 
-  /** Returns the round trip of the slowest required follower outside the leader's site, or 0. */
+  boolean needsLogReplicas() {
+    return inSyncSet.needsLogReplicas();
+  }
+
+  void recordOwnDurableIndex(long index) {
+    ownDurableIndex = Math.max(ownDurableIndex, index);
+  }
+
+  /** Returns the index through which entries are committed (R1). */
+  long computeCommitIndex() {
+    return getCommittedValue(durableIndexes);
+  }
+
+  /** Returns the last round that confirms the leadership (R7). */
+  long computeConfirmedRound() {
+    return getCommittedValue(acknowledgedRounds);
+  }
+
+  /**
+   * Returns the index through which intents may be granted (P1): committed, and fsynced by one
+   * standby member of each set that has any. No later set falls short of the result.
+   */
+  long advanceGrantableIndex(long commitIndex) {
+    long index = isInstalled() ? commitIndex : 0;
+    for (CommitQuorum quorum : quorums) {
+      index = Math.min(index, quorum.getMaximumAt(inSyncSet.getOtherSite(), durableIndexes));
+    }
+    grantableIndex = Math.max(grantableIndex, index);
+    return grantableIndex;
+  }
+
+  /** Returns the round trip of the slowest member outside the leader's site, or 0. */
   long getRemoteRoundTripNanos() {
     long roundTripNanos = 0;
-    for (Member member : requiredMembers) {
+    for (Member member : inSyncSet.getConfiguration().getInSyncList()) {
       FollowerStream stream = streamsByNode.get(member.getNode());
       if (stream != null && !stream.isLocal()) {
         roundTripNanos = Math.max(roundTripNanos, stream.getRoundTripNanos());
@@ -131,16 +173,16 @@ final class FollowerGroup {
       previous.getInSyncList().stream()
           .filter(member -> !inSyncSet.containsMember(member))
           .map(Member::getNode)
-          .filter(node -> !context.isLogReplica(node))
           .forEach(rejoinBackoff::recordRemoval);
     }
-    updateRequiredMembers();
+    slowFollowers.updateView(view);
   }
 
-  void handleTick(long ownDurableIndex) {
+  void handleTick() {
     tickCount++;
     history.recordTick(Math.max(ownDurableIndex, termStartIndex), round);
     rejoinBackoff.handleTick();
+    slowFollowers.evaluateStreams(streamsByNode.values());
     streamsByNode.values().forEach(stream -> stream.handleTick(needsMember));
     MembershipChange pendingChange = inSyncSet.getPendingChange();
     if (pendingChange != null && tickCount % ReplicationSettings.HEARTBEAT_TICKS == 0) {
@@ -149,39 +191,29 @@ final class FollowerGroup {
   }
 
   /** Opens and closes streams, and asks the witness for any change that is due. */
-  void reviewMembership(long ownDurableIndex) {
-    List<Member> eligibleMembers = findHealthyMembers();
-    inSyncSet.updateBase(eligibleMembers);
+  void reviewMembership() {
+    List<Member> healthyMembers = findHealthyMembers();
     needsMember =
-        !isInstalled()
-            || eligibleMembers.size() + 1 < inSyncSet.getConfiguration().getInSyncCount();
-    updateStreams();
+        !isInstalled() || healthyMembers.size() + 1 < inSyncSet.getConfiguration().getInSyncCount();
     updateJoiningMembers();
-    admitLateFollower();
-    joiningMembers.stream().filter(this::holdsCommittedEntries).forEach(eligibleMembers::add);
-    eligibleMembers.addFirst(context.getSelf());
-    boolean isReady =
-        isInstalled()
-            || (ownDurableIndex >= termStartIndex
-                && (tickCount >= INSTALL_GRACE_TICKS
-                    || inSyncSet.coversAllReplicas(eligibleMembers)));
-    if (isReady && inSyncSet.getPendingChange() == null) {
-      MembershipChange change = inSyncSet.proposeChange(eligibleMembers);
-      if (change != null) {
-        LOG.info(
-            "Requesting a membership change: shard={} term={} inSync={}",
-            context.shard(),
-            change.getExpectedTerm(),
-            change.getInSyncList().stream().map(Member::getNode).toList());
-        context.loop().witness().accept(change);
-      }
+    List<Member> followers = new ArrayList<>(healthyMembers);
+    followers.addAll(joiningMembers);
+    slowFollowers.removeSlowMembers(followers, inSyncSet);
+    healthyMembers.retainAll(followers);
+    joiningMembers.retainAll(followers);
+    inSyncSet.updateBase(healthyMembers, getOtherSiteIndex());
+    updateStreams();
+    admitLateFollowers(followers);
+    followers.removeIf(member -> !streamsByNode.containsKey(member.getNode()));
+    if (inSyncSet.getPendingChange() == null) {
+      proposeChange(followers.stream().filter(this::isEligible).toList());
     }
-    updateRequiredMembers();
+    updateQuorums(inSyncSet.selectMembers(followers));
   }
 
   /** Returns whether acknowledgements can complete a change that commits are waiting for. */
   boolean isAwaitingAcknowledgements() {
-    return inSyncSet.getPendingChange() == null && (!isInstalled() || !joiningMembers.isEmpty());
+    return inSyncSet.getPendingChange() == null && (!isInstalled() || isProposalDue);
   }
 
   void close() {
@@ -243,10 +275,14 @@ final class FollowerGroup {
       if (stream.isRebuilding()) {
         // It follows the journal already. As a member, it would delay every commit of the shard.
         rejoinBackoff.recordBehind(node);
-      } else if (stream.isBehind(history, PROMPT_LAG_TICKS)) {
+      } else if (stream.isBehind(
+          history, Math.min(PROMPT_LAG_TICKS + stream.getDistanceTicks(), JOIN_LAG_TICKS))) {
         rejoinBackoff.recordLate(node);
       }
-      boolean mayJoin = needsMember || context.isLogReplica(node) || rejoinBackoff.allowsJoin(node);
+      boolean mayJoin =
+          needsMember
+              || (context.isLogReplica(node) && inSyncSet.needsLogReplicas())
+              || rejoinBackoff.allowsJoin(node);
       if (previousMembers.contains(member)
           || (mayJoin && !stream.isBehind(history, JOIN_LAG_TICKS))) {
         joiningMembers.add(member);
@@ -255,10 +291,10 @@ final class FollowerGroup {
   }
 
   /**
-   * Lets a follower at another location join at any lag if commits have no other second location.
-   * Slow commits are better than none.
+   * Adds followers at another location to {@code followers} at any lag, if commits have no other
+   * second location. Slow commits are better than none.
    */
-  private void admitLateFollower() {
+  private void admitLateFollowers(List<Member> followers) {
     if (!needsMember) {
       return;
     }
@@ -268,27 +304,113 @@ final class FollowerGroup {
             .map(FollowerStream::getMember)
             .filter(Objects::nonNull)
             .toList();
-    if (responsiveMembers.stream()
-        .noneMatch(member -> inSyncSet.containsMember(member) || joiningMembers.contains(member))) {
-      responsiveMembers.stream()
-          .filter(this::holdsCommittedEntries)
+    if (responsiveMembers.stream().anyMatch(followers::contains)) {
+      return;
+    }
+    Stream<Member> currentMembers =
+        responsiveMembers.stream()
+            .filter(member -> getDurableIndex(member) >= context.replicatedLog().getCommitIndex());
+    if (responsiveMembers.stream().noneMatch(inSyncSet::containsMember)) {
+      currentMembers
+          .filter(this::isEligible)
           .findFirst()
-          .ifPresent(joiningMembers::add);
+          .ifPresent(member -> {
+            joiningMembers.add(member);
+            followers.add(member);
+          });
+    } else if (inSyncSet.getQuorum().hasTwoPaths()) {
+      // Grants wait for a lost standby until it leaves, however slow the other path is.
+      currentMembers.filter(inSyncSet::containsMember).forEach(followers::add);
     }
   }
 
-  private boolean holdsCommittedEntries(Member member) {
+  /** R3: a new member has acknowledged the current version, the adopted log and the base. */
+  private boolean isEligible(Member member) {
+    if (inSyncSet.containsMember(member)) {
+      return true;
+    }
     FollowerStream stream = streamsByNode.get(member.getNode());
+    LogPosition base = inSyncSet.getBase();
+    // A log replica that the base has overtaken still has no gap after it.
+    long baseIndex = base == null || context.isLogReplica(member.getNode()) ? 0 : base.getIndex();
     return stream != null
         && stream.getDurableVersion() == inSyncSet.getConfiguration().getVersion()
-        && stream.getDurableIndex()
-            >= Math.max(termStartIndex, context.replicatedLog().getCommitIndex());
+        && stream.getDurableIndex() >= Math.max(termStartIndex, baseIndex);
   }
 
-  private void updateRequiredMembers() {
-    requiredMembers = inSyncSet.getRequiredMembers();
-    requiredMembers.addAll(joiningMembers);
-    requiredMembers.remove(context.getSelf());
+  private void proposeChange(List<Member> followers) {
+    List<Member> members = inSyncSet.selectMembers(followers);
+    if (members == null
+        || inSyncSet.hasInstalledMembers(members)
+        || !(isInstalled() || isReadyToInstall(members))
+        || !holdsCommittedEntries(inSyncSet.createQuorum(members))) {
+      return;
+    }
+    MembershipChange change = inSyncSet.proposeChange(members);
+    LOG.info(
+        "Requesting a membership change: shard={} term={} inSync={}",
+        context.shard(),
+        change.getExpectedTerm(),
+        members.stream().map(Member::getNode).toList());
+    context.loop().witness().accept(change);
+  }
+
+  private boolean isReadyToInstall(List<Member> members) {
+    List<String> nodes = members.stream().map(Member::getNode).toList();
+    return ownDurableIndex >= termStartIndex
+        && (tickCount >= INSTALL_GRACE_TICKS
+            || inSyncSet.listExpectedNodes().stream()
+                .allMatch(node -> nodes.contains(node) || slowFollowers.isListed(node)));
+  }
+
+  /** R3 and P1: by its own rule, {@code quorum} holds every entry that the leader has acted on. */
+  private boolean holdsCommittedEntries(CommitQuorum quorum) {
+    return quorum.getCommittedValue(durableIndexes) >= context.replicatedLog().getCommitIndex()
+        && quorum.getMaximumAt(inSyncSet.getOtherSite(), durableIndexes) >= grantableIndex;
+  }
+
+  private void updateQuorums(@Nullable List<Member> nextMembers) {
+    quorums = new ArrayList<>(List.of(inSyncSet.getQuorum()));
+    if (inSyncSet.getPendingQuorum() instanceof CommitQuorum pendingQuorum) {
+      quorums.add(pendingQuorum);
+    }
+    isProposalDue = false;
+    if (nextMembers != null && !inSyncSet.hasInstalledMembers(nextMembers)) {
+      isProposalDue = true;
+      quorums.add(inSyncSet.createQuorum(nextMembers));
+    }
+  }
+
+  /** Returns what every installed or joining member of the other site has fsynced. */
+  private long getOtherSiteIndex() {
+    Location site = inSyncSet.getOtherSite();
+    return Math.min(
+        inSyncSet.getQuorum().getMinimumAt(site, durableIndexes),
+        inSyncSet.createQuorum(joiningMembers).getMinimumAt(site, durableIndexes));
+  }
+
+  private long getCommittedValue(ToLongFunction<Member> acknowledgement) {
+    long value = isInstalled() ? Long.MAX_VALUE : 0;
+    for (CommitQuorum quorum : quorums) {
+      value = Math.min(value, quorum.getCommittedValue(acknowledgement));
+    }
+    return value;
+  }
+
+  private long getDurableIndex(Member member) {
+    FollowerStream stream = streamsByNode.get(member.getNode());
+    if (stream == null) {
+      return member.equals(context.getSelf()) ? ownDurableIndex : 0;
+    }
+    return member.equals(stream.getMember()) ? stream.getDurableIndex() : 0;
+  }
+
+  private long getAcknowledgedRound(Member member) {
+    FollowerStream stream = streamsByNode.get(member.getNode());
+    if (stream == null) {
+      return member.equals(context.getSelf()) ? round : 0;
+    }
+    return member.equals(stream.getMember()) ? stream.getAcknowledgedRound() : 0;
   }
 
   private Append.Builder createAppend() {
@@ -298,6 +420,9 @@ final class FollowerGroup {
     LogPosition base = inSyncSet.getBase();
     return base == null
         ? append
-        : append.setBase(base).setStartIndex(context.log().getStart().getIndex());
+        : append
+            .setBase(base)
+            .setIsBaseAdvancing(inSyncSet.isBaseAdvancing())
+            .setStartIndex(context.log().getStart().getIndex());
   }
 }

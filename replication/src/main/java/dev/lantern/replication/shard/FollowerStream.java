@@ -1,5 +1,7 @@
 package dev.lantern.replication.shard;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.google.protobuf.ByteString;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.Append;
@@ -33,7 +35,11 @@ final class FollowerStream {
   /** Two minutes. A follower whose disk hangs still answers heartbeats, and so is never silent. */
   private static final int STALL_TIMEOUT_TICKS = 2400;
 
-  private record InFlightRange(long previousIndex, long lastIndex, long byteCount) {}
+  /** Lets the shortest round trip follow a new route, by 2 ms a second. */
+  private static final long ROUND_TRIP_DRIFT_NANOS_PER_TICK = 100_000;
+
+  private record InFlightRange(
+      long previousIndex, long lastIndex, long byteCount, long sentNanos) {}
 
   private final ShardContext context;
   private final String node;
@@ -72,6 +78,7 @@ final class FollowerStream {
   private long timedRound;
   private long timedRoundStartNanos;
   private long roundTripNanos;
+  private long shortestRoundTripNanos;
 
   /** {@code appendFactory} supplies the leader's current version, round and base. */
   FollowerStream(
@@ -101,6 +108,20 @@ final class FollowerStream {
   /** Returns how long a recent round took to be acknowledged, or 0 before the first. */
   long getRoundTripNanos() {
     return roundTripNanos;
+  }
+
+  /** Returns the whole ticks in the link's shortest round trip. */
+  int getDistanceTicks() {
+    return (int) (NANOSECONDS.toMillis(shortestRoundTripNanos) / ReplicationSettings.TICK_MILLIS);
+  }
+
+  /** Returns for how long the oldest unacknowledged entry is overdue, given the link's distance. */
+  long getDelayNanos(long nowNanos) {
+    if (inFlightRanges.isEmpty()) {
+      return 0;
+    }
+    long ageNanos = nowNanos - inFlightRanges.getFirst().sentNanos();
+    return isLocal ? ageNanos : Math.max(0, ageNanos - shortestRoundTripNanos);
   }
 
   /** Returns the process that sent the acknowledgements, or null before the first one. */
@@ -135,7 +156,8 @@ final class FollowerStream {
     if (snapshot != null) {
       return snapshot.getPosition().getIndex();
     }
-    if (stallTicks == STALL_TIMEOUT_TICKS) {
+    // A log replica needs nothing before the base.
+    if (stallTicks == STALL_TIMEOUT_TICKS || context.isLogReplica(node)) {
       return Long.MAX_VALUE;
     }
     if (mayNeedBacklog()) {
@@ -162,6 +184,8 @@ final class FollowerStream {
   /** {@code isUrgent} tells that commits wait for a new member. */
   void handleTick(boolean isUrgent) {
     this.isUrgent = isUrgent;
+    shortestRoundTripNanos =
+        Math.min(shortestRoundTripNanos + ROUND_TRIP_DRIFT_NANOS_PER_TICK, roundTripNanos);
     if (!inFlightRanges.isEmpty()) {
       stallTicks = Math.min(stallTicks + 1, STALL_TIMEOUT_TICKS);
     }
@@ -207,7 +231,10 @@ final class FollowerStream {
     acknowledgedRound = Math.max(acknowledgedRound, result.getRound());
     if (timedRound != 0 && acknowledgedRound >= timedRound) {
       timedRound = 0;
-      roundTripNanos = context.loop().scheduler().getMonotonicNanos() - timedRoundStartNanos;
+      long sampleNanos = context.loop().scheduler().getMonotonicNanos() - timedRoundStartNanos;
+      shortestRoundTripNanos =
+          roundTripNanos == 0 ? sampleNanos : Math.min(shortestRoundTripNanos, sampleNanos);
+      roundTripNanos = sampleNanos;
     }
     // A non-member discards its log on a new version (R4), so an index counts only for its version.
     if (result.getDurableVersion() > durableVersion) {
@@ -329,7 +356,11 @@ final class FollowerStream {
       long previousIndex = nextIndex - 1;
       nextIndex += entries.size();
       inFlightRanges.add(
-          new InFlightRange(previousIndex, nextIndex - 1, range.getSerializedSize()));
+          new InFlightRange(
+              previousIndex,
+              nextIndex - 1,
+              range.getSerializedSize(),
+              context.loop().scheduler().getMonotonicNanos()));
       inFlightBytes += range.getSerializedSize();
     }
     Append.Builder append = appendFactory.get().setStreamId(streamId).setRange(range);

@@ -3,6 +3,7 @@ package dev.lantern.replication.shard;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.Adoption;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
@@ -13,7 +14,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's rules for changing the in-sync set (R2 to R4), and the change that is pending. */
@@ -26,8 +29,11 @@ final class InSyncSet {
   private final Adoption adoption;
 
   private ShardConfiguration configuration;
+  private CommitQuorum quorum;
   private boolean isOtherSiteRetired;
+  private boolean allowsTwoPaths;
   private @Nullable MembershipChange pendingChange;
+  private @Nullable CommitQuorum pendingQuorum;
   private @Nullable LogPosition base;
   private boolean needsLogReplicas;
 
@@ -37,8 +43,13 @@ final class InSyncSet {
     this.context = context;
     this.otherSite = context.getLocation(context.getSelf().getNode()).getOtherSite();
     this.configuration = view.getShards(context.shard());
+    this.quorum = CommitQuorum.fromConfiguration(configuration, context.loop().topology());
     this.adoption = context.replicatedLog().createAdoption(configuration);
     updateView(view);
+  }
+
+  Location getOtherSite() {
+    return otherSite;
   }
 
   ShardConfiguration getConfiguration() {
@@ -58,7 +69,31 @@ final class InSyncSet {
     return pendingChange;
   }
 
-  /** Returns the installed base, or the one to propose if the other site's last member leaves. */
+  /** Returns the quorum of the set that the witnesses have. */
+  CommitQuorum getQuorum() {
+    return quorum;
+  }
+
+  /** Returns the quorum of the pending change, whose result is unknown (R3), or null. */
+  @Nullable CommitQuorum getPendingQuorum() {
+    return pendingQuorum;
+  }
+
+  CommitQuorum createQuorum(Collection<Member> members) {
+    return new CommitQuorum(members, otherSite.getOtherSite(), context.loop().topology());
+  }
+
+  /** Returns whether the other site has no member that is keeping up, and is not retired. */
+  boolean needsLogReplicas() {
+    return needsLogReplicas;
+  }
+
+  /** Returns whether the base follows the other site's fsyncs, so that no tail accumulates. */
+  boolean isBaseAdvancing() {
+    return allowsTwoPaths && isInstalled() && quorum.hasMemberAt(otherSite);
+  }
+
+  /** Returns the installed base, or the one to propose with a set that has a log replica. */
   @Nullable LogPosition getBase() {
     return base;
   }
@@ -70,44 +105,39 @@ final class InSyncSet {
         : configuration.getAdoptionsList();
   }
 
-  /** Returns the union of the installed set and the pending one, whose result is unknown (R3). */
-  Set<Member> getRequiredMembers() {
-    Set<Member> members = new LinkedHashSet<>(configuration.getInSyncList());
-    if (pendingChange != null) {
-      members.addAll(pendingChange.getInSyncList());
-    }
-    return members;
-  }
-
   void updateView(ClusterView view) {
     ShardConfiguration newConfiguration = view.getShards(context.shard());
     if (newConfiguration.getVersion() > configuration.getVersion()) {
       pendingChange = null;
+      pendingQuorum = null;
+      quorum = CommitQuorum.fromConfiguration(newConfiguration, context.loop().topology());
     }
     configuration = newConfiguration;
     isOtherSiteRetired = view.getRetiredSite().equals(otherSite.getLabel());
+    // A candidate of an earlier release would take one sealed standby member for a proof.
+    allowsTwoPaths = ClusterFormat.hasFormat4(view) && !isOtherSiteRetired;
   }
 
   /**
-   * Decides whether log replicas must stand in for the other site, and from which base.
+   * Decides whether log replicas must stand in for the other site, and which base they have.
    *
    * @param healthyMembers the members of the installed set that are keeping up
+   * @param otherSiteIndex what every installed or joining member of the other site has fsynced
    */
-  void updateBase(Collection<Member> healthyMembers) {
+  void updateBase(Collection<Member> healthyMembers, long otherSiteIndex) {
     if (pendingChange != null) {
       return;
     }
     needsLogReplicas =
         !isOtherSiteRetired && healthyMembers.stream().noneMatch(this::isInOtherSite);
     // Rebuilt witnesses list every node, in a set that no leader has installed.
-    boolean hasMemberInOtherSite =
-        configuration.getInstalledTerm() > 0
-            && configuration.getInSyncList().stream().anyMatch(this::isInOtherSite);
-    if (hasMemberInOtherSite) {
-      // A member has fsynced every committed entry, so any committed position is a valid base.
-      if (!needsLogReplicas) {
+    if (configuration.getInstalledTerm() > 0 && quorum.hasMemberAt(otherSite)) {
+      if (allowsTwoPaths) {
+        base = advanceBase(otherSiteIndex);
+      } else if (!needsLogReplicas) {
         base = null;
       } else if (base == null) {
+        // A member has fsynced every committed entry, so any committed position is a valid base.
         base = context.log().getPositionAt(context.replicatedLog().getCommitIndex());
       }
     } else if (configuration.getAdoptSurvivors()) {
@@ -120,13 +150,30 @@ final class InSyncSet {
     }
   }
 
+  /** Returns the latest committed position that every member of the other site has fsynced. */
+  private LogPosition advanceBase(long otherSiteIndex) {
+    ReplicatedLog replicatedLog = context.replicatedLog();
+    boolean isOtherSiteOnEveryPath = quorum.isBlockedBy(Set.of(otherSite));
+    long index = replicatedLog.getCommitIndex();
+    if (!isOtherSiteOnEveryPath) {
+      index = Math.min(index, otherSiteIndex);
+    }
+    if (index >= context.log().getStart().getIndex()) {
+      replicatedLog.recordBase(context.log().getPositionAt(index));
+    }
+    return replicatedLog.getKnownBase();
+  }
+
   /** Returns the nodes to which the leader must stream its log. */
   Set<String> getFollowerNodes() {
     Set<String> nodes = new LinkedHashSet<>(configuration.getReplicasList());
     if (isInstalled() || pendingChange != null) {
-      getRequiredMembers().forEach(member -> nodes.add(member.getNode()));
+      configuration.getInSyncList().forEach(member -> nodes.add(member.getNode()));
     }
-    if (needsLogReplicas && base != null) {
+    if (pendingChange != null) {
+      pendingChange.getInSyncList().forEach(member -> nodes.add(member.getNode()));
+    }
+    if ((needsLogReplicas || allowsTwoPaths) && base != null) {
       context.loop().topology().getNodes(Role.LOG_REPLICA).stream()
           .map(Topology.Node::name)
           .forEach(nodes::add);
@@ -135,44 +182,55 @@ final class InSyncSet {
     return nodes;
   }
 
-  boolean coversAllReplicas(Collection<Member> members) {
-    return members.stream()
-        .map(Member::getNode)
-        .toList()
-        .containsAll(configuration.getReplicasList());
+  /** Returns the nodes for which a candidate waits briefly before it installs a set. */
+  List<String> listExpectedNodes() {
+    Stream<String> logReplicas =
+        configuration.getInSyncList().stream()
+            .map(Member::getNode)
+            .filter(node -> allowsTwoPaths && context.isLogReplica(node));
+    return Stream.concat(configuration.getReplicasList().stream(), logReplicas).toList();
   }
 
   /**
-   * Makes a change pending if a valid set of {@code eligibleMembers} differs from the installed
-   * one.
-   *
-   * @param eligibleMembers the leader, and the followers that hold every committed entry and whose
-   *     acknowledgements it already requires
-   * @return the new pending change, or null
+   * Returns the set that the leader and {@code followers} should form, or null if they cannot form
+   * a valid one (R2).
    */
-  @Nullable MembershipChange proposeChange(List<Member> eligibleMembers) {
-    List<Member> members = new ArrayList<>(eligibleMembers);
-    members.removeIf(member -> isReplaced(member, eligibleMembers));
+  @Nullable List<Member> selectMembers(List<Member> followers) {
+    List<Member> candidates = new ArrayList<>(followers);
+    candidates.addFirst(context.getSelf());
+    List<Member> members = new ArrayList<>(candidates);
+    members.removeIf(member -> isReplaced(member, candidates));
+    boolean hasOtherSite = members.stream().anyMatch(this::isInOtherSite);
+    if (isOtherSiteRetired || base == null || (hasOtherSite && !allowsTwoPaths)) {
+      members.removeIf(this::isLogReplica);
+    }
+    boolean isValid =
+        isOtherSiteRetired || hasOtherSite || members.stream().anyMatch(this::isLogReplica);
+    return isValid ? members : null;
+  }
+
+  boolean hasInstalledMembers(List<Member> members) {
+    return isInstalled()
+        && members.size() == configuration.getInSyncCount()
+        && members.containsAll(configuration.getInSyncList());
+  }
+
+  /** Makes the change to {@code members} pending. They come from {@link #selectMembers}. */
+  MembershipChange proposeChange(List<Member> members) {
     MembershipChange.Builder change =
         MembershipChange.newBuilder()
             .setShard(context.shard())
             .setExpectedTerm(configuration.getTerm())
-            .setExpectedVersion(configuration.getVersion());
-    if (isOtherSiteRetired || members.stream().anyMatch(this::isInOtherSite)) {
-      members.removeIf(member -> context.isLogReplica(member.getNode()));
-    } else if (base != null
-        && members.stream().map(Member::getNode).anyMatch(context::isLogReplica)) {
-      change.setBase(base);
-    } else {
-      return null;
-    }
-    if (isInstalled() && Set.copyOf(members).equals(Set.copyOf(configuration.getInSyncList()))) {
-      return null;
+            .setExpectedVersion(configuration.getVersion())
+            .addAllInSync(members);
+    if (members.stream().anyMatch(this::isLogReplica)) {
+      change.setBase(Objects.requireNonNull(base));
     }
     if (configuration.getAdoptSurvivors()) {
       change.setAdoption(adoption);
     }
-    pendingChange = change.addAllInSync(members).build();
+    pendingChange = change.build();
+    pendingQuorum = createQuorum(members);
     return pendingChange;
   }
 
@@ -190,6 +248,10 @@ final class InSyncSet {
     return configuration.getReplicasList().stream()
         .filter(replica -> context.getLocation(replica) == context.getLocation(node))
         .anyMatch(replica -> eligibleMembers.stream().anyMatch(m -> m.getNode().equals(replica)));
+  }
+
+  private boolean isLogReplica(Member member) {
+    return context.isLogReplica(member.getNode());
   }
 
   private boolean isInOtherSite(Member member) {

@@ -28,7 +28,12 @@ final class Leader implements ShardRole, Leadership {
   private static final long MAX_UNCOMMITTED_BYTES = 16L << 20;
   private static final int MAX_ENTRY_BYTES = 256 << 10;
 
+  /** Reached only if the standby and the witnesses are both unreachable, or under a flood. */
+  private static final int MAX_PENDING_GRANT_COUNT = 1 << 16;
+
   private record PendingRead(long round, Runnable onConfirmed) {}
+
+  private record PendingGrant(long index, Runnable onCopied) {}
 
   private final ShardContext context;
   private final Applier applier;
@@ -39,6 +44,7 @@ final class Leader implements ShardRole, Leadership {
   private final RoundTimer roundTimer;
   private final LeaderProgress progress;
   private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
+  private final Deque<PendingGrant> pendingGrants = new ArrayDeque<>();
   private final List<Cancellable> handlerRegistrations = new ArrayList<>();
   private final List<ByteString> openCommands = new ArrayList<>();
 
@@ -49,7 +55,7 @@ final class Leader implements ShardRole, Leadership {
   private int openBytes;
   private boolean isServing;
   private boolean isStopped;
-  private long ownDurableIndex;
+  private long grantableIndex;
   private long confirmedRound;
   private int ticksSinceRound;
 
@@ -63,8 +69,13 @@ final class Leader implements ShardRole, Leadership {
     this.termStartIndex = context.log().getLastIndex() + 1;
     InSyncSet inSyncSet = new InSyncSet(context, view, conservativeBase);
     this.followers =
-        new FollowerGroup(context, inSyncSet, applier.getStateMachine(), termStartIndex);
-    this.progress = new LeaderProgress(context);
+        new FollowerGroup(
+            context,
+            inSyncSet,
+            new SlowFollowers(context, view),
+            applier.getStateMachine(),
+            termStartIndex);
+    this.progress = new LeaderProgress(context, view.getShards(context.shard()));
     this.roundTimer =
         new RoundTimer(
             context.loop().scheduler(),
@@ -79,7 +90,7 @@ final class Leader implements ShardRole, Leadership {
     applier.setAppliedListener(this::startServingIfApplied);
     appendOpenCommands();
     syncOwnLog();
-    followers.reviewMembership(ownDurableIndex);
+    followers.reviewMembership();
   }
 
   void stop() {
@@ -87,6 +98,7 @@ final class Leader implements ShardRole, Leadership {
     applier.setAppliedListener(() -> {});
     followers.close();
     pendingReads.clear();
+    pendingGrants.clear();
     handlerRegistrations.forEach(Cancellable::cancel);
     requestDeferral.cancel();
     if (isServing) {
@@ -118,15 +130,15 @@ final class Leader implements ShardRole, Leadership {
   void updateView(ClusterView newView) {
     view = newView;
     followers.updateView(newView);
-    followers.reviewMembership(ownDurableIndex);
+    followers.reviewMembership();
     advanceCommit();
   }
 
   @Override
   public void handleTick() {
     roundTimer.handleTick();
-    followers.handleTick(ownDurableIndex);
-    followers.reviewMembership(ownDurableIndex);
+    followers.handleTick();
+    followers.reviewMembership();
     if (++ticksSinceRound >= ReplicationSettings.HEARTBEAT_TICKS) {
       ticksSinceRound = 0;
       followers.startHeartbeatRound();
@@ -143,7 +155,11 @@ final class Leader implements ShardRole, Leadership {
   void handleAppendResult(Member sender, AppendResult result) {
     FollowerStream stream = followers.findStream(sender.getNode());
     if (stream != null) {
-      progress.recordResponse(sender.getNode());
+      if (followers.needsLogReplicas()) {
+        progress.recordResponse(sender.getNode());
+      }
+      // A log replica can have trimmed to a later base than any that this candidate has sealed.
+      context.replicatedLog().recordBase(result.getRejection().getBase());
       stream.handleAppendResult(sender, result, ClusterFormat.hasFormat2(view));
       handleAcknowledgement();
     }
@@ -188,12 +204,20 @@ final class Leader implements ShardRole, Leadership {
   public boolean isAtCapacity() {
     ShardLog log = context.log();
     return log.getCacheBytes() > MAX_UNCOMMITTED_BYTES
-        || (followers.getBase() != null && log.getByteCount() > context.getTailQuotaBytes());
+        || pendingGrants.size() > MAX_PENDING_GRANT_COUNT
+        || (followers.hasTail() && log.getByteCount() > context.getTailQuotaBytes());
   }
 
   @Override
   public void awaitStandbyCopy(Runnable onCopied) {
-    onCopied.run();
+    if (isStopped) {
+      return;
+    }
+    if (applier.getAppliedIndex() <= grantableIndex) {
+      onCopied.run();
+    } else {
+      pendingGrants.add(new PendingGrant(applier.getAppliedIndex(), onCopied));
+    }
   }
 
   @Override
@@ -241,7 +265,7 @@ final class Leader implements ShardRole, Leadership {
     context
         .log()
         .sync(() -> {
-          ownDurableIndex = Math.max(ownDurableIndex, lastIndex);
+          followers.recordOwnDurableIndex(lastIndex);
           if (!isStopped) {
             handleAcknowledgement();
           }
@@ -250,19 +274,20 @@ final class Leader implements ShardRole, Leadership {
 
   private void handleAcknowledgement() {
     if (followers.isAwaitingAcknowledgements()) {
-      followers.reviewMembership(ownDurableIndex);
+      followers.reviewMembership();
     }
     advanceCommit();
   }
 
   private void advanceCommit() {
-    context
-        .replicatedLog()
-        .advanceCommitIndex(followers.getMinimum(ownDurableIndex, FollowerStream::getDurableIndex));
-    confirmedRound =
-        Math.max(
-            confirmedRound,
-            followers.getMinimum(followers.getRound(), FollowerStream::getAcknowledgedRound));
+    long commitIndex =
+        Math.max(context.replicatedLog().getCommitIndex(), followers.computeCommitIndex());
+    grantableIndex = followers.advanceGrantableIndex(commitIndex);
+    while (!pendingGrants.isEmpty() && pendingGrants.getFirst().index() <= grantableIndex) {
+      pendingGrants.removeFirst().onCopied().run();
+    }
+    context.replicatedLog().advanceCommitIndex(commitIndex);
+    confirmedRound = Math.max(confirmedRound, followers.computeConfirmedRound());
     while (!pendingReads.isEmpty() && pendingReads.getFirst().round() <= confirmedRound) {
       pendingReads.removeFirst().onConfirmed().run();
     }

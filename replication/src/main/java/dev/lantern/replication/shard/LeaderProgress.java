@@ -1,5 +1,7 @@
 package dev.lantern.replication.shard;
 
+import dev.lantern.replication.proto.ShardConfiguration;
+
 /** What a leader tells the witnesses, so that they can tell a stuck leader from a slow one. */
 final class LeaderProgress {
   /** As long as the stall for which the witnesses replace a leader. */
@@ -11,8 +13,12 @@ final class LeaderProgress {
   private long lastProgress;
   private long lastConfirmedRound;
 
-  LeaderProgress(ShardContext context) {
+  LeaderProgress(ShardContext context, ShardConfiguration configuration) {
     this.context = context;
+    if (Election.needsLogReplicaSeal(context, configuration)) {
+      // Its first append takes as long as the seal did, and a new term would repeat both.
+      logReplicaSilentTicks -= Election.LOG_REPLICA_TIMEOUT_TICKS;
+    }
   }
 
   int getStallTicks() {

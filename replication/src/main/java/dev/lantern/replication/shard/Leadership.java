@@ -25,7 +25,8 @@ public interface Leadership {
   void proposeCommand(ByteString command);
 
   /**
-   * Returns whether new intents must be refused: uncommitted bytes or the tail are at the quota.
+   * Returns whether new intents must be refused: uncommitted bytes, waiting grants or the tail are
+   * at their limit.
    */
   boolean isAtCapacity();
 

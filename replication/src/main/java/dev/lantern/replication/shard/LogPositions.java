@@ -11,6 +11,10 @@ public final class LogPositions {
 
   private LogPositions() {}
 
+  static LogPosition getLater(LogPosition position, LogPosition other) {
+    return isAfter(position, other) ? position : other;
+  }
+
   public static boolean isAfter(LogPosition position, LogPosition other) {
     return ORDER.compare(position, other) > 0;
   }

@@ -4,10 +4,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Decides when a store outside the in-sync set may join it.
+ * Decides when a follower outside the in-sync set may join it.
  *
- * <p>Every commit waits for every member, so a store must first acknowledge promptly for a second:
- * one that has caught up on this shard is often still busy with others. A removed member waits for
+ * <p>Commits can wait for any member, so a store must first acknowledge promptly for a second: one
+ * that has caught up on this shard is often still busy with others. A removed member waits for
  * longer each time, because each failure stalls commits for the failure timeout and a flapping link
  * would do so repeatedly.
  */

@@ -26,6 +26,7 @@ final class ReplicatedLog {
   private final ShardLog log;
   private final @Nullable Applier applier;
   private long commitIndex;
+  private LogPosition knownBase = LogPosition.getDefaultInstance();
 
   /** {@code applier} is null on a log replica. */
   ReplicatedLog(int shard, ShardLog log, @Nullable Applier applier) {
@@ -46,7 +47,26 @@ final class ReplicatedLog {
   }
 
   LogSummary getSummary() {
-    return LogSummary.newBuilder().setLast(log.getLast()).setCommitIndex(commitIndex).build();
+    return LogSummary.newBuilder()
+        .setLast(log.getLast())
+        .setCommitIndex(commitIndex)
+        .setBase(getKnownBase())
+        .build();
+  }
+
+  /**
+   * Returns the latest position of this log that is known to have been a base (R4). Both sites have
+   * fsynced it, whichever of them leads now. A log replica's start has always been one.
+   */
+  LogPosition getKnownBase() {
+    return applier == null ? LogPositions.getLater(knownBase, log.getStart()) : knownBase;
+  }
+
+  /** Remembers {@code base}, unless this log does not reach it. */
+  void recordBase(LogPosition base) {
+    if (base.getIndex() > knownBase.getIndex() && includesPosition(base)) {
+      knownBase = base;
+    }
   }
 
   /** Returns whether the log holds {@code position}, or did before it was trimmed. */
@@ -115,6 +135,7 @@ final class ReplicatedLog {
   void resetTo(LogPosition position) {
     log.rewindTo(position);
     commitIndex = position.getIndex();
+    knownBase = LogPosition.getDefaultInstance();
   }
 
   void advanceCommitIndex(long index) {

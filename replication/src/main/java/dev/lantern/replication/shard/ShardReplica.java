@@ -120,7 +120,8 @@ final class ShardReplica {
         .setHoldsBase(context.holdsBase(configuration))
         .setStallMillis(getStallTicks() * ReplicationSettings.TICK_MILLIS)
         .setReachesLogReplica(
-            role instanceof Leader leader && leader.getProgress().reachesLogReplica())
+            (role instanceof Leader leader && leader.getProgress().reachesLogReplica())
+                || (role instanceof Election election && election.isWaitingForLogReplica()))
         .setJournalBytes(log.getByteCount())
         .setNeedsSnapshot(applier != null && applier.needsSnapshot())
         .build();
@@ -316,9 +317,10 @@ final class ShardReplica {
     }
     LogPosition leaderBase = role instanceof Follower follower ? follower.getBase() : null;
     if (applier == null) {
-      long baseIndex =
-          Math.min(
-              configuration.getBase().getIndex(), leaderBase == null ? 0 : leaderBase.getIndex());
+      long baseIndex = leaderBase == null ? 0 : leaderBase.getIndex();
+      if (!(role instanceof Follower follower && follower.isBaseAdvancing())) {
+        baseIndex = Math.min(baseIndex, configuration.getBase().getIndex());
+      }
       return Math.min(baseIndex, context.replicatedLog().getCommitIndex());
     }
     if (view.getShardsCount() == 0 || applier.isSuspended() || isSiteAbsent()) {
@@ -327,6 +329,10 @@ final class ShardReplica {
     long index = Objects.requireNonNull(snapshots).getRetainedIndex();
     if (configuration.hasBase()) {
       index = Math.min(index, configuration.getBase().getIndex());
+    }
+    if (configuration.hasInitialBase()) {
+      // The standby may lack committed entries, also after this store has restarted.
+      index = Math.min(index, context.replicatedLog().getKnownBase().getIndex());
     }
     if (leaderBase != null) {
       index = Math.min(index, leaderBase.getIndex());

@@ -31,12 +31,13 @@ final class TailCopier {
 
   /** Called on each tick of a follower. {@code needsEntries} tells that no leader sends any. */
   void handleTick(ShardConfiguration configuration, boolean needsEntries) {
-    if (!needsEntries || !configuration.hasBase() || hasCandidateInSite(configuration)) {
+    String self = context.getSelf().getNode();
+    boolean isLogReplica = context.isLogReplica(self);
+    boolean hasBase = configuration.hasBase() || (isLogReplica && configuration.hasInitialBase());
+    if (!needsEntries || !hasBase || hasCandidateInSite(configuration)) {
       fetcher.cancelRequest();
       return;
     }
-    String self = context.getSelf().getNode();
-    boolean isLogReplica = context.isLogReplica(self);
     sourceNodes =
         configuration.getInSyncList().stream()
             .map(Member::getNode)

@@ -7,6 +7,7 @@ import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.MembershipChange;
 import dev.lantern.replication.proto.ShardConfiguration;
+import dev.lantern.replication.shard.CommitQuorum;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -41,11 +42,15 @@ final class MembershipRules {
           .clearAdoptSurvivors()
           .clearAdoptionTarget()
           .clearFirstAdoptingTerm()
+          .clearInstalledSite()
+          .clearInitialBase()
           .clearBase();
       if (change.hasAdoption()) {
         next.addAdoptions(change.getAdoption());
       }
-      if (change.hasBase()) {
+      if (hasTwoPaths(current, change)) {
+        next.setInstalledSite(getLeaderSite(current).getLabel()).setInitialBase(change.getBase());
+      } else if (change.hasBase()) {
         next.setBase(change.getBase());
       }
     }
@@ -74,7 +79,10 @@ final class MembershipRules {
         < members.size()) {
       return Optional.of("its members are not distinct stores and log replicas");
     }
-    Location otherSite = topology.getNode(current.getLeader().getNode()).location().getOtherSite();
+    if (hasTwoPaths(current, change) && !change.hasBase()) {
+      return Optional.of("it has no base for its log replicas (R4)");
+    }
+    Location otherSite = getLeaderSite(current).getOtherSite();
     if (hasMemberAt(topology, members, otherSite) || otherSite.getLabel().equals(retiredSite)) {
       return Optional.empty();
     }
@@ -92,6 +100,14 @@ final class MembershipRules {
     return wasAbsent && !change.getBase().equals(current.getBase())
         ? Optional.of("it moves the base of the absent site (R4)")
         : Optional.empty();
+  }
+
+  private boolean hasTwoPaths(ShardConfiguration current, MembershipChange change) {
+    return new CommitQuorum(change.getInSyncList(), getLeaderSite(current), topology).hasTwoPaths();
+  }
+
+  private Location getLeaderSite(ShardConfiguration configuration) {
+    return topology.getNode(configuration.getLeader().getNode()).location();
   }
 
   private boolean hasJournal(String node) {

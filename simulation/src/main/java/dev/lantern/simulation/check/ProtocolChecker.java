@@ -42,6 +42,7 @@ public final class ProtocolChecker {
   private final Map<Replica, Long> erasureVersions = new HashMap<>();
   private final Set<Proposal> proposals = new HashSet<>();
   private final Map<Integer, QuorumChecker> quorumCheckers = new HashMap<>();
+  private final Set<Location> retiredSites = EnumSet.noneOf(Location.class);
   private IntentLocator intents = new IntentLocator();
   private boolean hasRebuiltWitnesses;
 
@@ -59,7 +60,12 @@ public final class ProtocolChecker {
             new Proposal(change.getShard(), change.getExpectedTerm(), change.getInSyncList()));
         getQuorumChecker(change.getShard()).observeChange(change);
       }
-      case ViewUpdate update -> update.getView().getShardsList().forEach(this::checkConfiguration);
+      case ViewUpdate update -> {
+        if (!update.getView().getRetiredSite().isEmpty()) {
+          retiredSites.add(Location.parseSite(update.getView().getRetiredSite()));
+        }
+        update.getView().getShardsList().forEach(this::checkConfiguration);
+      }
       default -> {}
     }
   }
@@ -173,6 +179,8 @@ public final class ProtocolChecker {
     Set<Location> absentLocations = EnumSet.allOf(Location.class);
     members.forEach(
         member -> absentLocations.remove(topology.getNode(member.getNode()).location()));
+    // R2 and R4 do not apply to a site that an operator has retired.
+    absentLocations.removeAll(retiredSites);
     if (absentLocations.size() > 1) {
       throw new InvariantViolation("a set spans two locations", configuration.toString());
     }
