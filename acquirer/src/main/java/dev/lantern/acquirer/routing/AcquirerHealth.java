@@ -59,7 +59,6 @@ public final class AcquirerHealth {
       new OutlierPolicy(
           /* ratio= */ 2,
           /* latencyMargin= */ Duration.ofMillis(250),
-          /* errorMargin= */ 1,
           /* confirmation= */ Duration.ofSeconds(1),
           /* toleratedDutyCycle= */ 0.1,
           /* minEjection= */ Duration.ofSeconds(3),

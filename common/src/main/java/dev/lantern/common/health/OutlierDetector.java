@@ -4,11 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToDoubleFunction;
 
 /**
- * Finds the peers that are slower than the others, or fail more often, and gives each peer a
- * weight.
+ * Finds the peers that are slower than the others, and gives each peer a weight.
  *
  * <p>A peer is <em>degraded</em> in an evaluation if it is worse than the lower median of the other
  * peers, which for a pair is the other one. Equal slowness therefore marks nobody. Degraded time
@@ -42,25 +40,19 @@ public final class OutlierDetector<K> {
     this.lastEvaluationNanos = nowNanos;
   }
 
-  /** Like {@link #recordMeasurement(Object, long, double)}, for a peer without errors. */
-  public void recordMeasurement(K key, long latencyNanos) {
-    recordMeasurement(key, latencyNanos, 0);
-  }
-
   /**
-   * Sets the values of {@code key} for the next evaluation only. A peer without a measurement is
+   * Sets the latency of {@code key} for the next evaluation only. A peer without a measurement is
    * neither judged nor compared with, and its ejection ends on time. The same holds for {@link
-   * PeerSignal#UNKNOWN_LATENCY} without errors.
+   * PeerSignal#UNKNOWN_LATENCY}.
    */
-  public void recordMeasurement(K key, long latencyNanos, double errorRatio) {
+  public void recordMeasurement(K key, long latencyNanos) {
     Peer peer = peersByKey.get(key);
     if (peer == null) {
       peer = new Peer();
       peersByKey.put(key, peer);
     }
     peer.latencyNanos = latencyNanos;
-    peer.errorRatio = errorRatio;
-    peer.isMeasured = latencyNanos != PeerSignal.UNKNOWN_LATENCY || errorRatio > 0;
+    peer.isMeasured = latencyNanos != PeerSignal.UNKNOWN_LATENCY;
   }
 
   /**
@@ -109,25 +101,16 @@ public final class OutlierDetector<K> {
     peersByKey.remove(key);
   }
 
-  private boolean isWorseThanPeers(Peer peer) {
-    return exceedsMedian(
-            peer,
-            (double) peer.latencyNanos,
-            Peer::getReferenceLatencyNanos,
-            (double) policy.latencyMargin().toNanos())
-        || exceedsMedian(peer, peer.errorRatio, other -> other.errorRatio, policy.errorMargin());
-  }
-
   /** Exceeding the lower median is the same as exceeding at least half of the other peers. */
-  private boolean exceedsMedian(
-      Peer peer, double value, ToDoubleFunction<Peer> measure, double margin) {
+  private boolean isWorseThanPeers(Peer peer) {
     int otherCount = 0;
     int exceededCount = 0;
     for (Peer other : measuredPeers) {
-      double otherValue = measure.applyAsDouble(other);
-      if (other != peer && otherValue >= 0) {
+      if (other != peer) {
         otherCount++;
-        if (value > otherValue * policy.ratio() && value > otherValue + margin) {
+        long referenceNanos = other.getReferenceLatencyNanos();
+        if (peer.latencyNanos > referenceNanos * policy.ratio()
+            && peer.latencyNanos > referenceNanos + policy.latencyMargin().toNanos()) {
           exceededCount++;
         }
       }
@@ -138,7 +121,6 @@ public final class OutlierDetector<K> {
   private final class Peer {
     private boolean isMeasured;
     private long latencyNanos;
-    private double errorRatio;
     private boolean isDegraded;
     private long degradedNanos;
     private boolean isEjected;
@@ -154,8 +136,8 @@ public final class OutlierDetector<K> {
     private long ejectingLatencyNanos;
     private double weight = 1;
 
-    private double getReferenceLatencyNanos() {
-      return (double) (isEjected ? Math.max(latencyNanos, ejectingLatencyNanos / 4) : latencyNanos);
+    private long getReferenceLatencyNanos() {
+      return isEjected ? Math.max(latencyNanos, ejectingLatencyNanos / 4) : latencyNanos;
     }
 
     private void updateState(boolean isDegradedNow, long elapsedNanos, long nowNanos) {

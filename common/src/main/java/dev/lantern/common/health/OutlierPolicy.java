@@ -6,10 +6,9 @@ import java.time.Duration;
  * The thresholds of an {@link OutlierDetector}. The more a move of work costs, the longer its
  * confirmation should be.
  *
- * @param ratio a peer is degraded while its latency or its error ratio exceeds its peers' by this
- *     factor and also by the margin
+ * @param ratio a peer is degraded while its latency exceeds its peers' by this factor and also by
+ *     the margin
  * @param latencyMargin the least excess of latency that counts
- * @param errorMargin the least excess of the error ratio that counts; 1 ignores errors
  * @param confirmation the degraded time, in one stretch or in many, that ejects a peer
  * @param toleratedDutyCycle the rate at which degraded time is forgotten while the peer is normal.
  *     With 0.02, stalls that take over 2% of the time add up to an ejection
@@ -21,7 +20,6 @@ import java.time.Duration;
 public record OutlierPolicy(
     double ratio,
     Duration latencyMargin,
-    double errorMargin,
     Duration confirmation,
     double toleratedDutyCycle,
     Duration minEjection,

@@ -1,8 +1,8 @@
 package dev.lantern.common.health;
 
 /**
- * The recent latency and error ratio of one peer. Samples lose weight exponentially with their age,
- * and recording one allocates nothing.
+ * The recent latency of one peer. Samples lose weight exponentially with their age, and recording
+ * one allocates nothing.
  */
 public final class PeerSignal {
   /** The latency of a peer that has neither recent samples nor unanswered work. */
@@ -18,12 +18,10 @@ public final class PeerSignal {
   private long lastDecayNanos;
   private double latencyWeight;
   private double latencySumNanos;
-  private double errorWeight;
 
   /**
    * Creates a signal in which a sample's weight falls to 37% in {@code timeConstantNanos}. To
-   * detect stalls, choose about the period of the evaluations. An error ratio needs enough time for
-   * a hundred samples.
+   * detect stalls, choose about the period of the evaluations.
    */
   public PeerSignal(long timeConstantNanos, long nowNanos) {
     if (timeConstantNanos <= 0) {
@@ -34,17 +32,11 @@ public final class PeerSignal {
     this.lastDecayNanos = nowNanos;
   }
 
-  /** Records work that succeeded after {@code latencyNanos}. */
+  /** Records work that was answered after {@code latencyNanos}. */
   public void recordLatency(long latencyNanos, long nowNanos) {
     decaySums(nowNanos);
     latencyWeight++;
     latencySumNanos += (double) latencyNanos;
-  }
-
-  /** Records work that failed. It has no latency, or a peer that fails quickly would look fast. */
-  public void recordError(long nowNanos) {
-    decaySums(nowNanos);
-    errorWeight++;
   }
 
   /**
@@ -62,17 +54,6 @@ public final class PeerSignal {
     return Math.max(pendingAgeNanos, Math.round(latencySumNanos / latencyWeight));
   }
 
-  /**
-   * Returns the share of the recent work that failed, less one standard deviation, so that a single
-   * error is no evidence.
-   */
-  public double getErrorRatio(long nowNanos) {
-    decaySums(nowNanos);
-    return errorWeight <= 1
-        ? 0
-        : (errorWeight - Math.sqrt(errorWeight)) / (errorWeight + latencyWeight);
-  }
-
   private void decaySums(long nowNanos) {
     long elapsedNanos = nowNanos - lastDecayNanos;
     if (elapsedNanos > timeConstantNanos / DECAY_STEPS_PER_TIME_CONSTANT) {
@@ -80,7 +61,6 @@ public final class PeerSignal {
       double factor = StrictMath.exp(-(double) elapsedNanos / timeConstantNanos);
       latencyWeight *= factor;
       latencySumNanos *= factor;
-      errorWeight *= factor;
       lastDecayNanos = nowNanos;
     }
   }

@@ -1,5 +1,5 @@
 /**
- * Detection of a slow or failing component among its peers.
+ * Detection of a slow component among its peers.
  *
  * <p>A caller records its work at each peer in a {@link dev.lantern.common.health.PeerSignal}. It
  * periodically passes the signals' values, or values that other nodes have reported, to an {@link

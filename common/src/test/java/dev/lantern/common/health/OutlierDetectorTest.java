@@ -14,7 +14,6 @@ class OutlierDetectorTest {
       new OutlierPolicy(
           1.5,
           Duration.ofMillis(20),
-          0.03,
           Duration.ofMillis(200),
           0.01,
           Duration.ofSeconds(2),
@@ -85,17 +84,6 @@ class OutlierDetectorTest {
     runWithLatencies(STEP_MILLIS, 5_000, 10);
 
     assertThat(detector.listOutliers()).isEmpty();
-  }
-
-  @Test
-  void ejectsPeerThatOnlyFails() {
-    for (int step = 1; step <= 20; step++) {
-      detector.recordMeasurement(0, PeerSignal.UNKNOWN_LATENCY, 0.9);
-      detector.recordMeasurement(1, 500 * MILLISECOND, 0.01);
-      detector.evaluatePeers(step * STEP_MILLIS * MILLISECOND);
-    }
-
-    assertThat(detector.listOutliers()).containsExactly(0);
   }
 
   @ParameterizedTest

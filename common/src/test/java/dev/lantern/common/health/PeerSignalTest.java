@@ -36,19 +36,4 @@ class PeerSignalTest {
 
     assertThat(signal.getLatencyNanos(0, 400 * MILLISECOND)).isEqualTo(PeerSignal.UNKNOWN_LATENCY);
   }
-
-  @Test
-  void ignoresSingleErrorButNotSteadyErrors() {
-    signal.recordError(0);
-    assertThat(signal.getErrorRatio(0)).isZero();
-
-    for (int index = 0; index < 2_000; index++) {
-      if (index % 5 == 0) {
-        signal.recordError(0);
-      } else {
-        signal.recordLatency(MILLISECOND, 0);
-      }
-    }
-    assertThat(signal.getErrorRatio(0)).isBetween(0.18, 0.2);
-  }
 }

@@ -23,7 +23,6 @@ final class SessionSelector {
       new OutlierPolicy(
           /* ratio= */ 1.3,
           /* latencyMargin= */ Duration.ofMillis(20),
-          /* errorMargin= */ 1,
           /* confirmation= */ Duration.ofMillis(300),
           /* toleratedDutyCycle= */ 0.03,
           /* minEjection= */ Duration.ofSeconds(3),
@@ -38,7 +37,6 @@ final class SessionSelector {
       new OutlierPolicy(
           /* ratio= */ 1.5,
           /* latencyMargin= */ Duration.ofMillis(30),
-          /* errorMargin= */ 1,
           /* confirmation= */ Duration.ofMillis(600),
           /* toleratedDutyCycle= */ 0.2,
           /* minEjection= */ Duration.ofSeconds(5),

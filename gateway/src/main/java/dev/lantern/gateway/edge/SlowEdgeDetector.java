@@ -39,7 +39,6 @@ final class SlowEdgeDetector {
       new OutlierPolicy(
           /* ratio= */ 1,
           /* latencyMargin= */ Duration.ofMillis(60),
-          /* errorMargin= */ 1,
           /* confirmation= */ Duration.ofMillis(300),
           /* toleratedDutyCycle= */ 0.02,
           /* minEjection= */ Duration.ofSeconds(10),

@@ -44,7 +44,6 @@ final class SlowLeaders {
       new OutlierPolicy(
           /* ratio= */ 2,
           /* latencyMargin= */ Duration.ofMillis(120),
-          /* errorMargin= */ 1,
           /* confirmation= */ Duration.ofMillis(1_500),
           /* toleratedDutyCycle= */ 0.2,
           /* minEjection= */ Duration.ofSeconds(30),

@@ -29,7 +29,6 @@ final class SlowNodes {
       new OutlierPolicy(
           PEER_RATIO,
           Duration.ofMillis(StallHistory.MIN_RECURRENT_MILLIS),
-          /* errorMargin= */ 1,
           /* confirmation= */ Duration.ofMillis(2 * ClusterHealth.TICK_MILLIS),
           /* toleratedDutyCycle= */ 1,
           /* minEjection= */ Duration.ofSeconds(5),
