@@ -67,7 +67,7 @@ Stripe's behavior, no key required, is not the default, because a merchant that 
 
 ## Cost
 
-The gateway's part of one inline-card sale, from the decoded request to the response bytes, on one thread with a stub for the shard and the acquirer.
+The gateway's part of one inline-card sale, from the bytes of the body to those of the response, on one thread with a stub for the shard and the acquirer.
 Each figure is the best of 12 rounds of 60,000, in alternating runs on a 32-core machine with a load average near 50.
 
 | | CPU, µs | Allocated bytes |
