@@ -20,7 +20,6 @@ final class SlowFollowers {
       new OutlierPolicy(
           /* ratio= */ 2,
           /* latencyMargin= */ Duration.ofMillis(75),
-          /* errorMargin= */ 1,
           /* confirmation= */ Duration.ofMillis(130),
           /* toleratedDutyCycle= */ 0.05,
           /* minEjection= */ Duration.ofSeconds(1),
