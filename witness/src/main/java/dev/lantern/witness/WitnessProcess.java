@@ -70,7 +70,9 @@ public final class WitnessProcess {
               client,
               runtime.getConfiguration().getSite(site).merchantAddress(),
               isReachable -> loop.execute(() -> node.setIngressReachable(site, isReachable)));
-      Thread thread = Thread.ofVirtual().name("ingress-probe-" + site.getLabel()).start(probe);
+      // Each wake-up of a virtual thread would also wake its scheduler.
+      Thread thread =
+          Thread.ofPlatform().daemon().name("ingress-probe-" + site.getLabel()).start(probe);
       runtime.addShutdownHook(thread::interrupt);
     }
   }

@@ -52,7 +52,10 @@ final class LoadBalancers implements AutoCloseable {
   private final List<Backend> edges;
   private final List<Backend> globalBackends;
   private final Queue<HeldConnection> heldConnections = new ConcurrentLinkedQueue<>();
-  private final ExecutorService checkThreads = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** Each wake-up of a virtual thread would also wake its scheduler. */
+  private final ExecutorService checkThreads =
+      Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("balancer").factory());
 
   /** Creates load balancers whose {@code healthCheck} blocks for a bounded time. */
   LoadBalancers(

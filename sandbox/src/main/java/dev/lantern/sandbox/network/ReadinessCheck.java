@@ -19,8 +19,13 @@ final class ReadinessCheck {
   private final HttpClient client;
 
   ReadinessCheck(SSLContext tlsContext) {
+    // The client's own pool would hand each response from thread to thread several times.
     this.client =
-        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).sslContext(tlsContext).build();
+        HttpClient.newBuilder()
+            .executor(Runnable::run)
+            .version(HttpClient.Version.HTTP_1_1)
+            .sslContext(tlsContext)
+            .build();
   }
 
   Health checkHealth(Route route) {
