@@ -34,7 +34,7 @@ final class Http1Responses {
     int bodyBytes = hasBody ? response.getBody().length : 0;
     return allocator
         .directBuffer(head.position() + bodyBytes)
-        .writeBytes(head.array(), 0, head.position())
+        .writeBytes(head.flip())
         .writeBytes(response.getBody(), 0, bodyBytes);
   }
 
