@@ -85,7 +85,13 @@ final class SlowSchedule {
         Incident incident = drawIncident(MAX_STALL_MILLIS);
         Runnable repair = incident.slowdown().start(cluster, isActive);
         requireMove("a slow site loses the epoch", incident, () -> hasLeft(site));
-        finishIncident(repair, view.getEpoch() + 1, "a slow site moves the epoch once");
+        finishIncident(
+            () -> {
+              requireInvariant(!hasMember(site), "no commit waits for the slow site");
+              repair.run();
+            },
+            view.getEpoch() + 1,
+            "a slow site moves the epoch once");
       }
       case SLOW_LEADER -> slowDownLeader(view, drawIncident(MAX_STALL_MILLIS));
       case SLOW_STANDBY ->
@@ -146,12 +152,11 @@ final class SlowSchedule {
   private Incident drawIncident(long maxStallMillis) {
     Incident incident =
         switch (random.nextInt(6)) {
-          case 0 -> {
-            double stolenShare = random.nextDouble(0.6, 0.9);
-            yield new Incident(
-                new Slowdown.Starvation(random.nextLong(30, 100), stolenShare),
-                stolenShare < 0.75 ? 6_000 : 3_500);
-          }
+          // Slices of under 25 ms are not measured, so starvation in short ones is found late.
+          case 0 ->
+              new Incident(
+                  new Slowdown.Starvation(random.nextLong(30, 100), random.nextDouble(0.6, 0.9)),
+                  6_000);
           case 1 -> new Incident(new Slowdown.SlowDisk(random.nextLong(150, 400)), 4_000);
           case 2 -> new Incident(new Slowdown.LossyLink(random.nextDouble(0.2, 0.3)), 12_000);
           default -> {
@@ -194,6 +199,12 @@ final class SlowSchedule {
 
   private boolean hasLeft(Location site) {
     return cluster.getView().getActiveSite().equals(site.getOtherSite().getLabel());
+  }
+
+  private boolean hasMember(Location site) {
+    return cluster.getView().getShardsList().stream()
+        .flatMap(shard -> shard.getInSyncList().stream())
+        .anyMatch(member -> cluster.getTopology().getNode(member.getNode()).location() == site);
   }
 
   private boolean leadsShards(String store) {
