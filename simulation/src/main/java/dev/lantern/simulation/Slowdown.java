@@ -81,8 +81,8 @@ sealed interface Slowdown {
     }
   }
 
-  static long drawLogUniform(RandomGenerator random, double minimum, double maximum) {
-    return (long) (minimum * StrictMath.pow(maximum / minimum, random.nextDouble()));
+  static long drawLogUniform(RandomGenerator random, long minimum, long maximum) {
+    return (long) (minimum * StrictMath.pow((double) maximum / minimum, random.nextDouble()));
   }
 
   private static List<Machine> selectMachines(
