@@ -37,7 +37,7 @@ The rule changed three times in simulation:
 
 | Version | Failure |
 | --- | --- |
-| A long stall counted through the jump of the clock | One pause of 3 s closed every connection |
+| The first late sample of a long stall counted its whole interval | One pause of 3 s closed every connection |
 | Leave as soon as the own lag is four times the other's | With equal stalls in turn, the first edge left. What it knew of the other was from before its own stall. It now waits for four samples |
 | Lag above 30 ms counts; the other edge reports its mean of 2 s | With a tenth of the time stolen at both edges, in pauses of 20 ms on average, the four loops evicted 424 times in 600 s. With 60 ms, and a mean of 30 s as well, never |
 
@@ -45,7 +45,7 @@ One stall is never enough. So an edge leaves just after its second long stall, w
 
 ## Results
 
-Real processes on a shared 32-core machine with a load average of 45 to 80. One run each, so the figures are noisy. "Before" is the parent of a30fd055.
+Real processes on a shared 32-core machine with a load average of 45 to 80. One run each, so the figures are noisy. "After" is a30fd055, whose edges still counted lags from 30 ms, and "before" is its parent.
 
 ```sh
 lantern bench incident NAME --stall-ms S --period-ms P --rate 500 --merchants 1000 --warm-up 12 --duration 15 \
