@@ -2,6 +2,7 @@ package dev.lantern.gateway.webhook;
 
 import dev.lantern.common.JsonDocuments;
 import dev.lantern.common.node.NodeRuntime;
+import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.objects.EventWriter;
 import dev.lantern.payments.operation.Event;
@@ -14,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
@@ -38,30 +40,37 @@ public final class HttpWebhookSender implements WebhookSender {
     this.requestCounter =
         Counter.builder()
             .name("lantern_webhook_requests_total")
-            .help("Webhook requests, by result: acknowledged, rejected or unreachable.")
+            .help("Webhook requests, by result: acknowledged, rejected, unreachable or canceled.")
             .labelNames("result")
             .register(runtime.getMetrics());
   }
 
   @Override
-  public void sendEvent(WebhookEndpoint endpoint, Event event, Consumer<Result> onResult) {
-    client.executeTask(() -> postEvent(endpoint, event, onResult));
+  public Cancellable sendEvent(WebhookEndpoint endpoint, Event event, Consumer<Result> onResult) {
+    CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    client.executeTask(() -> {
+      CompletableFuture<Result> response = postEvent(endpoint, event);
+      var unusedCancel = cancellation.thenRun(() -> response.cancel(false));
+      var unused =
+          response.thenAccept(result -> {
+            requestCounter.labelValues(result.name().toLowerCase(Locale.ROOT)).inc();
+            loop.execute(() -> onResult.accept(result));
+          });
+    });
+    return () -> {
+      requestCounter.labelValues("canceled").inc();
+      client.executeTask(() -> cancellation.complete(null));
+    };
   }
 
   /** Runs on the client's thread: on the loop, a batch of events would delay its payments. */
-  private void postEvent(WebhookEndpoint endpoint, Event event, Consumer<Result> onResult) {
+  private CompletableFuture<Result> postEvent(WebhookEndpoint endpoint, Event event) {
     byte[] body =
         JsonDocuments.renderDocument(
             json -> writer.writeEvent(json, event, endpoint.getApiVersion()));
     long unixSeconds = TimeUnit.MILLISECONDS.toSeconds(loop.getWallClockMillis());
-    var unused =
-        client
-            .postJson(
-                URI.create(endpoint.getUrl()), signer.signBody(endpoint, body, unixSeconds), body)
-            .thenAccept(result -> {
-              requestCounter.labelValues(result.name().toLowerCase(Locale.ROOT)).inc();
-              loop.execute(() -> onResult.accept(result));
-            });
+    return client.postJson(
+        URI.create(endpoint.getUrl()), signer.signBody(endpoint, body, unixSeconds), body);
   }
 
   /** Trusts the JDK's public authorities. */

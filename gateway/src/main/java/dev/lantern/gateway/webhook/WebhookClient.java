@@ -85,7 +85,10 @@ public final class WebhookClient implements AutoCloseable {
     loop.execute(() -> FatalErrors.runOrHalt(task));
   }
 
-  /** Posts {@code body} once. Callable from any thread; the result never fails. */
+  /**
+   * Posts {@code body} once. Callable from any thread. The result never fails, and canceling it on
+   * this client's thread closes the connection.
+   */
   CompletableFuture<Result> postJson(URI url, String signature, byte[] body) {
     FullHttpRequest request;
     try {
@@ -173,8 +176,17 @@ public final class WebhookClient implements AutoCloseable {
     }
 
     private void start() {
-      Future<?> timer = loop.schedule(this::handleTimeout, timeout.toNanos(), TimeUnit.NANOSECONDS);
-      var unusedCancel = result.thenRun(() -> timer.cancel(false));
+      if (result.isCancelled()) {
+        return;
+      }
+      Future<?> timer = loop.schedule(this::endExchange, timeout.toNanos(), TimeUnit.NANOSECONDS);
+      var unusedCancel =
+          result.whenComplete((_, _) -> {
+            timer.cancel(false);
+            if (result.isCancelled()) {
+              endExchange();
+            }
+          });
       Deque<Channel> channels = idleChannels.get(origin);
       if (channels == null) {
         var unused = resolveHost(origin.host()).thenAcceptAsync(this::connect, loop);
@@ -218,7 +230,7 @@ public final class WebhookClient implements AutoCloseable {
       }
     }
 
-    private void handleTimeout() {
+    private void endExchange() {
       if (channel != null
           && channel.pipeline().get(WebhookConnection.class)
               instanceof WebhookConnection connection) {

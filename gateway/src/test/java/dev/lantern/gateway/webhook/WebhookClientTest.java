@@ -14,11 +14,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +112,23 @@ final class WebhookClientTest {
             new WebhookClient(AddressPolicy.UNRESTRICTED, tlsContext, Duration.ofMillis(200))) {
       assertThat(postTo(shortTimeoutClient, "localhost", silent.getLocalPort(), 200))
           .isEqualTo(Result.UNREACHABLE);
+    }
+  }
+
+  @Test
+  @Timeout(10)
+  void cancelingClosesTheConnection() throws IOException {
+    try (ServerSocket silent = new ServerSocket(0, 1, LOOPBACK)) {
+      URI url = URI.create("http://localhost:" + silent.getLocalPort());
+      CompletableFuture<Result> result = client.postJson(url, "signature", new byte[] {'1'});
+      try (Socket connection = silent.accept()) {
+        connection.setSoTimeout(5_000);
+        assertThat(connection.getInputStream().read()).isEqualTo('P');
+
+        client.executeTask(() -> result.cancel(false));
+
+        assertThat(connection.getInputStream().readAllBytes()).endsWith('1');
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import dev.lantern.payments.merchants.proto.ReadMerchantChanges;
 import dev.lantern.payments.shard.MerchantReadQueue;
 import dev.lantern.payments.webhook.WebhookRegistry;
 import dev.lantern.payments.webhook.proto.GetWebhooks;
+import dev.lantern.payments.webhook.proto.LookUpWebhooks;
 import dev.lantern.payments.webhook.proto.ReadWebhookChanges;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.cluster.Recoveries;
@@ -131,8 +132,10 @@ public final class SystemShard implements CheckpointedStateMachine.State {
         (query, responder) ->
             leadership.confirmLeadership(() -> submitWebhookRead(query, responder)));
     leadership.registerConfirmedRead(
-        ReadWebhookChanges.getDefaultInstance(),
-        query -> webhooks.readChanges(query.getAfterChangeNumber()));
+        ReadWebhookChanges.getDefaultInstance(), webhooks::readChanges);
+    leadership.registerHandler(
+        LookUpWebhooks.getDefaultInstance(),
+        (query, responder) -> responder.accept(webhooks.lookUpMerchants(query)));
     // A deposed leader returns a committed prefix of the log, which is late but never wrong, so
     // this read does not wait for a replication round (R7).
     leadership.registerHandler(

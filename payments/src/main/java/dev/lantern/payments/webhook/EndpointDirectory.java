@@ -1,7 +1,9 @@
 package dev.lantern.payments.webhook;
 
+import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.payments.webhook.proto.LookUpWebhooks;
 import dev.lantern.payments.webhook.proto.MerchantWebhooks;
 import dev.lantern.payments.webhook.proto.ReadWebhookChanges;
 import dev.lantern.payments.webhook.proto.WebhookChanges;
@@ -12,21 +14,36 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
-/** One gateway's copy of the enabled endpoints. */
+/**
+ * One gateway's cache of the enabled endpoints, which the system shard's change log keeps current.
+ * It skips a long log and then looks merchants up as their events arrive, so the time until the
+ * first delivery does not depend on the number of endpoints.
+ */
 final class EndpointDirectory {
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   /** An older copy does not suffice to send an event that has waited. */
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A cache that holds anything is kept for this many pages of changes in one refresh. */
+  private static final int MAX_PAGE_COUNT = 3;
+
+  private record Entry(long version, List<WebhookEndpoint> endpoints) {}
+
   private final Scheduler scheduler;
   private final ShardClient shardClient;
-  private final Map<Integer, List<WebhookEndpoint>> endpointsByMerchant = new HashMap<>();
+  private final Map<Integer, Entry> entriesByMerchant = new HashMap<>();
   private final List<Runnable> waiters = new ArrayList<>();
   private long lastChangeNumber;
   private long expiryNanos;
   private boolean isReading;
+  private boolean isLookupSupported;
+  private boolean isStopped;
+
+  /** Every later change is applied, up to {@code lastChangeNumber}. 0 if none was skipped. */
+  private long lastSkippedNumber;
 
   EndpointDirectory(Scheduler scheduler, ShardClient shardClient) {
     this.scheduler = scheduler;
@@ -34,12 +51,47 @@ final class EndpointDirectory {
     this.shardClient = shardClient;
   }
 
-  boolean isEmpty() {
-    return endpointsByMerchant.isEmpty();
+  void stop() {
+    isStopped = true;
   }
 
+  void setLookupSupported(boolean isSupported) {
+    isLookupSupported = isSupported;
+  }
+
+  /** Returns whether no merchant has ever had an endpoint. */
+  boolean isEmpty() {
+    return lastChangeNumber == 0;
+  }
+
+  /** Complete only within a callback of {@link #loadMerchants} for {@code merchant}. */
   List<WebhookEndpoint> getEndpoints(int merchant) {
-    return endpointsByMerchant.getOrDefault(merchant, List.of());
+    Entry entry = entriesByMerchant.get(merchant);
+    return entry == null ? List.of() : entry.endpoints();
+  }
+
+  /** Runs {@code onLoaded}, possibly at once, while the cache holds all of {@code merchants}. */
+  void loadMerchants(List<Integer> merchants, Runnable onLoaded) {
+    List<Integer> missingMerchants =
+        merchants.stream()
+            .filter(merchant -> lastSkippedNumber > 0 && !entriesByMerchant.containsKey(merchant))
+            .distinct()
+            .toList();
+    if (missingMerchants.isEmpty()) {
+      onLoaded.run();
+      return;
+    }
+    Runnable repeat = () -> loadMerchants(merchants, onLoaded);
+    callSystemShard(
+        LookUpWebhooks.newBuilder().addAllMerchants(missingMerchants).build(),
+        page -> {
+          // An older response can lack a skipped change, which no refresh would supply.
+          if (page.getLastChangeNumber() >= lastSkippedNumber) {
+            page.getMerchantsList().forEach(this::replaceEndpoints);
+          }
+          repeat.run();
+        },
+        repeat);
   }
 
   /** Returns whether a recent copy has {@code endpoint} enabled, with the same URL. */
@@ -67,23 +119,27 @@ final class EndpointDirectory {
   private void serveWaiters() {
     if (!isReading && !waiters.isEmpty()) {
       isReading = true;
-      readChanges(List.copyOf(waiters));
+      readChanges(List.copyOf(waiters), 0);
       waiters.clear();
     }
   }
 
-  private void readChanges(List<Runnable> servedWaiters) {
+  private void readChanges(List<Runnable> servedWaiters, int pageCount) {
     long startNanos = scheduler.getMonotonicNanos();
-    shardClient.call(
-        Topology.SYSTEM_SHARD,
-        ReadWebhookChanges.newBuilder().setAfterChangeNumber(lastChangeNumber).build(),
-        WebhookChanges.getDefaultInstance(),
-        CALL_TIMEOUT_NANOS,
+    callSystemShard(
+        ReadWebhookChanges.newBuilder()
+            .setAfterChangeNumber(lastChangeNumber)
+            .setMaySkip(isLookupSupported && (isEmpty() || pageCount >= MAX_PAGE_COUNT))
+            .build(),
         changes -> {
-          changes.getMerchantsList().forEach(this::replaceEndpoints);
           lastChangeNumber = changes.getLastChangeNumber();
+          if (changes.getHasSkipped()) {
+            entriesByMerchant.clear();
+            lastSkippedNumber = lastChangeNumber;
+          }
+          changes.getMerchantsList().forEach(this::replaceEndpoints);
           if (changes.getHasMore()) {
-            readChanges(servedWaiters);
+            readChanges(servedWaiters, pageCount + 1);
           } else {
             expiryNanos = startNanos + MAX_AGE_NANOS;
             servedWaiters.forEach(Runnable::run);
@@ -91,9 +147,23 @@ final class EndpointDirectory {
             serveWaiters();
           }
         },
-        () -> readChanges(servedWaiters));
+        () -> readChanges(servedWaiters, pageCount));
   }
 
+  private void callSystemShard(
+      Message request, Consumer<WebhookChanges> onResponse, Runnable onTimeout) {
+    if (!isStopped) {
+      shardClient.call(
+          Topology.SYSTEM_SHARD,
+          request,
+          WebhookChanges.getDefaultInstance(),
+          CALL_TIMEOUT_NANOS,
+          onResponse,
+          onTimeout);
+    }
+  }
+
+  /** Lookups and changes can overtake each other, so the higher version wins. */
   private void replaceEndpoints(MerchantWebhooks webhooks) {
     List<WebhookEndpoint> endpoints =
         webhooks.getEndpointsList().stream()
@@ -101,10 +171,9 @@ final class EndpointDirectory {
             // Delivery does not need these, which can take 1.6 MB for each merchant.
             .map(endpoint -> endpoint.toBuilder().clearMetadata().clearDescription().build())
             .toList();
-    if (endpoints.isEmpty()) {
-      endpointsByMerchant.remove(webhooks.getMerchant());
-    } else {
-      endpointsByMerchant.put(webhooks.getMerchant(), endpoints);
-    }
+    entriesByMerchant.merge(
+        webhooks.getMerchant(),
+        new Entry(webhooks.getVersion(), endpoints),
+        (cached, received) -> received.version() > cached.version() ? received : cached);
   }
 }

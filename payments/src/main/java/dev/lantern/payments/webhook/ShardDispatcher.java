@@ -7,7 +7,7 @@ import dev.lantern.payments.proto.EventBatch;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.ReadEvents;
-import dev.lantern.payments.proto.ReadOperations;
+import dev.lantern.payments.webhook.SharedBudget.Usage;
 import dev.lantern.payments.webhook.proto.DeliveryKey;
 import dev.lantern.payments.webhook.proto.PendingDelivery;
 import dev.lantern.payments.webhook.proto.PollWebhookWork;
@@ -15,12 +15,11 @@ import dev.lantern.payments.webhook.proto.WebhookEndpoint;
 import dev.lantern.payments.webhook.proto.WebhookProgress;
 import dev.lantern.payments.webhook.proto.WebhookWork;
 import dev.lantern.replication.gateway.ShardClient;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -45,6 +44,9 @@ final class ShardDispatcher {
   /** Bounds the size of a progress command. Retries do not use up the part of new events. */
   private static final int MAX_UNCOMMITTED_COUNT = 4_096;
 
+  /** Bounds the memory of the events that wait for an endpoint. Further ones get a backoff. */
+  private static final int MAX_UNSENT_COUNT = 16_384;
+
   private record Recipient(int merchant, WebhookEndpoint endpoint, int eventIndex) {}
 
   private final int shard;
@@ -54,7 +56,7 @@ final class ShardDispatcher {
   private final EndpointDirectory directory;
   private final EndpointQueues queues;
   private final Map<Long, Delivery> deliveriesById = new LinkedHashMap<>();
-  private final Queue<Runnable> waitingRetries = new ArrayDeque<>();
+  private final RetryReader retryReader;
   private DeliveryKey lastDueKey = DeliveryKey.getDefaultInstance();
   private long position = -1;
   private long shardTimeMs;
@@ -63,7 +65,6 @@ final class ShardDispatcher {
   private int uncommittedCount;
   private int uncommittedRetryCount;
   private boolean hasMoved;
-  private boolean isReadingRetry;
   private boolean isStopped;
 
   ShardDispatcher(
@@ -79,6 +80,12 @@ final class ShardDispatcher {
     this.shardClient = shardClient;
     this.directory = directory;
     this.queues = queues;
+    this.retryReader =
+        new RetryReader(
+            scheduler,
+            directory,
+            queues,
+            (request, onPage) -> callLeader(request, OperationPage.getDefaultInstance(), onPage));
     this.commitNanos = scheduler.getMonotonicNanos();
     this.rescanNanos = commitNanos;
     scheduler.execute(this::pollLeader);
@@ -99,7 +106,7 @@ final class ShardDispatcher {
     if (uncommittedCount + uncommittedRetryCount >= MAX_UNCOMMITTED_COUNT
         || nowNanos - commitNanos >= COMMIT_INTERVAL_NANOS) {
       WebhookProgress.Builder progress = WebhookProgress.newBuilder().setPosition(position);
-      deliveriesById.values().removeIf(delivery -> delivery.recordProgress(progress, shardTimeMs));
+      recordDeliveries(progress);
       if (hasMoved || progress.getAddedCount() + progress.getRemovedCount() > 0) {
         poll.setProgress(progress);
       }
@@ -111,21 +118,56 @@ final class ShardDispatcher {
     callLeader(poll.build(), WebhookWork.getDefaultInstance(), this::handleWork);
   }
 
+  /** Forgets the deliveries that are over, and resumes those with unsent events, oldest first. */
+  private void recordDeliveries(WebhookProgress.Builder progress) {
+    SharedBudget unsentEvents = new SharedBudget(MAX_UNSENT_COUNT);
+    Map<Integer, Usage> usageByMerchant = new HashMap<>();
+    for (Delivery delivery : deliveriesById.values()) {
+      if (delivery.isWaiting()) {
+        Usage merchant = usageByMerchant.computeIfAbsent(delivery.getMerchant(), _ -> new Usage());
+        Usage endpoint = new Usage();
+        if (!delivery.hasWaitedTooLong(shardTimeMs)
+            && SharedBudget.isWithinShare(merchant, endpoint, unsentEvents.getFreeAmount())) {
+          unsentEvents.addUsage(merchant, endpoint, delivery.getUnsentReferences().size());
+          retryReader.addDelivery(delivery);
+        } else {
+          delivery.failUnsentEvents();
+        }
+      }
+    }
+    deliveriesById
+        .values()
+        .removeIf(delivery -> delivery.recordProgress(progress, shardTimeMs, this::createId));
+  }
+
+  private long createId() {
+    return scheduler.getRandom().nextLong(Long.MAX_VALUE);
+  }
+
   private void handleWork(WebhookWork work) {
     shardTimeMs = Math.max(shardTimeMs, work.getNowMs());
     // Only the first response counts: what another gateway stores later may lie before lastDueKey.
     position = position < 0 ? work.getPosition() : position;
     // What is not taken now is offered again by a later poll.
-    List<PendingDelivery> due = isReadingRetry ? List.of() : work.getDueList();
-    if (due.isEmpty() && position >= work.getEventCount()) {
-      scheduler.schedule(POLL_INTERVAL_NANOS, this::pollLeader);
+    List<PendingDelivery> due = retryReader.isReading() ? List.of() : work.getDueList();
+    due.forEach(this::enqueueRetry);
+    long pollDelayNanos = due.size() == WebhookOutbox.MAX_DUE_COUNT ? 0 : POLL_INTERVAL_NANOS;
+    if (retryReader.isEmpty() && position >= work.getEventCount()) {
+      scheduler.schedule(pollDelayNanos, this::pollLeader);
       return;
     }
     directory.refreshEndpoints(() -> {
-      due.forEach(this::enqueueRetry);
-      startRetries();
-      readEvents(work.getEventCount(), due.isEmpty() ? POLL_INTERVAL_NANOS : 0);
+      retryReader.startReading();
+      readEvents(work.getEventCount(), pollDelayNanos);
     });
+  }
+
+  private void enqueueRetry(PendingDelivery record) {
+    lastDueKey = record.getKey();
+    if (!deliveriesById.containsKey(record.getKey().getId())) {
+      uncommittedRetryCount += record.getReferencesCount();
+      retryReader.addDelivery(trackDelivery(record));
+    }
   }
 
   private void readEvents(long endPosition, long pollDelayNanos) {
@@ -142,12 +184,17 @@ final class ShardDispatcher {
             .setLimit((int) Math.min(EVENTS_PER_READ, endPosition - position))
             .build(),
         EventBatch.getDefaultInstance(),
-        batch -> {
-          groupEvents(batch.getViewsList()).forEach(this::startDelivery);
-          advancePosition(batch.getViewsCount());
-          // Empty only after a recovery that lost entries.
-          readEvents(batch.getViewsCount() == 0 ? position : endPosition, pollDelayNanos);
-        });
+        batch ->
+            directory.loadMerchants(
+                batch.getViewsList().stream()
+                    .map(view -> view.getOperation().getMerchant())
+                    .toList(),
+                () -> {
+                  groupEvents(batch.getViewsList()).forEach(this::startDelivery);
+                  advancePosition(batch.getViewsCount());
+                  // Empty only after a recovery that lost entries.
+                  readEvents(batch.getViewsCount() == 0 ? position : endPosition, pollDelayNanos);
+                }));
   }
 
   private void advancePosition(long eventCount) {
@@ -176,7 +223,7 @@ final class ShardDispatcher {
   private void startDelivery(Recipient recipient, List<Event> events) {
     PendingDelivery.Builder record =
         PendingDelivery.newBuilder()
-            .setKey(DeliveryKey.newBuilder().setId(scheduler.getRandom().nextLong(Long.MAX_VALUE)))
+            .setKey(DeliveryKey.newBuilder().setId(createId()))
             .setMerchant(recipient.merchant())
             .setEndpointId(recipient.endpoint().getId())
             .setEndpointCreatedAtMs(recipient.endpoint().getCreatedAtMs())
@@ -184,59 +231,6 @@ final class ShardDispatcher {
     events.forEach(event -> record.addReferences(event.getOperation().getReference()));
     uncommittedCount += events.size();
     trackDelivery(record.build()).sendEvents(queues, recipient.endpoint(), events);
-  }
-
-  private void enqueueRetry(PendingDelivery record) {
-    lastDueKey = record.getKey();
-    if (!deliveriesById.containsKey(record.getKey().getId())) {
-      uncommittedRetryCount += record.getReferencesCount();
-      Delivery delivery = trackDelivery(record);
-      waitingRetries.add(() -> retryDelivery(record, delivery));
-    }
-  }
-
-  /**
-   * Reads one retry's events at a time. Each read then sees the capacity that the previous one
-   * left, and new events never wait behind megabytes that a slow endpoint cannot take.
-   */
-  private void startRetries() {
-    while (!isReadingRetry && !waitingRetries.isEmpty()) {
-      waitingRetries.remove().run();
-    }
-  }
-
-  private void retryDelivery(PendingDelivery record, Delivery delivery) {
-    WebhookEndpoint endpoint =
-        directory.getEndpoints(record.getMerchant()).stream()
-            .filter(candidate -> candidate.getId() == record.getEndpointId())
-            .filter(candidate ->
-                record.getEndpointCreatedAtMs() == 0
-                    || record.getEndpointCreatedAtMs() == candidate.getCreatedAtMs())
-            .findFirst()
-            .orElse(null);
-    if (endpoint == null) {
-      delivery.discardEvents();
-    } else if (!queues.hasCapacity(record.getMerchant(), endpoint.getId())) {
-      delivery.deferEvents();
-    } else {
-      isReadingRetry = true;
-      callLeader(
-          ReadOperations.newBuilder()
-              .addAllReferences(record.getReferencesList())
-              .setAsEvents(true)
-              .build(),
-          OperationPage.getDefaultInstance(),
-          page -> {
-            delivery.sendEvents(
-                queues,
-                endpoint,
-                page.getViewsList().stream()
-                    .flatMap(view -> Event.findEvent(view, record.getEventIndex()).stream())
-                    .toList());
-            isReadingRetry = false;
-            startRetries();
-          });
-    }
   }
 
   private Delivery trackDelivery(PendingDelivery record) {

@@ -22,8 +22,13 @@ final class SharedBudget {
     return usedAmount;
   }
 
-  boolean hasRoom(Usage merchant, Usage endpoint) {
-    return merchant.amount + endpoint.amount < capacity - usedAmount;
+  long getFreeAmount() {
+    return capacity - usedAmount;
+  }
+
+  /** Returns whether an endpoint may take more, if the free amount were {@code freeAmount}. */
+  static boolean isWithinShare(Usage merchant, Usage endpoint, long freeAmount) {
+    return merchant.amount + endpoint.amount < freeAmount;
   }
 
   /** Records that an endpoint takes {@code amount}, or returns it if it is negative. */

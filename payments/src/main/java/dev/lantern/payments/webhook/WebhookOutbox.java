@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
 
 /** A payment shard's durable webhook state: a position in its events, and the retries before it. */
 public final class WebhookOutbox {
-  private static final int MAX_DUE_COUNT = 200;
+  static final int MAX_DUE_COUNT = 200;
 
   /** Longer than a usual commit, and shorter than the delay of any retry. */
   private static final long MIN_DUE_DELAY_MS = 2_000;

@@ -3,7 +3,9 @@ package dev.lantern.payments.webhook;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.TableKeys;
 import dev.lantern.payments.webhook.proto.GetWebhooks;
+import dev.lantern.payments.webhook.proto.LookUpWebhooks;
 import dev.lantern.payments.webhook.proto.MerchantWebhooks;
+import dev.lantern.payments.webhook.proto.ReadWebhookChanges;
 import dev.lantern.payments.webhook.proto.StoredWebhooks;
 import dev.lantern.payments.webhook.proto.WebhookChanges;
 import dev.lantern.payments.webhook.proto.WebhookEdit;
@@ -63,28 +65,42 @@ public final class WebhookRegistry {
     return command;
   }
 
-  public WebhookChanges readChanges(long afterChangeNumber) {
+  public WebhookChanges readChanges(ReadWebhookChanges query) {
     List<Integer> merchants = new ArrayList<>();
     storage.scanEntries(
-        TableKeys.WEBHOOK_CHANGE.createKey(afterChangeNumber + 1),
+        TableKeys.WEBHOOK_CHANGE.createKey(query.getAfterChangeNumber() + 1),
         TableKeys.WEBHOOK_CHANGE.createKey(Long.MAX_VALUE),
         false,
         (key, value) -> {
           merchants.add(ByteBuffer.wrap(value).getInt());
           return merchants.size() <= MAX_CHANGE_COUNT;
         });
-    WebhookChanges.Builder changes =
-        WebhookChanges.newBuilder().setLastChangeNumber(afterChangeNumber);
+    WebhookChanges.Builder page = readPage(merchants);
+    if (page.getHasMore() && query.getMaySkip()) {
+      page.clear().setHasSkipped(true).setLastChangeNumber(findLastChangeNumber());
+    } else if (merchants.isEmpty()) {
+      page.setLastChangeNumber(query.getAfterChangeNumber());
+    }
+    return page.build();
+  }
+
+  public WebhookChanges lookUpMerchants(LookUpWebhooks query) {
+    return readPage(query.getMerchantsList()).setLastChangeNumber(findLastChangeNumber()).build();
+  }
+
+  /** Reads the prefix of {@code merchants} that fits a response, with its last one's change. */
+  private WebhookChanges.Builder readPage(List<Integer> merchants) {
+    WebhookChanges.Builder page = WebhookChanges.newBuilder();
     int byteCount = 0;
     for (int merchant : merchants) {
-      if (changes.getMerchantsCount() == MAX_CHANGE_COUNT || byteCount >= MAX_CHANGE_BYTES) {
-        return changes.setHasMore(true).build();
+      if (page.getMerchantsCount() == MAX_CHANGE_COUNT || byteCount >= MAX_CHANGE_BYTES) {
+        return page.setHasMore(true);
       }
       StoredWebhooks stored = getStored(merchant);
-      changes.addMerchants(stored.getWebhooks()).setLastChangeNumber(stored.getChangeNumber());
+      page.addMerchants(stored.getWebhooks()).setLastChangeNumber(stored.getChangeNumber());
       byteCount += stored.getSerializedSize();
     }
-    return changes.build();
+    return page;
   }
 
   private MerchantWebhooks addStoredEdit(MerchantWebhooks webhooks, long keyHash) {

@@ -1,5 +1,6 @@
 package dev.lantern.payments.webhook;
 
+import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.webhook.proto.WebhookEndpoint;
 import java.util.function.Consumer;
@@ -20,6 +21,9 @@ public interface WebhookSender {
     UNREACHABLE
   }
 
-  /** Sends {@code event} once. {@code onResult} runs once, later, on the caller's loop. */
-  void sendEvent(WebhookEndpoint endpoint, Event event, Consumer<Result> onResult);
+  /**
+   * Sends {@code event} once. {@code onResult} runs once, later, on the caller's loop. Canceling
+   * closes the request's connection, after which {@code onResult} may or may not run.
+   */
+  Cancellable sendEvent(WebhookEndpoint endpoint, Event event, Consumer<Result> onResult);
 }

@@ -1,6 +1,7 @@
 package dev.lantern.payments.webhook;
 
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.gateway.Lease;
 import dev.lantern.replication.gateway.ShardClient;
 import dev.lantern.replication.proto.ClusterView;
@@ -37,6 +38,7 @@ public final class WebhookService {
     this.directory = new EndpointDirectory(scheduler, shardClient);
     this.queues =
         new EndpointQueues(
+            scheduler,
             sender,
             () -> lease.getValidEpoch() != Lease.NO_EPOCH,
             (merchant, endpoint) -> directory.isCurrent(merchant, endpoint));
@@ -48,10 +50,12 @@ public final class WebhookService {
     if (view.getRecoveryHold() || view.getRecoveryId() != recoveryId) {
       // The copy and the positions may count changes and events whose numbers will be used again.
       recoveryId = view.getRecoveryId();
+      directory.stop();
       directory = new EndpointDirectory(scheduler, shardClient);
       dispatchersByShard.values().forEach(ShardDispatcher::stop);
       dispatchersByShard.clear();
     }
+    directory.setLookupSupported(ClusterFormat.hasFormat4(view));
     for (int shard = 1; shard < view.getShardsCount(); shard++) {
       ShardDispatcher dispatcher = dispatchersByShard.get(shard);
       if (isAssigned(view, shard) && !view.getRecoveryHold()) {

@@ -6,6 +6,7 @@ import static dev.lantern.payments.shard.SimulatedShards.createPayment;
 import static dev.lantern.payments.shard.SimulatedShards.createSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
@@ -87,6 +88,7 @@ final class WebhookDeliveryTest {
           types.add(type);
           getGateway()
               .execute(() -> onResult.accept(isRejected ? Result.REJECTED : Result.ACKNOWLEDGED));
+          return () -> {};
         };
     updateView(
         new WebhookService("a-gateway", getGateway(), cluster.shardClient, cluster.lease, sender));
@@ -386,13 +388,14 @@ final class WebhookDeliveryTest {
     service.updateView(cluster.getView().toBuilder().addLiveGateways("a-gateway").build());
   }
 
-  private void sendEvent(WebhookEndpoint endpoint, Event event, Consumer<Result> onResult) {
+  private Cancellable sendEvent(WebhookEndpoint endpoint, Event event, Consumer<Result> onResult) {
     Result result = server.apply(endpoint.getId(), event.getOperation());
     requests.add(
         new Request(
             endpoint.getId(), event.getOperation(), getGateway().getWallClockMillis(), result));
     long delayMs = result == Result.UNREACHABLE ? WebhookSender.TIMEOUT_MS : responseDelayMs;
-    getGateway().schedule(TimeUnit.MILLISECONDS.toNanos(delayMs), () -> onResult.accept(result));
+    return getGateway()
+        .schedule(TimeUnit.MILLISECONDS.toNanos(delayMs), () -> onResult.accept(result));
   }
 
   private MerchantWebhooks registerEndpoints(long... ids) {

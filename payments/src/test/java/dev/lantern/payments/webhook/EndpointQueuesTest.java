@@ -10,6 +10,7 @@ import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.webhook.EndpointQueues.Status;
 import dev.lantern.payments.webhook.WebhookSender.Result;
 import dev.lantern.payments.webhook.proto.WebhookEndpoint;
+import dev.lantern.testkit.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,7 +24,13 @@ final class EndpointQueuesTest {
   private final List<Consumer<Result>> openRequests = new ArrayList<>();
   private final EndpointQueues queues =
       new EndpointQueues(
-          (_, _, onResult) -> openRequests.add(onResult), () -> true, (_, _) -> true);
+          new SimulatedWorld(1).startProcess("gateway"),
+          (_, _, onResult) -> {
+            openRequests.add(onResult);
+            return () -> {};
+          },
+          () -> true,
+          (_, _) -> true);
 
   @ParameterizedTest
   @CsvSource({"1, 0", "20, 0", "1, 1"})
