@@ -3,8 +3,11 @@ package dev.lantern.cli.api;
 import static dev.lantern.cli.api.MerchantClient.createKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.stripe.param.WebhookEndpointCreateParams;
 import dev.lantern.cli.api.MerchantClient.Response;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** The webhook endpoint routes. The merchants must cause no event while this runs. */
 final class WebhookEndpointChecks {
@@ -28,6 +31,8 @@ final class WebhookEndpointChecks {
     assertThat(owner.post(ENDPOINTS, FORM.replace("refund", "invoice")).getText("/error/param"))
         .isEqualTo("enabled_events");
 
+    checkStripeForms(other);
+
     owner.post(path, "disabled=true&metadata[a]=").requireSuccess();
     Response updated = owner.get(path);
     assertThat(updated.getText("/status")).isEqualTo("disabled");
@@ -48,6 +53,22 @@ final class WebhookEndpointChecks {
         .isEqualTo(ids.subList(3, 5));
     delete(owner, path).requireSuccess();
     assertThat(owner.get(path).getStatus()).isEqualTo(404);
+  }
+
+  /** The SDK's enumeration is Stripe's list of types. */
+  private static void checkStripeForms(MerchantClient merchant) {
+    String form = "connect=false&url=https://user:password@my_shop.invalid/hook";
+    String types =
+        Arrays.stream(WebhookEndpointCreateParams.EnabledEvent.values())
+            .map(type -> "&enabled_events[]=" + type.getValue())
+            .collect(Collectors.joining());
+    delete(merchant, ENDPOINTS + "/" + merchant.post(ENDPOINTS, form + types).getId())
+        .requireSuccess();
+    assertThat(List.of("payment_intent.succeded", "paymentintent.succeeded", "invoice"))
+        .map(type -> merchant.post(ENDPOINTS, form + "&enabled_events[]=" + type))
+        .allMatch(response -> response.getText("/error/param").equals("enabled_events"));
+    assertThat(merchant.post(ENDPOINTS, FORM + "&connect=true").getText("/error/param"))
+        .isEqualTo("connect");
   }
 
   private static Response delete(MerchantClient merchant, String path) {

@@ -24,9 +24,11 @@ import dev.lantern.payments.webhook.proto.WebhookEndpoint;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.gateway.ShardClient;
 import dev.lantern.replication.proto.ClusterView;
+import java.net.URI;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -75,6 +77,7 @@ public final class WebhookEndpoints {
   private final KeyHash keyHash = new KeyHash();
   private final SecureRandom random = new SecureRandom();
   private boolean hasFormat3;
+  private boolean hasFormat4;
 
   public WebhookEndpoints(
       Scheduler scheduler, ShardClient shardClient, ApiSettings settings, WebhookSigner signer) {
@@ -88,6 +91,7 @@ public final class WebhookEndpoints {
 
   public void updateView(ClusterView view) {
     hasFormat3 = ClusterFormat.hasFormat3(view);
+    hasFormat4 = ClusterFormat.hasFormat4(view);
   }
 
   public void addRoutes(Router router) {
@@ -104,7 +108,8 @@ public final class WebhookEndpoints {
     byte[] secretSeed = new byte[SECRET_SEED_BYTES];
     random.nextBytes(secretSeed);
     WebhookEndpoint endpoint =
-        WebhookParameters.parseNewEndpoint(call.getParameters(), call.getApiVersion(), policy)
+        WebhookParameters.parseNewEndpoint(
+                call.getParameters(), call.getApiVersion(), this::findUrlRefusal)
             .setId(keyHash.hashKey(call.getMerchant().number(), IdempotencyKeys.encodeKey(key)))
             .setCreatedAtMs(scheduler.getWallClockMillis())
             .setSecretSeed(ByteString.copyFrom(secretSeed))
@@ -117,6 +122,18 @@ public final class WebhookEndpoints {
         findCallKey(call),
         (webhooks, edit) -> addEndpoint(webhooks, edit, endpoint),
         this::createResponse);
+  }
+
+  private Optional<String> findUrlRefusal(String url) {
+    Optional<String> refusal = policy.findRefusal(url);
+    if (refusal.isPresent() || hasFormat4) {
+      return refusal;
+    }
+    // A gateway of format 3 would send the credentials as the Host header, or find no host.
+    URI uri = URI.create(url);
+    return uri.getHost() == null || uri.getRawUserInfo() != null
+        ? Optional.of("credentials or an underscore in the host need cluster format 4")
+        : Optional.empty();
   }
 
   private static void addEndpoint(
@@ -165,7 +182,7 @@ public final class WebhookEndpoints {
           int index = findPathIndex(call, webhooks);
           WebhookEndpoint updated =
               WebhookParameters.applyUpdate(
-                  webhooks.getEndpoints(index), call.getParameters(), policy);
+                  webhooks.getEndpoints(index), call.getParameters(), this::findUrlRefusal);
           webhooks.setEndpoints(index, updated);
           edit.setEndpoint(updated);
         },

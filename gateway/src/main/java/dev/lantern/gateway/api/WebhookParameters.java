@@ -4,12 +4,13 @@ import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.MetadataEntry;
 import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.validation.CommonParameters;
-import dev.lantern.gateway.webhook.AddressPolicy;
+import dev.lantern.gateway.webhook.StripeEventTypes;
 import dev.lantern.payments.operation.EventType;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.webhook.proto.WebhookEndpoint;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Validates the parameters that create or change a webhook endpoint. */
@@ -19,26 +20,36 @@ final class WebhookParameters {
   private static final String DESCRIPTION = "description";
   private static final String METADATA = "metadata";
   private static final String API_VERSION = "api_version";
+  private static final String CONNECT = "connect";
   private static final String DISABLED = "disabled";
   private static final int MAX_URL_LENGTH = 2_048;
   private static final int MAX_DESCRIPTION_LENGTH = 1_000;
 
   private static final int MAX_METADATA_COUNT = 50;
 
+  /** Returns why a URL is refused, if it is. */
+  interface UrlCheck {
+    Optional<String> findRefusal(String url);
+  }
+
   private WebhookParameters() {}
 
   static WebhookEndpoint.Builder parseNewEndpoint(
-      Parameters parameters, String requestApiVersion, AddressPolicy policy) {
-    parameters.requireKnownKeys(Set.of(URL, ENABLED_EVENTS, DESCRIPTION, METADATA, API_VERSION));
+      Parameters parameters, String requestApiVersion, UrlCheck urlCheck) {
+    parameters.requireKnownKeys(
+        Set.of(URL, ENABLED_EVENTS, DESCRIPTION, METADATA, API_VERSION, CONNECT));
+    if (parameters.getFlag(CONNECT)) {
+      throw parameters.createError(CONNECT, "Lantern has no connected accounts");
+    }
     String apiVersion = parameters.getOptionalText(API_VERSION, ApiCall.MAX_API_VERSION_LENGTH);
     WebhookEndpoint.Builder endpoint =
         WebhookEndpoint.newBuilder()
             .setApiVersion(apiVersion.isEmpty() ? requestApiVersion : apiVersion);
-    return applyCommonParameters(endpoint, parameters, policy);
+    return applyCommonParameters(endpoint, parameters, urlCheck);
   }
 
   static WebhookEndpoint applyUpdate(
-      WebhookEndpoint endpoint, Parameters parameters, AddressPolicy policy) {
+      WebhookEndpoint endpoint, Parameters parameters, UrlCheck urlCheck) {
     parameters.requireKnownKeys(Set.of(URL, ENABLED_EVENTS, DESCRIPTION, METADATA, DISABLED));
     WebhookEndpoint.Builder updated = endpoint.toBuilder();
     if (parameters.getKeys().contains(DISABLED)) {
@@ -46,16 +57,16 @@ final class WebhookParameters {
       parameters.requireText(DISABLED);
       updated.setIsDisabled(parameters.getFlag(DISABLED));
     }
-    return applyCommonParameters(updated, parameters, policy).build();
+    return applyCommonParameters(updated, parameters, urlCheck).build();
   }
 
   private static WebhookEndpoint.Builder applyCommonParameters(
-      WebhookEndpoint.Builder endpoint, Parameters parameters, AddressPolicy policy) {
+      WebhookEndpoint.Builder endpoint, Parameters parameters, UrlCheck urlCheck) {
     List<String> keys = parameters.getKeys();
     if (keys.contains(URL) || endpoint.getUrl().isEmpty()) {
       parameters.requireText(URL);
       endpoint.setUrl(parameters.getOptionalText(URL, MAX_URL_LENGTH));
-      policy
+      urlCheck
           .findRefusal(endpoint.getUrl())
           .ifPresent(reason -> {
             throw parameters.createError(URL, reason);
@@ -81,9 +92,9 @@ final class WebhookParameters {
     Set<Listing> listings = new LinkedHashSet<>();
     for (String type : types) {
       List<EventType> matches = EventType.findTypes(type).toList();
-      if (matches.isEmpty()) {
+      if (matches.isEmpty() && !StripeEventTypes.isUnsentType(type)) {
         throw parameters.createError(
-            ENABLED_EVENTS, "Lantern sends no event of type " + ApiException.quoteInput(type));
+            ENABLED_EVENTS, "no event has the type " + ApiException.quoteInput(type));
       }
       matches.stream()
           .filter(match -> match.getIndex() == 0)

@@ -6,8 +6,6 @@ import io.netty.util.NetUtil;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -20,7 +18,6 @@ public enum AddressPolicy {
   /** HTTP or HTTPS to any address. */
   UNRESTRICTED;
 
-  private static final int MAX_PORT = 65_535;
   private static final IpSubnetFilterRule GLOBAL_IPV6 = parseSubnet("2000::/3");
 
   /** The special-purpose ranges, including those that tunnel to an IPv4 address. */
@@ -52,22 +49,18 @@ public enum AddressPolicy {
 
   /** Returns why {@code url} is refused, judging by its text alone. */
   public Optional<String> findRefusal(String url) {
-    URI uri;
+    WebhookUrl uri;
     try {
-      // The sender needs the ASCII form, whose Unicode normalization can make a valid URL invalid.
-      uri = new URI(new URI(url).toASCIIString());
-    } catch (URISyntaxException e) {
-      return Optional.of("it is not a valid URL");
+      uri = WebhookUrl.parseUrl(url);
+    } catch (IllegalArgumentException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
     }
-    boolean isPlainHttp = this == UNRESTRICTED && "http".equalsIgnoreCase(uri.getScheme());
-    if (!isPlainHttp && !"https".equalsIgnoreCase(uri.getScheme())) {
+    boolean isPlainHttp = this == UNRESTRICTED && "http".equalsIgnoreCase(uri.scheme());
+    if (!isPlainHttp && !uri.isSecure()) {
       return Optional.of("it must start with https://");
     }
-    if (uri.getHost() == null || uri.getRawUserInfo() != null || uri.getPort() > MAX_PORT) {
-      return Optional.of("it must have a host, a valid port if any, and no credentials");
-    }
-    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(uri.getHost());
-    boolean isLocalName = ("." + uri.getHost().toLowerCase(Locale.ROOT)).endsWith(".localhost");
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(uri.host());
+    boolean isLocalName = ("." + uri.host().toLowerCase(Locale.ROOT)).endsWith(".localhost");
     return (literal != null && !isAllowed(literal)) || (isLocalName && this == PUBLIC_ONLY)
         ? Optional.of("its host must be a public address")
         : Optional.empty();

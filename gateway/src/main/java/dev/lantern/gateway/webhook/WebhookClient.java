@@ -50,10 +50,9 @@ public final class WebhookClient implements AutoCloseable {
   private static final int MAX_IDLE_COUNT = 1_024;
 
   private record Origin(boolean isSecure, String host, int port) {
-    static Origin ofUrl(URI url) {
-      boolean isSecure = "https".equalsIgnoreCase(url.getScheme());
-      int defaultPort = isSecure ? 443 : 80;
-      return new Origin(isSecure, url.getHost(), url.getPort() < 0 ? defaultPort : url.getPort());
+    static Origin ofUrl(WebhookUrl url) {
+      int defaultPort = url.isSecure() ? 443 : 80;
+      return new Origin(url.isSecure(), url.host(), url.port() < 0 ? defaultPort : url.port());
     }
   }
 
@@ -90,15 +89,17 @@ public final class WebhookClient implements AutoCloseable {
    * this client's thread closes the connection.
    */
   CompletableFuture<Result> postJson(URI url, String signature, byte[] body) {
+    WebhookUrl parsedUrl;
     FullHttpRequest request;
     try {
-      request = createRequest(url, signature, body);
+      parsedUrl = WebhookUrl.parseUrl(url.toString());
+      request = createRequest(parsedUrl, signature, body);
     } catch (IllegalArgumentException e) {
       // The URL is a merchant's stored input. Thrown, this would halt each gateway in turn.
       return CompletableFuture.completedFuture(Result.UNREACHABLE);
     }
     CompletableFuture<Result> result = new CompletableFuture<>();
-    Exchange exchange = new Exchange(Origin.ofUrl(url), request, result);
+    Exchange exchange = new Exchange(Origin.ofUrl(parsedUrl), request, result);
     loop.execute(exchange::start);
     return result;
   }
@@ -109,20 +110,20 @@ public final class WebhookClient implements AutoCloseable {
     var unused = loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
   }
 
-  private static FullHttpRequest createRequest(URI url, String signature, byte[] body) {
-    URI encoded = URI.create(url.toASCIIString());
-    String path = encoded.getRawPath().isEmpty() ? "/" : encoded.getRawPath();
-    String target = encoded.getRawQuery() == null ? path : path + "?" + encoded.getRawQuery();
+  private static FullHttpRequest createRequest(WebhookUrl url, String signature, byte[] body) {
     FullHttpRequest request =
         new DefaultFullHttpRequest(
-            HttpVersion.HTTP_1_1, HttpMethod.POST, target, Unpooled.wrappedBuffer(body));
+            HttpVersion.HTTP_1_1, HttpMethod.POST, url.target(), Unpooled.wrappedBuffer(body));
     request
         .headers()
-        .set(HttpHeaderNames.HOST, encoded.getRawAuthority())
+        .set(HttpHeaderNames.HOST, url.getHostHeader())
         .set(HttpHeaderNames.USER_AGENT, "Lantern")
         .set(HttpHeaderNames.CONTENT_TYPE, "application/json; charset=utf-8")
         .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
         .set("Stripe-Signature", signature);
+    if (url.authorization() != null) {
+      request.headers().set(HttpHeaderNames.AUTHORIZATION, url.authorization());
+    }
     return request;
   }
 

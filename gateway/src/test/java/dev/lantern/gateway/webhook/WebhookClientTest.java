@@ -17,8 +17,10 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -86,6 +88,33 @@ final class WebhookClientTest {
         .isEqualTo(expectedResult);
   }
 
+  @ParameterizedTest
+  @CsvSource({"user:secret,user:secret", "user,user:", "a%40b:c+d@%C3%A9,a@b:c+d@é"})
+  void credentialsAreSentAsBasicAuthentication(String userInfo, String expectedCredentials) {
+    List<String> headers = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/private",
+        exchange -> {
+          headers.add(exchange.getRequestHeaders().getFirst("Host"));
+          headers.add(exchange.getRequestHeaders().getFirst("Authorization"));
+          respondWithRequestedStatus(exchange);
+        });
+    String host = "localhost:" + server.getAddress().getPort();
+    URI url = URI.create("https://" + userInfo + "@" + host + "/private?200");
+
+    assertThat(client.postJson(url, "signature", new byte[] {'1'}).join())
+        .isEqualTo(Result.ACKNOWLEDGED);
+    byte[] expectedBytes = expectedCredentials.getBytes(StandardCharsets.UTF_8);
+    assertThat(headers)
+        .containsExactly(host, "Basic " + Base64.getEncoder().encodeToString(expectedBytes));
+  }
+
+  @Test
+  void hostKeepsItsUnderscore() {
+    assertThat(WebhookUrl.parseUrl("https://my_shop.example:8443?a=b#c"))
+        .isEqualTo(new WebhookUrl("https", "my_shop.example", 8443, "/?a=b", null));
+  }
+
   @Test
   void certificateOfAnotherNameGetsNoRequest() {
     assertThat(postTo(client, LOOPBACK.getHostAddress(), server.getAddress().getPort(), 200))
@@ -148,7 +177,14 @@ final class WebhookClientTest {
   @ValueSource(
       strings = {
         "http://shop.example/",
-        "https://user:password@shop.example/",
+        "https://shop.example@10.1.2.3/",
+        "https://user:password@shop.example@127.0.0.1/",
+        "https://user@[::1]/",
+        "https://user@/",
+        "https://a_b.localhost/",
+        "https://a_b.example:99999/",
+        "https://127.1/",
+        "https://b%C3%BCcher.example/",
         "https://shop.example:99999/",
         "https://shop.example/a b",
         "https:///path",
@@ -171,7 +207,14 @@ final class WebhookClientTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"HTTPS://shop.example:8443/a?b=c", "https://172.32.0.1", "https://[2600::1]/"})
+      strings = {
+        "HTTPS://shop.example:8443/a?b=c",
+        "https://172.32.0.1",
+        "https://[2600::1]/",
+        "https://user:password@shop.example/",
+        "https://my_shop.example:8443/a#b",
+        "https://xn--bcher-kva.example./"
+      })
   void liveModeAcceptsUrlText(String url) {
     assertThat(AddressPolicy.PUBLIC_ONLY.findRefusal(url)).isEmpty();
   }
