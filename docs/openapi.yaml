@@ -1085,7 +1085,8 @@ components:
           type: array
           minItems: 1
           items: {type: string}
-          description: Required on creation. A final * matches any suffix.
+          description: Required on creation. Any of Stripe's types. A final * matches any suffix.
+        connect: {type: boolean, const: false, description: Only on creation.}
         description: {type: string, maxLength: 1000}
         metadata: {$ref: "#/components/schemas/Metadata"}
         api_version: {type: string, maxLength: 64, description: "Only on creation. Defaults to Stripe-Version."}
