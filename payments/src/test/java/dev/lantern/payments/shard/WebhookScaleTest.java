@@ -4,6 +4,7 @@ import static dev.lantern.payments.shard.SimulatedShards.GATEWAY;
 import static dev.lantern.payments.shard.SimulatedShards.createSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Scheduler;
@@ -38,6 +39,7 @@ final class WebhookScaleTest {
   private final Scheduler gateway = cluster.getProcess(GATEWAY);
   private final Map<Long, Lag> lagsByReference = new HashMap<>();
   private IntToLongFunction responseMillisByMerchant = _ -> PROMPT_RESPONSE_MS;
+  private ByteString details = ByteString.EMPTY;
   private int saleCount;
   private int openCount;
   private int maxOpenCount;
@@ -94,14 +96,20 @@ final class WebhookScaleTest {
 
   /** The endpoints become slow together. Those of the last case stop responding. */
   @ParameterizedTest
-  @CsvSource({"3000, 1200, 9000", "40000, 2000, 9000", "10, 1000, 3000", "6000, 1000, 60000"})
-  void slowEndpointsDelayNoPromptOneAndLoseNoEvent(int slowCount, int rate, long responseMillis) {
+  @CsvSource({
+    "3000, 1200, 9000, 30",
+    "40000, 2000, 9000, 10",
+    "10, 1000, 3000, 10",
+    "6000, 1000, 60000, 15"
+  })
+  void slowEndpointsDelayNoPromptOneAndLoseNoEvent(
+      int slowCount, int rate, long responseMillis, int seconds) {
     registerEndpoints(1, PROMPT_MERCHANT_COUNT + slowCount);
     startService();
     responseMillisByMerchant =
         merchant -> merchant <= PROMPT_MERCHANT_COUNT ? PROMPT_RESPONSE_MS : responseMillis;
 
-    submitSales(15, rate, PROMPT_MERCHANT_COUNT + 1, slowCount, 200);
+    submitSales(seconds, rate, PROMPT_MERCHANT_COUNT + 1, slowCount, 200);
     cluster.runForSeconds(2);
     responseMillisByMerchant = _ -> PROMPT_RESPONSE_MS;
     cluster.runForSeconds(25);
@@ -136,6 +144,23 @@ final class WebhookScaleTest {
 
     // Only the requests that timed out, one every 10 s, may still wait for their retries.
     assertThat(lagsByReference).hasSizeGreaterThan(saleCount - 20);
+  }
+
+  /** The first case exceeds the limit on waiting events, and the second the size of a read. */
+  @ParameterizedTest
+  @CsvSource({"5000, 0", "100, 10000"})
+  void backlogOfADeadEndpointIsDeliveredWhenItReturns(int rate, int detailBytes) {
+    details = ByteString.copyFrom(new byte[detailBytes]);
+    registerEndpoints(1, 1);
+    startService();
+    responseMillisByMerchant = _ -> Long.MAX_VALUE;
+    submitSales(5, rate, 1, 1, 0);
+    cluster.runForSeconds(20);
+
+    responseMillisByMerchant = _ -> PROMPT_RESPONSE_MS;
+    cluster.runForSeconds(60);
+
+    assertEverySaleIsDelivered();
   }
 
   private void assertEverySaleIsDelivered() {
@@ -197,7 +222,10 @@ final class WebhookScaleTest {
   private void submitSale(int merchant) {
     var unused =
         cluster.startOperation(
-            createSale("key" + saleCount++, 1).toBuilder().setMerchant(merchant).build());
+            createSale("key" + saleCount++, 1).toBuilder()
+                .setMerchant(merchant)
+                .setDetails(details)
+                .build());
   }
 
   private void registerEndpoints(int firstMerchant, int merchantCount) {
