@@ -277,6 +277,7 @@ final class SimulatedCluster {
   private void observeCall(GatewayMachine gateway, AcquirerCall call) {
     if (!forwardingChecker.consumeRequest(gateway.getNode().name(), call, world.getNowNanos())) {
       paymentChecker.checkSend(call, gateway.getLeaseEpoch());
+      protocolChecker.checkSend(gateway.getNode(), call);
     }
     callObserver.accept(gateway, call);
   }
