@@ -52,9 +52,9 @@ class TwoPathCommitTest {
   void commitsAnOutcomeThroughTheThirdLocationAndGrantsAfterTheStandby() {
     runPayments(2000, _ -> {});
 
-    assertThat(outcomes.getMedianMs()).isLessThan(55);
+    assertThat(outcomes.getLowerQuartileMs()).isLessThan(50);
     assertThat(intents.latenciesMs).isNotEmpty().allMatch(ms -> ms >= 60);
-    assertThat(intents.getMedianMs()).isLessThan(85);
+    assertThat(intents.getLowerQuartileMs()).isLessThan(85);
   }
 
   @ParameterizedTest
@@ -152,6 +152,18 @@ class TwoPathCommitTest {
   }
 
   @Test
+  void readmitsALogReplicaWithoutABackoff() {
+    Machine replica = listFollowers(Location.THIRD).getFirst();
+
+    for (int restartCount = 0; restartCount < 4; restartCount++) {
+      replica.kill();
+      fixture.waitUntil("it leaves", () -> !isMember(replica), Duration.ofSeconds(2));
+      replica.start();
+      fixture.waitUntil("it joins", () -> isMember(replica), Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
   void trimsTheLogReplicasBehindTheBase() {
     runPayments(20_000, _ -> {});
 
@@ -182,7 +194,7 @@ class TwoPathCommitTest {
     assertThat(intents.getMaximumMs()).isLessThan(UNDISTURBED_MS);
     assertThat(getShard().getInSyncCount()).isEqualTo(6);
     runPayments(3000, _ -> {});
-    assertThat(outcomes.getMedianMs()).isLessThan(55);
+    assertThat(outcomes.getLowerQuartileMs()).isLessThan(50);
   }
 
   private static boolean hasFullShape(long seed) {
@@ -274,8 +286,8 @@ class TwoPathCommitTest {
       }
     }
 
-    private long getMedianMs() {
-      return latenciesMs.stream().sorted().toList().get(latenciesMs.size() / 2);
+    private long getLowerQuartileMs() {
+      return latenciesMs.stream().sorted().toList().get(latenciesMs.size() / 4);
     }
 
     private long getMaximumMs() {

@@ -19,7 +19,7 @@ final class DiskRecoveryIT extends FaultTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"restore-disk", "wipe", "corrupt"})
   void catchesUpAndThenCarriesATakeover(String diskFault) throws Exception {
-    // The log replica has data only while the standby is missing.
+    // The saved disk of the log replica then has a tail.
     holdFault("cut-sites");
     injectOnEachNode("kill", "save-disk", "restart");
     repairCluster("heal");

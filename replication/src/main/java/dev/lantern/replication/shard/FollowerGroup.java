@@ -173,6 +173,7 @@ final class FollowerGroup {
       previous.getInSyncList().stream()
           .filter(member -> !inSyncSet.containsMember(member))
           .map(Member::getNode)
+          .filter(node -> !context.isLogReplica(node))
           .forEach(rejoinBackoff::recordRemoval);
     }
     slowFollowers.updateView(view);
@@ -279,10 +280,8 @@ final class FollowerGroup {
           history, Math.min(PROMPT_LAG_TICKS + stream.getDistanceTicks(), JOIN_LAG_TICKS))) {
         rejoinBackoff.recordLate(node);
       }
-      boolean mayJoin =
-          needsMember
-              || (context.isLogReplica(node) && inSyncSet.needsLogReplicas())
-              || rejoinBackoff.allowsJoin(node);
+      // A takeover needs one log replica that is a member, and a failing one stalls no commit.
+      boolean mayJoin = needsMember || context.isLogReplica(node) || rejoinBackoff.allowsJoin(node);
       if (previousMembers.contains(member)
           || (mayJoin && !stream.isBehind(history, JOIN_LAG_TICKS))) {
         joiningMembers.add(member);

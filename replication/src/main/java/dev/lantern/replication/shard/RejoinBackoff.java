@@ -4,7 +4,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Decides when a follower outside the in-sync set may join it.
+ * Decides when a store outside the in-sync set may join it.
  *
  * <p>Commits can wait for any member, so a store must first acknowledge promptly for a second: one
  * that has caught up on this shard is often still busy with others. A removed member waits for

@@ -3,12 +3,14 @@ package dev.lantern.replication.witness;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EpochPhase;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.WitnessState;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -40,7 +42,7 @@ record StatusReporter(
         diagnosis.diagnosePayments(),
         diagnosis.findTakeoverObstacle().orElse(null),
         shards.stream().allMatch(shard -> isInSync(shard, standbySite)),
-        shards.stream().allMatch(this::isFullyReplicated),
+        shards.stream().allMatch(shard -> isFullyReplicated(view, shard)),
         listPlacements(state).anyMatch(ReplicaPlacement::isMoving),
         findMoveObstacle(state).orElse(null),
         mapEmptyToNull(view.getRetiredSite()),
@@ -80,15 +82,19 @@ record StatusReporter(
         && getContinuousMembers(shard).anyMatch(node -> node.location() == site);
   }
 
-  private boolean isFullyReplicated(ShardConfiguration shard) {
-    Set<String> stores =
-        getContinuousMembers(shard)
-            .filter(node -> node.role() == Role.STORE)
-            .map(Topology.Node::name)
-            .collect(Collectors.toSet());
+  private boolean isFullyReplicated(ClusterView view, ShardConfiguration shard) {
+    Set<String> expectedNodes = new HashSet<>(shard.getReplicasList());
+    if (ClusterFormat.hasFormat4(view) && view.getRetiredSite().isEmpty()) {
+      topology.getNodes(Role.LOG_REPLICA).stream()
+          .map(Topology.Node::name)
+          .filter(node -> health.findFault(node).isEmpty())
+          .forEach(expectedNodes::add);
+    }
+    Set<String> members =
+        getContinuousMembers(shard).map(Topology.Node::name).collect(Collectors.toSet());
     return shard.getInstalledTerm() == shard.getTerm()
-        && getContinuousMembers(shard).count() == shard.getInSyncCount()
-        && stores.equals(Set.copyOf(shard.getReplicasList()));
+        && members.size() == shard.getInSyncCount()
+        && members.equals(expectedNodes);
   }
 
   private Stream<Topology.Node> getContinuousMembers(ShardConfiguration shard) {

@@ -3,6 +3,7 @@ package dev.lantern.replication.witness;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.cluster.StoreWitnessClient;
 import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.proto.ClusterRecord;
@@ -115,18 +116,21 @@ final class ModelStore {
             .setShard(shard.getShard())
             .setExpectedTerm(shard.getTerm())
             .setExpectedVersion(shard.getVersion());
+    boolean isOtherSiteAbsent =
+        members.stream().noneMatch(store -> getLocation(store.member.getNode()) == otherSite);
     if (!view.getRetiredSite().equals(otherSite.getLabel())
-        && members.stream().noneMatch(store -> getLocation(store.member.getNode()) == otherSite)) {
+        && (isOtherSiteAbsent || ClusterFormat.hasFormat4(view))) {
       List<ModelStore> logReplicas =
           findReachable(
               cluster.topology.getNodes(Role.LOG_REPLICA).stream()
                   .map(Topology.Node::name)
                   .toList());
-      if (logReplicas.isEmpty()) {
+      if (!logReplicas.isEmpty()) {
+        members.addAll(logReplicas);
+        change.setBase(LogPosition.newBuilder().setIndex(JOURNAL_START_INDEX).setTerm(1));
+      } else if (isOtherSiteAbsent) {
         return;
       }
-      members.addAll(logReplicas);
-      change.setBase(LogPosition.newBuilder().setIndex(JOURNAL_START_INDEX).setTerm(1));
     }
     boolean isCopying = copiedShard.isPresent() && shard.getInstalledTerm() < shard.getTerm();
     if (failsElections || isCopying || diskStallMillis > 0) {

@@ -95,8 +95,10 @@ class OperatorCommandsTest {
 
   @Test
   void standbyTakesOverAloneOnlyAfterTheLostSiteIsRetired() {
-    cluster.killNodes("a-");
     cluster.killNodes("log");
+    // Until they have left the sets, the log replicas may hold entries that the standby lacks.
+    cluster.runFor(1000);
+    cluster.killNodes("a-");
     cluster.runFor(10_000);
     assertThat(cluster.getView().getEpoch()).isEqualTo(1);
 
