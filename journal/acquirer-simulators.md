@@ -66,4 +66,4 @@ Acquirer `c` deduplicates only completed approvals and has no report. A copy tha
 original is in flight is approved too, and no processor can learn of it, short of one inquiry for each
 payment. It never settles, because `c` uses terminal capture. The simulator keeps that behaviour, and a
 test shows it. At first `duplicate-requests` delivered the copy to `c` only after the original had completed,
-which [hid the case](bug-6.8-easy-duplicates.md).
+which [hid the case](bugs/bug-6.8-easy-duplicates.md).

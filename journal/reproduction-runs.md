@@ -5,18 +5,18 @@ clusters kept saturated. 64 passed unchanged, and three as adapted copies. One p
 
 | Script | Result |
 | --- | --- |
-| `deferred-refund-wrong-object-id` | Fails: [F26](bug-f26-deferred-refund-id.md) is open |
-| `known-1.8-refund-paid-twice` | Fails: its hosts ignore their configured age limit, the open case of [1.8](bug-1.8-refund-paid-twice.md) |
+| `deferred-refund-wrong-object-id` | Fails: [F26](bugs/bug-f26-deferred-refund-id.md) is open |
+| `known-1.8-refund-paid-twice` | Fails: its hosts ignore their configured age limit, the open case of [1.8](bugs/bug-1.8-refund-paid-twice.md) |
 | `adopt-survivors-stuck-on-tail` | Invalid, because the command is now refused. The adapted copy passed |
 | `acquirer-addition-rollback-outage` | Invalid, because a half-added acquirer gets no payment. The adapted copy passed |
 | `refund-races-acquirer-retirement` | Invalid, because it finds no window. The adapted copy passed |
 
 The adapted copies differ as follows. Another model read them, and found those of F33 and F47 as strict. That of F9 is weaker evidence, because it compares totals.
 
-- **[F33](bug-f33-unreachable-tail.md).** The first `adopt-survivors` must be refused with the remedy and each log replica's name. The copy then stops, empties and restarts
+- **[F33](bugs/bug-f33-unreachable-tail.md).** The first `adopt-survivors` must be refused with the remedy and each log replica's name. The copy then stops, empties and restarts
   the log replicas, repeats the command, and requires all 20 surviving approvals.
-- **[F47](bug-f47-half-added-acquirer.md).** Only the control requires an approval at the new acquirer. Every payment must get 200, and the first node must be refused exactly if there is one.
-- **[F9](bug-f09-refund-races-retirement.md).** After six attempts, once an accepted and a refused refund have delays within 60 ms of each other, the acquirer must have paid as many
+- **[F47](bugs/bug-f47-half-added-acquirer.md).** Only the control requires an approval at the new acquirer. Every payment must get 200, and the first node must be refused exactly if there is one.
+- **[F9](bugs/bug-f09-refund-races-retirement.md).** After six attempts, once an accepted and a refused refund have delays within 60 ms of each other, the acquirer must have paid as many
   refunds as were accepted.
 
 ## Other runs

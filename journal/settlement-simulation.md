@@ -177,9 +177,9 @@ Each seed picks its own faults, and reproduces only on the same code.
 | b188a38, where merchants retry after a restore | Settlement | 1,270,000 to 1,539,999 | 1386988 and 1441717 |
 | 5c60b48 | Settlement | 1,540,000 to 1,664,999 | None |
 | 0c08434 | Settlement | 1,665,000 to 1,789,999, and 3,000,000 to 3,059,999 | 1720840 |
-| a633293d | Each of the three kinds | 4,000,000 to 4,017,999 | Seven settlement seeds, [listed with 6.6](bug-6.6-simulator-blind-spots.md#the-campaign-of-a633293d) |
+| a633293d | Each of the three kinds | 4,000,000 to 4,017,999 | Seven settlement seeds, [listed with 6.6](bugs/bug-6.6-simulator-blind-spots.md#the-campaign-of-a633293d) |
 
 Seeds 175351, 184522, 2005713 and 1130264 pass on the same product code with their changed expectations, and 1386988 and 1441717 with their fix.
-Seed 1720840 [is fixed](bug-3.1-capture-without-exception.md).
+Seed 1720840 [is fixed](bugs/bug-3.1-capture-without-exception.md).
 The runs that found 938f584, 050e247 and 506d989 were not recorded. No commit has run a million settlement schedules; that takes 67 core-hours
 on the AMD machine.

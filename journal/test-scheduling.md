@@ -39,7 +39,7 @@ operator had ordered was never sent. By reading, each new leader records another
 
 ## Shortening the suite
 
-With [three isolated classes](bug-6.1-takeover-test.md), CI took 45 minutes. With the changes below it took 42 at f04d036b, in one run on 32 cores. No limit, wait, load or seed was changed to shorten it.
+With [three isolated classes](bugs/bug-6.1-takeover-test.md), CI took 45 minutes. With the changes below it took 42 at f04d036b, in one run on 32 cores. No limit, wait, load or seed was changed to shorten it.
 
 | Change | Why it is safe | Measured on a shared machine, once |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # 5.1: a stale standby refuses payments for over 30 s
 
-**Open.** A fourth attempt failed. [tail-reads.md](tail-reads.md) has the first three.
+**Open.** A fourth attempt failed. [tail-reads.md](../tail-reads.md) has the first three.
 
 **Found by.** A model-run measurement on separate machines: 48 to 70 s, and later about 31 s on one machine.
 

@@ -1,6 +1,6 @@
 # 5.7: a saturated gateway causes false takeovers
 
-**Found by.** A model-run [measurement](admission-control.md#a-saturated-gateway-behind-an-edge).
+**Found by.** A model-run [measurement](../admission-control.md#a-saturated-gateway-behind-an-edge).
 
 **Cause.** The edges' probes and the witnesses' `GET /ready` are answered by the worker loops. One long iteration exceeds the edges' 250 ms, or the witnesses' 700 ms,
 and the site then looked cut off from its merchants.

@@ -1,6 +1,6 @@
 # 1.14: two locations with the same wrong clock are believed
 
-**Found by:** A model-run review, by reading. [Brief steps](clock-steps.md) were fixed before.
+**Found by:** A model-run review, by reading. [Brief steps](../clock-steps.md) were fixed before.
 
 **How it shows:** In the witnesses' simulation, both sites run 8 days ahead, and after 30 s every node follows them.
 

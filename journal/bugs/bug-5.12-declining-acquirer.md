@@ -1,6 +1,6 @@
 # 5.12: an acquirer that declined everything kept its weight
 
-**Found.** It was a recorded weakness of [routing](acquirer-routing.md), as was that retries use up a breaker's probes.
+**Found.** It was a recorded weakness of [routing](../acquirer-routing.md), as was that retries use up a breaker's probes.
 
 **Cause.** A decline counted as a healthy answer. A retry reserves an acquirer before its shard recognizes the key.
 

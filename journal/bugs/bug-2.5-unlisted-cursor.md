@@ -2,7 +2,7 @@
 
 ## Symptom
 
-[List cursors](list-cursors.md) recorded it as a limit. It was reproduced in a test: with a payment's own id as
+[List cursors](../list-cursors.md) recorded it as a limit. It was reproduced in a test: with a payment's own id as
 `ending_before`, later payments on a leader with a slower clock were never listed.
 
 ## Cause

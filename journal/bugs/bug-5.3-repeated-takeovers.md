@@ -2,7 +2,7 @@
 
 **Open.** A higher cap was tried, and removed again.
 
-**Found by.** A model-run test of [eight takeovers in 105 s](acquirer-routing.md#several-takeovers-in-a-row), with refusals from the sixth.
+**Found by.** A model-run test of [eight takeovers in 105 s](../acquirer-routing.md#several-takeovers-in-a-row), with refusals from the sixth.
 
 **Cause.** Each takeover at peak puts up to 24,000 payments in doubt, and inquiries decide 470 a second. The cap (P7) also counts a payment's inquiry
 and its reversal in sequence, although their limits are independent.

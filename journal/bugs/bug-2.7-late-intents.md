@@ -1,6 +1,6 @@
 # 2.7: pending or failed payments under overload
 
-**Found.** In earlier benchmarks with a slow disk or a starved store; see [admission control](admission-control.md).
+**Found.** In earlier benchmarks with a slow disk or a starved store; see [admission control](../admission-control.md).
 
 **Cause.** The send deadline and the wait for a grant both ended 4 s after the gateway's request. An intent that committed
 later failed as not sent, and a retry in between saw it pending. The window admits 4,096 requests before it has measured

@@ -1,6 +1,6 @@
 # 5.8: well-behaved clients get resets from an edge
 
-**Partly fixed.** Found by [model-run reviews](review-merchant-path.md#where-resets-come-from).
+**Partly fixed.** Found by [model-run reviews](../review-merchant-path.md#where-resets-come-from).
 
 | Case | Cause | State | Test |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # 5.13: held inquiries exceeded a distant acquirer's limit
 
-**Found.** It was a documented limit; see [the resolution policy](resolution-policy.md).
+**Found.** It was a documented limit; see [the resolution policy](../resolution-policy.md).
 
 **Cause.** A cut network holds the calls of up to two round trips and 25 ms, and the unused 6% covered that only up to 10 ms.
 

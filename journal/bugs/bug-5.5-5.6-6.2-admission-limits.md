@@ -1,6 +1,6 @@
 # 5.5, 5.6 and 6.2: overload delays small merchants, and its tests were loosened
 
-**5.5 and 5.6 are open.** Three redesigns [have lost](admission-control.md#over-many-seeds), and so have the smaller changes below.
+**5.5 and 5.6 are open.** Three redesigns [have lost](../admission-control.md#over-many-seeds), and so have the smaller changes below.
 
 **Found by.** Model-run measurements, and a review of the tests' history.
 

@@ -1,6 +1,6 @@
 # 1.13 and 2.2: the upgrade from 0.1.0
 
-**Found.** Both were documented limits; see [currency units](currency-units.md) and [cluster settings](cluster-settings.md). Nothing was changed or rerun.
+**Found.** Both were documented limits; see [currency units](../currency-units.md) and [cluster settings](../cluster-settings.md). Nothing was changed or rerun.
 
 | Case | Why it stays |
 | --- | --- |

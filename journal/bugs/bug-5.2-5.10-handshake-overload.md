@@ -2,7 +2,7 @@
 
 **Open at full size.** Nothing in the product changed.
 
-**Found by.** Model-run measurements of [edges](edge.md#on-separate-machines) and of [direct connections](direct-connections.md).
+**Found by.** Model-run measurements of [edges](../edge.md#on-separate-machines) and of [direct connections](../direct-connections.md).
 
 **Cause.** In a takeover each held HTTP/1.1 request occupies its connection, so every further request needs a handshake. No HTTP refusal can be sent without one.
 A connection that waits for 60 s is closed. No request has been read from it, so a retry is safe.

@@ -1,0 +1,84 @@
+# Design journal
+
+Each file records one decision: the problem, the options with their numbers, and what failed. Its figures are those of its own time;
+[Performance](../docs/performance.md) has the current ones. [Status](status.md) has each target's state and the open leads, and
+[bugs/](bugs/README.md) has one file for each bug. All reviews and tests by hand were model-run.
+
+## Decisions
+
+- [A brief step of all clocks](clock-steps.md)
+- [A load generator that connects as merchants do](pooled-load.md)
+- [Adaptive weights and timeouts for acquirers](acquirer-weights.md)
+- [Admission control](admission-control.md)
+- [An export's time is proportional to the stored bytes](export-of-large-metadata.md)
+- [Backup and restore](backup.md)
+- [Captures and refunds that wait for their acquirer](deferred-operations.md)
+- [Closing a batch under a backlog of authorizations](close-under-a-backlog.md)
+- [Closing, reading and rebuilding a large ledger beside live payments](settlement-close.md)
+- [Compatibility with existing Stripe integrations](stripe-compatibility.md)
+- [Connections and routing](acquirer-routing.md)
+- [Copying a tail, and telling slow from dead](tail-reads.md)
+- [CPU of the four replicas](replica-cost.md)
+- [CPU shares in the integration tests](test-scheduling.md)
+- [Currency units](currency-units.md)
+- [HAProxy in place of the edge](ingress-alternatives.md)
+- [How to resolve payments in doubt](resolution-policy.md)
+- [Ids of stored cards](stored-card-ids.md)
+- [JIT options](jit-options.md)
+- [Keep-alive pools: draining, ticket keys and the overload signal](direct-connections.md)
+- [Lease length against false takeovers](lease-length.md)
+- [List cursors that skip nothing](list-cursors.md)
+- [Measuring failed checkouts](failed-checkouts.md)
+- [Merchants in the system shard](merchant-registry.md)
+- [Nodes that differ, and rolling upgrades](cluster-settings.md)
+- [One mechanism for payments, captures and refunds](operation-protocol.md)
+- [One write-ahead journal for each node](journal-layout.md)
+- [Parameters without an effect](unsupported-parameters.md)
+- [Peer transport](peer-transport.md)
+- [Polling periods, rounds and the number of loops](polling-periods.md)
+- [Rebuilding a large replica](rebuild.md)
+- [Recovery at an acquirer that only the standby reaches](call-forwarding.md)
+- [Refused batches, withheld payments, and refunds that a lost history paid](refused-batches-and-withheld-payments.md)
+- [Scaling out, and a large ledger](scale-out.md)
+- [Separate machines](separate-machines.md)
+- [Sessions that resume, home loops and fewer probes](edge-sessions.md)
+- [Settling when an item is stuck, or when the ledger has lost history](stuck-closes-and-lost-history.md)
+- [Shard replication: choices beyond rules R1 to R7](replication-protocol.md)
+- [Simulating days of settlement](settlement-simulation.md)
+- [Simulators that are not the limit](acquirer-simulators.md)
+- [Slow gateways and edges](slow-gateways-and-edges.md)
+- [Slow sites and slow leaders](slow-sites-and-leaders.md)
+- [Starting a process, and the whole cluster](start-up.md)
+- [Storage engine](storage-engine.md)
+- [The card networks' decline codes](decline-codes.md)
+- [The edge](edge.md)
+- [The gateway's cost, and pacing](gateway-cost.md)
+- [The gateway's request path](gateway-request-path.md)
+- [The sandbox and the real-process fault tests](sandbox.md)
+- [The stores' cache misses and rounds](store-cache-misses.md)
+- [The takeover gap at peak](takeover-gap.md)
+- [Throughput and latency on one machine](throughput.md)
+- [Webhook delivery](webhook-delivery.md)
+- [Webhooks with many endpoints, and beside slow ones](webhook-scale-and-isolation.md)
+- [What a client can make a gateway hold](client-limits.md)
+- [What a payment writes](payment-storage.md)
+- [What operators are told](operator-status.md)
+- [What the fixes after 0.2.0 cost together](cost-of-the-fixes.md)
+- [What the stand-ins cost](stand-in-cost.md)
+- [Who recovers at an acquirer, and in which order](recovery-duty.md)
+- [Witness consensus and lease shares](witness-consensus.md)
+
+## Measurements and reviews
+
+- [Code review](code-review.md)
+- [Earlier figures](earlier-figures.md)
+- [Independent audit](independent-audit.md)
+- [Long fault runs](fault-campaigns.md)
+- [Review as a new user](new-user-review.md)
+- [Review of loosened tests, and a second reading of the changes](review-changed-tests.md)
+- [Review of rebuilds, takeovers and the upgrade](review-recovery.md)
+- [Review of recovery and settlement](review-settlement.md)
+- [Review of the merchant path](review-merchant-path.md)
+- [Tests that changed after 0.2.0](review-changed-tests-0.3.0.md)
+- [The testers' scripts on the fixed code](reproduction-runs.md)
+- [Where the time goes](where-the-time-goes.md)
