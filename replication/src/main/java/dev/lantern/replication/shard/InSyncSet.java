@@ -161,7 +161,12 @@ final class InSyncSet {
     if (index >= context.log().getStart().getIndex()) {
       replicatedLog.recordBase(context.log().getPositionAt(index));
     }
-    return replicatedLog.getKnownBase();
+    LogPosition knownBase = replicatedLog.getKnownBase();
+    // Among survivors, no log may have the entries after a base that precedes this log.
+    return configuration.getAdoptSurvivors()
+            && knownBase.getIndex() < context.log().getStart().getIndex()
+        ? conservativeBase
+        : knownBase;
   }
 
   /** Returns the nodes to which the leader must stream its log. */
