@@ -30,12 +30,16 @@ Overload also makes a site slow, and moving it to an equal site cures nothing. T
 A store is compared by its fastest shard. Each store follows in shards that others lead, so with the mean one slow store would make all three look slow.
 Its shards move one at a time, and only while it remains an outlier, so an overloaded store cannot push all of its load onto its peers.
 
+The first version handed shards only to in-sync members. A model-run tester showed that a leader with starved workers reads acknowledgements late, removes its prompt neighbor
+and then keeps its shards for good. A store whose log is within 500 entries now qualifies too. If the late store leads every shard, it has no peer, so that neighbor gets
+a shard back first (`SlowLeaderSuccessorTest`).
+
 ## Thresholds
 
 The longest stall is left out of each total, so one pause keeps the timing of [the lease](lease-length.md). A peer's single stall does count in its favor.
 Otherwise two sites that stall out of phase would each look slow in turn.
 
-The rules were chosen by hand for stalls of 75 ms in 100, 300 in 400 and 750 in 1,000. The simulator then drew other patterns (`bin/simulate SEED COUNT slow`).
+The rules were chosen for stalls of 75 ms in 100, 300 in 400 and 750 in 1,000. The simulator then drew other patterns (`bin/simulate SEED COUNT slow`).
 
 | Version | Schedules | False moves for slowness | Other failures |
 | --- | --- | --- | --- |
@@ -53,12 +57,20 @@ A full drain waits for the slowest acquirer call, and holds every new request me
 An immediate revocation voids the payments that have an intent and are not sent yet. So the site drains for 0.4 s, and its gateways pass the acquirers' later answers to the new leaders (P4).
 A gateway that is silent for 0.6 s is not waited for, so long stalls lead to a plain takeover.
 
+One run each of `lantern bench incident slow-site --rate 2500 --duration 10`, with stalls of 300 ms in 400, small JVMs and a load average of about 55:
+
+| Drain | Failed checkouts, in seconds of traffic | Added p99 from the third second | From the fifth |
+| --- | --- | --- | --- |
+| One tick | 0.34, all voided | 183 ms | 146 ms |
+| **0.4 s** | 0 | 1,191 ms | 148 ms |
+| 1 s | 0 | 1,362 ms | 144 ms |
+
 The new leaders must not wait for the old site's stores. The view lists slow stores, and leaders keep them out of their sets.
 
 ## Real processes
 
 One run each, at 2,500 payments/s over HTTP/2 through the edges, without the optimizing compiler and before two-path commits. The machine's load average was 65 to 120 on 32 cores, so the times are noisy.
-The times are from the start of the fault's command, which takes about a second there.
+The start of each fault is known only to about a second.
 
 | Fault | Move | Failed checkouts, in seconds of traffic | p99 is back to its former level after |
 | --- | --- | --- | --- |

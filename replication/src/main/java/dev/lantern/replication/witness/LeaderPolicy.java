@@ -3,6 +3,7 @@ package dev.lantern.replication.witness;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.ShardConfiguration;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +26,9 @@ final class LeaderPolicy {
 
   /** No leader moves for balance until this long after the last repair or takeover. */
   private static final long REBALANCE_DELAY_MILLIS = 15_000;
+
+  /** About 2 s of a shard's entries at peak, which a candidate copies in a few round trips. */
+  private static final long MAX_SUCCESSOR_LAG_ENTRIES = 500;
 
   private final Topology topology;
   private final ClusterHealth health;
@@ -80,9 +84,7 @@ final class LeaderPolicy {
     }
   }
 
-  /**
-   * Hands every shard of a stalling store to an in-sync follower, without asking the store (E5).
-   */
+  /** Hands every shard of a stalling store to a prompt follower, without asking the store (E5). */
   void replaceStallingLeaders(ClusterView.Builder next) {
     for (ShardConfiguration shard : List.copyOf(next.getShardsList())) {
       String leader = shard.getLeader().getNode();
@@ -98,7 +100,7 @@ final class LeaderPolicy {
     }
   }
 
-  /** Hands one shard of a store that grants intents late to an in-sync follower (E5). */
+  /** Hands one shard of a store that grants intents late to a prompt follower (E5). */
   void relieveSlowLeaders(ClusterView.Builder next) {
     for (ShardConfiguration shard : next.getShardsList().reversed()) {
       String leader = shard.getLeader().getNode();
@@ -114,10 +116,27 @@ final class LeaderPolicy {
     }
   }
 
-  /** Returns the stores that could take over {@code shard} without copying an entry. */
+  /** Returns the prompt stores that could take over {@code shard} at once, members first. */
   private Stream<String> findSuccessors(ClusterView view, ShardConfiguration shard) {
     return selector.findCandidates(view, shard, getActiveSite(view), this::isPrompt).stream()
-        .filter(store -> selector.isContinuousMember(store, shard) && !shard.getAdoptSurvivors());
+        .filter(store -> selector.isContinuousMember(store, shard) || followsClosely(store, shard))
+        .filter(_ -> !shard.getAdoptSurvivors());
+  }
+
+  /** A slow leader reads acknowledgements late, and so keeps prompt followers out of its set. */
+  private boolean followsClosely(String store, ShardConfiguration shard) {
+    ReplicaReport replica = health.getNode(store).getReplica(shard.getShard());
+    ReplicaReport leader = health.getNode(shard.getLeader().getNode()).getReplica(shard.getShard());
+    return !replica.hasRebuild()
+        && replica.getLast().getTerm() == shard.getTerm()
+        && leader.getCommitIndex() - replica.getLast().getIndex() <= MAX_SUCCESSOR_LAG_ENTRIES;
+  }
+
+  /** A store that leads every shard has no peer to be compared with, until it returns one. */
+  private boolean mayLeadAgain(String store, ClusterView view, ShardConfiguration shard) {
+    return selector.isContinuousMember(store, shard)
+        || (slowLeaders.isLateWithoutPeers(shard.getLeader().getNode())
+            && findSuccessors(view, shard).anyMatch(store::equals));
   }
 
   /** Raises every shard's term for the epoch of {@code next}, with a leader where one exists. */
@@ -164,7 +183,7 @@ final class LeaderPolicy {
     for (ShardConfiguration shard : view.getShardsList()) {
       Optional<String> store =
           getActiveReplicas(view, shard)
-              .filter(replica -> selector.isContinuousMember(replica, shard))
+              .filter(replica -> mayLeadAgain(replica, view, shard))
               .findFirst()
               .filter(replica -> !replica.equals(shard.getLeader().getNode()))
               .filter(this::isPrompt);

@@ -39,6 +39,9 @@ final class SlowLeaders {
 
   private static final long MAX_WINDOW_MILLIS = 3_000;
 
+  /** Three round trips between sites that are 30 ms apart, where a grant needs one. */
+  private static final long LATE_MILLIS = 180;
+
   /** A store without shards gives no evidence, so each return is a trial that merchants pay for. */
   private static final OutlierPolicy POLICY =
       new OutlierPolicy(
@@ -101,6 +104,11 @@ final class SlowLeaders {
    */
   boolean isStillSlow(String store) {
     return detector.isOutlier(store) && detector.isDegraded(store);
+  }
+
+  /** Returns whether {@code store} is the only measured leader, and grants intents late. */
+  boolean isLateWithoutPeers(String store) {
+    return latencyMillisByStore.size() == 1 && findLatencyMillis(store).orElse(0) >= LATE_MILLIS;
   }
 
   /** Returns the recent mean intent latency of the fastest shard that {@code store} leads. */
