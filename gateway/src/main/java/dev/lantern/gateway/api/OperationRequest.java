@@ -24,13 +24,15 @@ import tools.jackson.core.JsonGenerator;
  *
  * @param resultType the type of the object that {@code writer} writes
  * @param target the payment that a capture, cancellation or refund applies to
+ * @param amountKey the parameter that holds the amount
  */
 record OperationRequest(
     ApiCall call,
     String idempotencyKey,
     ObjectType resultType,
     BiConsumer<JsonGenerator, OperationView> writer,
-    @Nullable ObjectId target) {
+    @Nullable ObjectId target,
+    String amountKey) {
 
   /** Active Merchant, Kill Bill and many proxies time out after 60 s, network delays included. */
   private static final int PAYMENT_WAIT_SECONDS = 50;
@@ -39,6 +41,19 @@ record OperationRequest(
    * A capture or refund in doubt is carried out in the end, and no customer waits at a checkout.
    */
   private static final int FOLLOW_UP_WAIT_SECONDS = 10;
+
+  OperationRequest(
+      ApiCall call,
+      String idempotencyKey,
+      ObjectType resultType,
+      BiConsumer<JsonGenerator, OperationView> writer,
+      @Nullable ObjectId target) {
+    this(call, idempotencyKey, resultType, writer, target, "amount");
+  }
+
+  OperationRequest withAmountKey(String key) {
+    return new OperationRequest(call, idempotencyKey, resultType, writer, target, key);
+  }
 
   MerchantResponse createResponse(SubmissionResult answer) {
     return switch (answer) {
@@ -106,7 +121,7 @@ record OperationRequest(
                       + " one with that status or requires_payment_method can be canceled.");
       case AMOUNT_TOO_LARGE ->
           ApiException.ofInvalidParameter(
-                  isRefund ? "amount" : "amount_to_capture",
+                  amountKey,
                   isRefund
                       ? "it exceeds the captured amount that is not refunded"
                       : "it exceeds amount_capturable")

@@ -100,12 +100,12 @@ final class PaymentIntentEndpoints {
 
   private void capturePayment(ApiCall call) {
     CaptureParameters capture = CaptureParameters.parseCapture(call.getParameters());
-    OperationRequest submission = createSubmission(call);
+    OperationRequest submission = createSubmission(call).withAmountKey(capture.amountKey());
     Operation.Builder operation =
         createFollowUp(call, OperationKind.CAPTURE, capture.details().toBuilder());
     format.requireFormat4(call.getParameters(), CaptureParameters.FORMAT_4_KEYS);
     if (!capture.dependsOnPayment()) {
-      submissions.submitWithAmount(submission, operation, capture.amountKey());
+      submissions.submitWithAmount(submission, operation);
       return;
     }
     store.findOriginalLazily(
@@ -117,7 +117,7 @@ final class PaymentIntentEndpoints {
                 () -> {
                   capture.checkAgainstPayment(
                       ObjectFields.parseDetails(payment.get().getOperation().getDetails()));
-                  submissions.submitWithAmount(submission, operation, capture.amountKey());
+                  submissions.submitWithAmount(submission, operation);
                 }));
   }
 

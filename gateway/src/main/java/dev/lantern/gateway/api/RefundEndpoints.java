@@ -107,7 +107,7 @@ final class RefundEndpoints {
         submission,
         () -> {
           checkKey(call);
-          submissions.submitWithAmount(submission, refund, "amount");
+          submissions.submitWithAmount(submission, refund);
         });
   }
 

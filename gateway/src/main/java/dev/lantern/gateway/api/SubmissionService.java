@@ -83,9 +83,9 @@ final class SubmissionService {
             hasLargeDetails ? detailBytes : 0));
   }
 
-  /** Submits a capture or refund of the amount in the parameter {@code amountKey}. */
-  void submitWithAmount(
-      OperationRequest submission, Operation.Builder operation, String amountKey) {
+  /** Submits a capture or refund of the amount in the parameter {@code submission.amountKey()}. */
+  void submitWithAmount(OperationRequest submission, Operation.Builder operation) {
+    String amountKey = submission.amountKey();
     long amount = Amounts.parsePartialAmount(submission.call().getParameters(), amountKey);
     if (amount == 0) {
       submitOperation(submission, operation);

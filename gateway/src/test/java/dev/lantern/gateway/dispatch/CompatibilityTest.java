@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lantern.common.Json;
 import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.FindOperationResponse;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.Rejection;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Statement descriptors, and the requests that release 0.3.0 does not understand. */
@@ -58,6 +62,26 @@ final class CompatibilityTest {
         .isEqualTo(key);
     assertThat(gateway.getStatuses()).containsExactly(400);
     assertThat(gateway.submissions).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"amount", "amount_to_capture"})
+  void anExcessiveCaptureNamesTheParameterThatWasSent(String key) {
+    long reference = References.createReference(1, 1);
+    FindOperationResponse.Builder payment = FindOperationResponse.newBuilder();
+    payment
+        .getViewBuilder()
+        .getOperationBuilder()
+        .setKind(OperationKind.AUTHORIZATION)
+        .setReference(reference)
+        .setCurrency("usd");
+    gateway.responsesByReference.put(reference, payment.build());
+    gateway.followUpRejection = Rejection.AMOUNT_TOO_LARGE;
+
+    JsonNode error = sendPost(PAYMENTS + "/pi_" + ID + "/capture", key + "=51").path("error");
+
+    assertThat(error.path("code").asString()).isEqualTo("amount_too_large");
+    assertThat(error.path("param").asString()).isEqualTo(key);
   }
 
   /** The retry could reach a gateway of that release, whose 400 would deny the operation. */
