@@ -289,6 +289,25 @@ class VerifierTest {
   }
 
   @Test
+  void acceptsDelayedApprovalOnlyIfAThrottleOverlapsIt() throws Exception {
+    records.addApprovedPayment("slow", 12_500, "a", 1);
+    records.history.getLast().setReceivedAtUs(13_001_000);
+    records.addFault(11_000, "throttle", "--stall-ms", "600", "--period-ms", "1000", "a");
+    assertFailures();
+
+    records.addFault(11_500, "heal", "throttle", "a");
+    assertFailures(FENCED_WITHIN_3_SECONDS);
+  }
+
+  @Test
+  void detectsApprovalOfRequestAfterTheFencingDeadlineDuringAThrottle() throws Exception {
+    records.addFault(11_000, "throttle", "a", "--stall-ms", "600", "--period-ms", "1000");
+    records.addApprovedPayment("slow", 13_001, "a", 1);
+
+    assertFailures(FENCED_WITHIN_3_SECONDS);
+  }
+
+  @Test
   void acceptsApprovalAfterTheCutIsHealed() throws Exception {
     records.addFault(12_000, "heal", "cut-witness", "b");
     records.addApprovedPayment("slow", 13_000, "a", 1);
