@@ -52,6 +52,7 @@ public final class LedgerAdminApi {
    *
    * @param merchantId null, as is the key, for a transaction that only the acquirer knows
    * @param formattedAmount in major units, such as {@code 19.99 USD}
+   * @param amountRefunding the sum of the refunds that are pending
    * @param inDoubt whether the payment, its capture or a refund is in doubt now
    * @param settled whether the sale or its capture is in a batch that has settled
    * @param sameKeyPaymentId a second payment whose key is the same text in Latin-1
@@ -64,6 +65,9 @@ public final class LedgerAdminApi {
       long amount,
       String currency,
       String formattedAmount,
+      long amountCaptured,
+      long amountRefunded,
+      long amountRefunding,
       String status,
       String outcome,
       String acquirer,
@@ -82,6 +86,9 @@ public final class LedgerAdminApi {
    * @param step {@code intent}, {@code queued} for one that awaits its acquirer, {@code exception},
    *     or the outcome: approved, declined, not_sent, rejected_by_the_acquirer or voided
    * @param source for a decision: attempt, late_report or resolution
+   * @param declineReason for a decline, or rejected_by_the_acquirer for a payment voided for that
+   * @param timeQueuedMs for a deferred operation's decision: from its intent to that of the attempt
+   *     that decided it
    * @param timeInDoubtMs for an operation that is or was in doubt: from its intent until now or
    *     until its decision
    * @param remedy for an exception
@@ -93,12 +100,14 @@ public final class LedgerAdminApi {
       String step,
       String reference,
       long amount,
+      String currency,
       String formattedAmount,
       @Nullable Long batchId,
       boolean settled,
       @Nullable String transactionId,
       @Nullable String source,
       @Nullable String declineReason,
+      @Nullable Long timeQueuedMs,
       @Nullable Long timeInDoubtMs,
       @Nullable String remedy) {}
 

@@ -8,6 +8,7 @@ import dev.lantern.common.admin.AdminRequest;
 import dev.lantern.gateway.admin.ledger.LedgerAdminApi.Timeline;
 import dev.lantern.gateway.admin.ledger.LedgerAdminApi.TimelineEntry;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi;
+import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.merchants.MerchantIds;
 import dev.lantern.payments.operation.Attempts;
@@ -19,6 +20,7 @@ import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationView;
+import dev.lantern.payments.proto.PaymentState;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -56,7 +58,33 @@ final class TimelineReader {
       throw new AdminException(HTTP_BAD_REQUEST, "Search by id or by key, not by both");
     }
     long reference = parseReference(id.get());
-    return createTimeline(reference, search.findByReference(reference), null);
+    FindOperationResponse match = search.findByReference(reference);
+    if (match.hasView()) {
+      requireMatchingKind(id.get(), match.getView().getOperation());
+    }
+    return createTimeline(reference, match, null);
+  }
+
+  /**
+   * Answers 404 if the prefix of {@code id} names another kind of object than {@code operation}.
+   * All kinds and merchants share one range of references, so it may be another merchant's.
+   */
+  static void requireMatchingKind(String id, Operation operation) {
+    OperationKind kind = operation.getKind();
+    boolean isMatch =
+        switch (id.substring(0, id.indexOf('_') + 1).strip().toLowerCase(Locale.ROOT)) {
+          case "pi_", "ch_" -> Operations.isPayment(kind);
+          case "re_" -> Operations.isRefund(kind);
+          default -> true;
+        };
+    if (!isMatch && kind != OperationKind.TOMBSTONE) {
+      throw new AdminException(
+          HTTP_NOT_FOUND,
+          "The ledger has no such payment or refund. The reference %s belongs to an operation of kind=%s"
+              .formatted(
+                  AcquirerReferences.formatReference(operation.getReference()),
+                  kind.name().toLowerCase(Locale.ROOT)));
+    }
   }
 
   private Timeline readByKey(String merchantId, String key) {
@@ -103,8 +131,7 @@ final class TimelineReader {
       entries.add(TimelineEntries.describeException(exception));
       addParts(search.findStrayRefunds(exception), parts);
     }
-    long nowMs = wallClock.getAsLong();
-    parts.values().forEach(part -> entries.addAll(TimelineEntries.describeOperation(part, nowMs)));
+    entries.addAll(TimelineEntries.describeOperations(parts, wallClock.getAsLong()));
     entries.sort(Comparator.comparingLong(TimelineEntry::timeMs));
     return isPayment
         ? describePayment(
@@ -143,6 +170,7 @@ final class TimelineReader {
       boolean areExceptionsComplete,
       List<TimelineEntry> entries) {
     Operation payment = root.getView().getOperation();
+    PaymentState state = root.getView().getState();
     return new Timeline(
         formatId(payment.getReference()),
         MerchantIds.formatId(payment.getMerchant()),
@@ -150,7 +178,10 @@ final class TimelineReader {
         payment.getAmount(),
         payment.getCurrency(),
         TimelineEntries.formatAmount(payment.getAmount(), payment.getCurrency()),
-        PaymentStatus.getStatus(payment, root.getView().getState()).getLabel(),
+        state.getCapturedAmount(),
+        state.getRefundedAmount(),
+        state.getRefundingAmount(),
+        PaymentStatus.getStatus(payment, state).getLabel(),
         Operations.getOutcomeLabel(payment.getOutcome()),
         payment.getAcquirer(),
         References.getShard(payment.getReference()),
@@ -174,6 +205,9 @@ final class TimelineReader {
         transaction.getAmount(),
         transaction.getCurrency(),
         TimelineEntries.formatAmount(transaction.getAmount(), transaction.getCurrency()),
+        0,
+        0,
+        0,
         NOT_IN_LEDGER,
         NOT_IN_LEDGER,
         exception.getKey().getAcquirer(),
