@@ -1,6 +1,8 @@
 package dev.lantern.gateway;
 
+import dev.lantern.gateway.admission.HeaviestMerchants;
 import dev.lantern.gateway.request.MerchantResponse;
+import dev.lantern.payments.merchants.MerchantIds;
 import dev.lantern.replication.gateway.GatewayWitnessClient;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -67,6 +69,17 @@ final class GatewayMetrics {
                 .mapToDouble(GatewayWorker::getMerchantRateLimit)
                 .min()
                 .orElse(Double.POSITIVE_INFINITY));
+    GaugeWithCallback.builder()
+        .name("lantern_gateway_merchant_request_rate")
+        .help("Requests a second of the ten heaviest merchants, over about 5 s")
+        .labelNames("merchant")
+        .callback(callback ->
+            HeaviestMerchants.mergeRankings(
+                    workers.stream().map(GatewayWorker::getHeaviestMerchants))
+                .forEach(rate ->
+                    callback.call(
+                        rate.requestsPerSecond(), MerchantIds.formatId(rate.merchantNumber()))))
+        .register(registry);
   }
 
   void recordResponse(MerchantResponse response, long durationNanos) {

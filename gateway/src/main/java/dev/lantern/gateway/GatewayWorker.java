@@ -9,6 +9,7 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.gateway.admission.AdmissionController;
+import dev.lantern.gateway.admission.HeaviestMerchants;
 import dev.lantern.gateway.admission.RequestBudget;
 import dev.lantern.gateway.api.WebhookEndpoints;
 import dev.lantern.gateway.card.CardCipher;
@@ -158,6 +159,11 @@ public final class GatewayWorker {
   /** Callable from any thread. */
   double getMerchantRateLimit() {
     return pipeline.getAdmission().getRateLimiter().getRateLimit();
+  }
+
+  /** Callable from any thread. */
+  HeaviestMerchants getHeaviestMerchants() {
+    return pipeline.getAdmission().getRateLimiter().getHeaviestMerchants();
   }
 
   void updateLoopExclusions(Map<String, Set<Integer>> excludedLoopsByAcquirer) {

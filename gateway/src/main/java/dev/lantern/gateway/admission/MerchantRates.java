@@ -15,12 +15,14 @@ final class MerchantRates {
   /** The weight of the current tick in the mean traffic. Single ticks vary threefold. */
   private static final double TRAFFIC_SMOOTHING = 0.3;
 
+  private static final int RANKING_PERIOD_TICK_COUNT = 10;
   private static final int NO_INDEX = -1;
   private static final int BUCKET_COUNT = 32;
   private static final double MIN_RATE_LIMIT = 0.01;
   private static final int BISECTION_STEP_COUNT = 24;
 
   private final double rateIncrement;
+  private final HeaviestMerchants heaviestMerchants = new HeaviestMerchants();
 
   /** Merchant numbers are sparse after a recovery, so the arrays below use these indexes. */
   private final Int2IntHashMap indexesByMerchant = new Int2IntHashMap(NO_INDEX);
@@ -49,16 +51,19 @@ final class MerchantRates {
       ratesByMerchant = Arrays.copyOf(ratesByMerchant, 2 * index + 1);
       updateTicksByMerchant = Arrays.copyOf(updateTicksByMerchant, ratesByMerchant.length);
     }
-    int elapsedTicks = tick - updateTicksByMerchant[index];
-    double decay = elapsedTicks == 0 ? 1 : Math.pow(DECAY_PER_TICK, elapsedTicks);
-    double rate = ratesByMerchant[index] * decay + rateIncrement;
+    double rate = computeCurrentRate(index) + rateIncrement;
     ratesByMerchant[index] = (float) rate;
     updateTicksByMerchant[index] = tick;
     int bucket = Math.clamp(Math.getExponent(rate / rateIncrement), 0, BUCKET_COUNT - 1);
     bucketRequestCounts[bucket] += TRAFFIC_SMOOTHING;
     bucketInverseRateSums[bucket] += TRAFFIC_SMOOTHING / rate;
     highestRate = Math.max(highestRate, rate);
+    heaviestMerchants.recordRate(merchantNumber, rate);
     return rate;
+  }
+
+  HeaviestMerchants getHeaviestMerchants() {
+    return heaviestMerchants;
   }
 
   /** Returns the highest rate of any merchant that sent a request in the current tick. */
@@ -93,12 +98,22 @@ final class MerchantRates {
   }
 
   void startTick() {
+    if (tick % RANKING_PERIOD_TICK_COUNT == 0) {
+      heaviestMerchants.updateRanking(
+          merchant -> computeCurrentRate(indexesByMerchant.get(merchant)));
+    }
     tick++;
     highestRate = 0;
     for (int bucket = 0; bucket < BUCKET_COUNT; bucket++) {
       bucketRequestCounts[bucket] *= 1 - TRAFFIC_SMOOTHING;
       bucketInverseRateSums[bucket] *= 1 - TRAFFIC_SMOOTHING;
     }
+  }
+
+  private double computeCurrentRate(int index) {
+    int elapsedTicks = tick - updateTicksByMerchant[index];
+    double decay = elapsedTicks == 0 ? 1 : Math.pow(DECAY_PER_TICK, elapsedTicks);
+    return ratesByMerchant[index] * decay;
   }
 
   private double countAdmittedRequests(double rateLimit) {

@@ -141,6 +141,11 @@ public final class RateLimiter implements OverloadControl {
     return rateLimit;
   }
 
+  /** Callable from any thread. */
+  public HeaviestMerchants getHeaviestMerchants() {
+    return rates.getHeaviestMerchants();
+  }
+
   /** Counts one request and returns its merchant's rate, in requests a second. */
   double recordRequest(int merchantNumber) {
     requestCount++;
