@@ -47,9 +47,17 @@ final class ConsoleRoutes {
           "source.js",
           "summary.js",
           "cluster.js",
+          "acquirers.js",
           "traffic.js",
           "settlement.js",
           "payment.js");
+  private static final List<String> METRIC_PREFIXES =
+      List.of(
+          "lantern_gateway_",
+          "lantern_peer_reachable",
+          "lantern_acquirer_weight_ratio",
+          "lantern_acquirer_latency_seconds",
+          "lantern_acquirer_error_ratio");
   private static final List<String> RELAYED_PATHS =
       List.of(
           "/v1/settlement",
@@ -86,6 +94,7 @@ final class ConsoleRoutes {
 
   void registerRoutes(AdminServer server) {
     registerFile(server, PATH, "index.html", "text/html");
+    registerFile(server, PATH + "/", "index.html", "text/html");
     registerFile(server, PATH + "/console.css", "console.css", "text/css");
     SCRIPTS.forEach(name -> registerFile(server, PATH + "/" + name, name, "text/javascript"));
     server.addRoute("GET", PATH + "/status", statusSource::getFullStatus);
@@ -179,8 +188,7 @@ final class ConsoleRoutes {
     try (InputStream body = relay.withNodes(List.of(node)).openStream("GET", "/metrics", null)) {
       return new String(body.readAllBytes(), UTF_8)
           .lines()
-          .filter(line ->
-              line.startsWith("lantern_gateway_") || line.startsWith("lantern_peer_reachable"))
+          .filter(line -> METRIC_PREFIXES.stream().anyMatch(line::startsWith))
           .toList();
     }
   }

@@ -81,8 +81,11 @@ final class ConsoleBrowser implements AutoCloseable {
     String token =
         new Secrets(cluster.getSandbox().getDirectory().getSecretsDirectory()).readAdminToken();
     driver.get(
-        "https://admin:%s@%s/console?%s"
-            .formatted(URLEncoder.encode(token, UTF_8), getAdminAddress(cluster, witness), query));
+        "https://admin:%s@%s/console%s"
+            .formatted(
+                URLEncoder.encode(token, UTF_8),
+                getAdminAddress(cluster, witness),
+                query.isEmpty() ? "/" : "?" + query));
   }
 
   void setViewport(int width, int height) {

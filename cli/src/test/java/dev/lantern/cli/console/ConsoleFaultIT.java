@@ -2,8 +2,10 @@ package dev.lantern.cli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.cli.fixture.TestCluster;
 import dev.lantern.common.Json;
 import dev.lantern.sandbox.cluster.Launcher;
+import dev.lantern.sandbox.scenario.Scenario;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,7 @@ final class ConsoleFaultIT extends ConsoleTestBase {
     checkUnreachableSites();
     checkRecoveryHold();
     checkFollowerThatIsCutOff();
+    checkSlowStore();
     checkStandbyWithoutGateways();
     checkFailedWitnesses();
   }
@@ -66,6 +69,19 @@ final class ConsoleFaultIT extends ConsoleTestBase {
     browser.waitForPanel("summary", SERVED);
     cluster.injectFault("heal");
     browser.openConsole("witness-1", "");
+  }
+
+  /** The witnesses judge no node as slow without traffic. */
+  private void checkSlowStore() throws IOException, InterruptedException {
+    String history = "b-store-1( \\d+)* [2-9]\\d\\b";
+    try (Scenario _ = cluster.startScenario(TestCluster.createLoadProfile().withRate(20))) {
+      cluster.injectFault("throttle b-store-1 --stall-ms 350 --period-ms 700");
+      browser.waitForPanel("summary", "Slow: .*b-store-1");
+      browser.waitForPanel("slow-nodes", history);
+      browser.saveScreenshot("slow-store");
+      cluster.injectFault("heal");
+    }
+    browser.waitForPanel("slow-nodes", history + " \\d+");
   }
 
   private void checkStandbyWithoutGateways() throws IOException {

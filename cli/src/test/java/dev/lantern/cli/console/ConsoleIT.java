@@ -55,10 +55,13 @@ final class ConsoleIT extends ConsoleTestBase {
   @Test
   void showsPaymentsAndEveryPanelThroughATakeover() throws Exception {
     checkAuthentication();
+    checkHeadlines();
     String paymentId = checkSearch();
     Scenario scenario = cluster.startScenario(TestCluster.createLoadProfile());
     browser.waitForPanel("throughput", "succeeded [1-9]");
     browser.waitForPanel("latency", "p50 [1-9]");
+    browser.waitForPanel("merchants", "Requests a second acct_\\d+ [1-9]");
+    checkSlowAcquirer();
 
     cluster.injectFault("acquirer e age-limit-off");
     cluster.injectFault("cut-acquirers a --deliver-on-heal");
@@ -84,6 +87,25 @@ final class ConsoleIT extends ConsoleTestBase {
     }
   }
 
+  private void checkHeadlines() throws Exception {
+    String id = postForm(PAYMENTS, "sale", SALE + "amount=700&currency=usd").get("id").asString();
+    browser.submitText("id", id);
+    browser.waitForPanel("payment", id + " 7.00 USD succeeded");
+    String refundId = postForm("/v1/refunds", "full", "payment_intent=" + id).get("id").asString();
+    browser.waitForPanel("payment", id + " 7.00 USD refunded 7.00 USD");
+    assertThat(showPayment(refundId).id()).isEqualTo(id);
+    browser.submitText("id", refundId.replace("re_", "pi_"));
+    browser.waitForPanel("payment", "no such payment.* kind=refund");
+
+    String heldId =
+        postForm(PAYMENTS, "hold", SALE + "amount=800&currency=usd&capture_method=manual")
+            .get("id")
+            .asString();
+    postForm(PAYMENTS + "/" + heldId + "/cancel", "cancel", "");
+    browser.submitText("id", heldId);
+    browser.waitForPanel("payment", heldId + " 8.00 USD canceled");
+  }
+
   /** Returns the id of a captured payment, which stays on the page. */
   private String checkSearch() throws Exception {
     String id =
@@ -102,7 +124,11 @@ final class ConsoleIT extends ConsoleTestBase {
     browser.submitText("id", declinedId);
     String merchantId = Objects.requireNonNull(showPayment(id).merchantId());
     browser.waitForPanel(
-        "payment", merchantId, "sale intent", "sale declined 1999 JPY insufficient funds");
+        "payment",
+        merchantId,
+        "JPY declined: insufficient funds",
+        "sale intent",
+        "sale declined 1,999 JPY insufficient funds");
 
     browser.runScript(DELAY_SEARCH_SCRIPT);
     browser.submitText("id", declinedId);
@@ -117,19 +143,33 @@ final class ConsoleIT extends ConsoleTestBase {
     assertThat(browser.runScript("return document.images.length")).isEqualTo(0L);
 
     postForm(PAYMENTS + "/" + id + "/capture", "capture", "amount_to_capture=1500");
-    browser.waitForPanel("payment", "capture approved 15.00 USD – 1 ");
+    browser.waitForPanel(
+        "payment", "19.99 USD partly captured 15.00 USD", "capture approved 15.00 USD – 1 ");
     String acquirer = showPayment(id).acquirer();
     cluster.injectFault("acquirer " + acquirer + " down");
     browser.waitForPanel("summary", "Unreachable acquirers");
     postForm("/v1/refunds", "refund", "amount=250&payment_intent=" + id);
-    browser.waitForPanel("payment", "refund queued 2.50 USD");
+    browser.waitForPanel("payment", "refund pending 2.50 USD", "refund queued 2.50 USD");
     browser.waitForPanel("backlog", " " + acquirer + " \\d+ \\S+ 1 \\d");
     assertThat(cluster.runCommand("settlement", "status"))
         .containsPattern("(?m)^" + acquirer + " +\\d+ +\\w+ +\\d+ +1 ");
     cluster.injectFault("acquirer " + acquirer + " normal");
-    browser.waitForPanel("payment", "refund attempt approved 2.50 USD", "refund approved 2.50 USD");
+    browser.waitForPanel(
+        "payment",
+        "partly refunded 2.50 USD",
+        "refund queued 2.50 USD",
+        "refund approved 2.50 USD queued for \\d+ s");
+    assertThat(browser.getPanelText("payment")).containsOnlyOnce("approved 2.50 USD");
     assertThat(showPayment(id).settled()).isFalse();
     return id;
+  }
+
+  private void checkSlowAcquirer() throws IOException {
+    cluster.injectFault("acquirer a slow --min-ms 2400 --max-ms 2800");
+    browser.waitForPanel("acquirers", "a is degraded [\\d.]+% \\d,\\d{3} ms [\\d.]+%");
+    browser.waitForPanel("summary", "Acquirer a is degraded: weight [\\d.]+%");
+    browser.saveScreenshot("slow-acquirer");
+    cluster.injectFault("acquirer a normal");
   }
 
   private void checkClusterPanels() {
@@ -178,7 +218,9 @@ final class ConsoleIT extends ConsoleTestBase {
             + reference
             + " "
             + exception.get("id").asString());
-    browser.waitForPanel("settled-batches", "Acquirer's net");
+    browser.waitForPanel("exceptions", "[1-9]\\d* open exception|Showing \\d+ of \\d+");
+    browser.waitForPanel("summary", "[1-9]\\d* open exception");
+    browser.waitForPanel("settled-batches", "Acquirer's net", "latest batches, \\d+ in all");
     assertThat(browser.runScript(COUNT_CLIPPED_SCRIPT)).isEqualTo(0L);
     browser.setViewport(1440, 2400);
     browser.saveScreenshot("desktop");

@@ -10,11 +10,12 @@ import { SETTINGS } from "./settings.js";
 /** @import { Sample } from "./traffic.js" */
 /**
  * @typedef {{name: string, role: string, location: string, fault: ?string, in_service: boolean,
- *     rebuild: ?{description: string}}} ClusterNode
+ *     rebuild: ?{description: string}, speed: ?{slowness: ?string, stalled_percents: number[]}}} ClusterNode
  */
 /**
  * @typedef {{name: string, ingress_reachable: boolean, reachable_acquirer_count: number,
- *     reachable_acquirers: ?string[], live_gateway_count: number, servable_shard_count: number}} Site
+ *     reachable_acquirers: ?string[], live_gateway_count: number, servable_shard_count: number,
+ *     slowness: ?string}} Site
  */
 /**
  * @typedef {{shard: number, state: string, term: number, leader: ?string, in_sync: string[],
@@ -35,12 +36,16 @@ import { SETTINGS } from "./settings.js";
  */
 /** @typedef {Map<string, Sample[]>} SamplesByNode */
 
+/** A node that was stalled for this share of a period is listed until the period is a minute old. */
+const LISTED_STALLED_PERCENT = 10;
+
 /** @type {(status: Status, samples: SamplesByNode) => void} */
 export function showCluster(status, samples) {
   showContent("sites", createElement("div", "columns",
     ...status.sites.map((site) => createSite(status, site, samples)),
     createElement("div", "",
       createElement("h3", "", "Third location"), ...createNodes(status, "third", samples))));
+  showContent("slow-nodes", createSlowNodeTable(status.nodes));
   showContent("links", createLinkTable(status.nodes, samples));
   showContent("shards", createShardTable(status));
   showContent("history", createHistoryTable(status));
@@ -72,6 +77,7 @@ function createSite(status, site, samples) {
   return createElement("div", "",
     createElement("h3", "", `Site ${site.name}: ${describeRole(status, site.name)}`),
     ...createNodes(status, site.name, samples),
+    site.slowness ? createElement("div", "warning", `The site is slow: ${site.slowness}`) : "",
     createFact(site.ingress_reachable,
       `Merchants ${site.ingress_reachable ? "can" : "cannot"} reach it`),
     site.live_gateway_count === 0
@@ -97,9 +103,22 @@ function createNodes(status, location, samples) {
     }
     const epoch = findLeaseEpoch(samples, node.name);
     const leaseText = epoch === 0 ? " no lease" : ` lease of epoch ${epoch}`;
-    return createElement("div", "", createText("good", "● "), node.name,
+    return createElement("div", "",
+      ...(node.speed?.slowness
+        ? [createText("warning", `◐ ${node.name} is slow`)] : [createText("good", "● "), node.name]),
       epoch === undefined ? "" : createText(epoch > 0 ? "neutral" : "muted", leaseText));
   });
+}
+
+/** @type {(nodes: ClusterNode[]) => HTMLElement} */
+function createSlowNodeTable(nodes) {
+  return createTable(
+    ["Node", "Stalled, % of each 5 s, oldest first", "Now"],
+    nodes.flatMap(({ name, fault, speed }) =>
+      (speed?.slowness || speed?.stalled_percents.some((percent) => percent >= LISTED_STALLED_PERCENT)
+        ? [[name, speed.stalled_percents.join(" "),
+          createText((fault ?? speed.slowness) ? "warning" : "muted", fault ?? speed.slowness ?? "not slow")]]
+        : [])));
 }
 
 /** @type {(nodes: ClusterNode[], samples: SamplesByNode) => HTMLElement} */

@@ -65,6 +65,7 @@ export function showContent(panelId, ...children) {
   const next = /** @type {HTMLElement} */ (panel.cloneNode());
   next.append(...children);
   updateChildren(panel, next);
+  panel.parentElement?.classList.toggle("scrollable", panel.scrollHeight > panel.clientHeight + 1);
 }
 
 /**
@@ -105,8 +106,12 @@ export function showProblem(panelId, problem) {
 /** @type {(count: number) => string} */
 export const formatCount = (count) => Math.round(count).toLocaleString("en-US");
 
-/** @type {(time: string | number) => string} */
-export const formatTime = (time) => `${new Date(time).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+/** @type {(count: number, noun: string) => string} */
+export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
+
+/** @type {(time: string | number, hasMilliseconds?: boolean) => string} */
+export const formatTime = (time, hasMilliseconds = false) =>
+  `${new Date(time).toISOString().slice(0, hasMilliseconds ? 23 : 19).replace("T", " ")} UTC`;
 
 /** @type {(milliseconds: number) => string} */
 export function formatDuration(milliseconds) {

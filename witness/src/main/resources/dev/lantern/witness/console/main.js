@@ -1,13 +1,14 @@
 // @ts-check
 // Polls each data source on its own, so that one that hangs or fails affects only its own panels.
 
+import { showAcquirerHealth } from "./acquirers.js";
 import { showCluster } from "./cluster.js";
 import { showProblem } from "./dom.js";
 import { PaymentSearch } from "./payment.js";
-import { showAcquirers, showExceptions, showSettledBatches } from "./settlement.js";
+import { countOpenExceptions, showAcquirers, showExceptions, showSettledBatches } from "./settlement.js";
 import { Source } from "./source.js";
 import { showSummary } from "./summary.js";
-import { TrafficCharts, parseScrape } from "./traffic.js";
+import { TrafficCharts, parseScrape, showMerchants } from "./traffic.js";
 
 /** @import { SamplesByNode, Status } from "./cluster.js" */
 
@@ -33,26 +34,29 @@ const search = new PaymentSearch();
 /** @type {SamplesByNode} */
 let lastSamples = new Map();
 
-const metrics = addSource("/console/metrics", 700, 4000, ["throughput", "latency"], (body) => {
+const metrics = addSource("/console/metrics", 700, 4000, ["throughput", "latency", "merchants", "acquirers"], (body) => {
   const scrape = parseScrape(body);
   lastSamples = scrape.samplesByNode;
   charts.addScrape(scrape);
+  showMerchants(lastSamples);
+  showAcquirerHealth(lastSamples);
 });
 /** @type {() => SamplesByNode} */
 const getSamples = () => (metrics.isStale() ? new Map() : lastSamples);
 
 /** @type {Source<Status>} */
-const status = addSource("/console/status", 500, 2000, ["sites", "links", "shards", "history"],
+const status = addSource("/console/status", 500, 2000, ["sites", "slow-nodes", "links", "shards", "history"],
   (body) => showCluster(body, getSamples()));
-addSource("/console/v1/settlement", 2000, 5000, ["backlog", "open-batches"],
+const settlement = addSource("/console/v1/settlement", 2000, 5000, ["backlog", "open-batches"],
   (body) => showAcquirers(body, status.getCurrentBody()));
 addSource("/console/v1/settlement/batches?limit=2", 5000, 12_000, ["settled-batches"], showSettledBatches);
-addSource("/console/v1/settlement/exceptions", 5000, 12_000, ["exceptions"], showExceptions);
+addSource("/console/v1/settlement/exceptions", 5000, 12_000, ["exceptions"],
+  (body) => showExceptions(body, countOpenExceptions(settlement.getCurrentBody())));
 
 /** Runs on a timer too, because a request to a frozen node neither succeeds nor fails. */
 function showFreshness() {
   document.body.classList.toggle("stale", status.isStale());
-  showSummary(status, getSamples());
+  showSummary(status, getSamples(), countOpenExceptions(settlement.getCurrentBody()));
   panelIdsBySource.forEach((panelIds, source) =>
     panelIds.forEach((panelId) => showProblem(panelId, source.findProblem())));
   search.showFreshness();

@@ -3,7 +3,7 @@
 
 import {
   createElement, createTable, createText, createTimelineLink, formatAmount, formatCount, formatDuration,
-  formatLabel, formatTime, showContent,
+  formatLabel, formatQuantity, formatTime, showContent,
 } from "./dom.js";
 
 /** @import { Status } from "./cluster.js" */
@@ -85,7 +85,8 @@ export function showAcquirers({ acquirers }, cluster) {
 
 /** @type {(body: {batches: SettledBatch[]}) => void} */
 export function showSettledBatches({ batches }) {
-  showContent("settled-batches", createTable(
+  const caption = batches.length === 0 ? "" : `Each acquirer's latest batches, ${batches.length} in all`;
+  showContent("settled-batches", createElement("p", "muted", caption), createTable(
     ["Acquirer", "Batch", "Settled", "Charges", "Differences", "Amounts"],
     batches.map((batch) => {
       const [ledgerText, reportedText] = [batch.ledger_totals, batch.reported_totals].map(formatNetAmounts);
@@ -103,8 +104,15 @@ export function showSettledBatches({ batches }) {
     })));
 }
 
-/** @type {(body: {exceptions: Exception[], next_cursor: ?string}) => void} */
-export function showExceptions({ exceptions, next_cursor }) {
+/**
+ * Returns 0 without a current response.
+ * @type {(body: {acquirers: AcquirerStatus[]} | undefined) => number}
+ */
+export const countOpenExceptions = (body) =>
+  body?.acquirers.reduce((sum, status) => sum + status.open_exception_count, 0) ?? 0;
+
+/** @type {(body: {exceptions: Exception[], next_cursor: ?string}, openCount: number) => void} */
+export function showExceptions({ exceptions, next_cursor }, openCount) {
   const table = createTable(
     ["Raised", "Acquirer", "Batch", "Kind", "Amount", "Remedy", "Reference", "Id"],
     exceptions
@@ -120,6 +128,10 @@ export function showExceptions({ exceptions, next_cursor }) {
         transaction === null ? "–" : createTimelineLink(transaction.reference),
         id,
       ]));
-  const hint = next_cursor === null ? "" : "There may be more: run 'lantern settlement exceptions'.";
-  showContent("exceptions", createElement("p", "warning", hint), table);
+  const totalText = openCount > exceptions.length ? ` of ${formatCount(openCount)}` : "";
+  const caption = next_cursor === null
+    ? formatQuantity(exceptions.length, "open exception")
+    : `Showing ${formatCount(exceptions.length)}${totalText}. 'lantern settlement exceptions' lists all.`;
+  showContent("exceptions",
+    createElement("p", "warning", exceptions.length === 0 && next_cursor === null ? "" : caption), table);
 }

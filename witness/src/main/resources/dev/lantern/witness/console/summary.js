@@ -1,8 +1,11 @@
 // @ts-check
 // The header: whether payments are served, and what needs an operator.
 
+import { describeDegradedAcquirers } from "./acquirers.js";
 import { findLeaseEpoch } from "./cluster.js";
-import { createBadge, createElement, createLink, formatCount, formatDuration, showContent } from "./dom.js";
+import {
+  createBadge, createElement, createLink, formatCount, formatDuration, formatQuantity, showContent,
+} from "./dom.js";
 import { SETTINGS } from "./settings.js";
 import { ResponseError } from "./source.js";
 
@@ -13,12 +16,14 @@ import { ResponseError } from "./source.js";
 const MAX_ARCHIVE_AGE_MS = 300_000;
 const WARNING_UNSERVED_PERCENT = 5;
 
-/** @type {(source: Source<Status>, samples: SamplesByNode) => void} */
-export function showSummary(source, samples) {
+/** @type {(source: Source<Status>, samples: SamplesByNode, exceptionCount: number) => void} */
+export function showSummary(source, samples, exceptionCount) {
   if (source.isStale()) {
     showContent("summary", ...describeWitnessFault(source, samples));
   } else if (source.body !== undefined) {
-    showContent("summary", ...describeStatus(source.body));
+    showContent("summary", ...describeStatus(source.body),
+      ...describeDegradedAcquirers(samples).map((text) => createBadge("warning", text)),
+      exceptionCount > 0 ? createBadge("warning", formatQuantity(exceptionCount, "open exception")) : "");
   }
 }
 
@@ -28,6 +33,7 @@ function describeStatus(status) {
   const silentCount = status.unresponsive_shards.length;
   const inDoubtText = `${formatCount(status.in_doubt_count)} in doubt`;
   const failedNodes = status.nodes.filter((node) => node.in_service && node.fault !== null);
+  const slowNodes = status.nodes.filter((node) => node.in_service && node.fault === null && node.speed?.slowness);
   return [
     describePayments(status),
     isMoving
@@ -42,6 +48,7 @@ function describeStatus(status) {
       && createBadge("bad", `Unreachable acquirers: ${status.unreachable_acquirers.join(", ")}`),
     failedNodes.length > 0 && createBadge("warning", failedNodes.length === 1
       ? `${failedNodes[0].name} ${failedNodes[0].fault}` : `${failedNodes.length} nodes have failed`),
+    slowNodes.length > 0 && createBadge("warning", `Slow: ${slowNodes.map(({ name }) => name).join(", ")}`),
     status.retired_site !== null && createBadge("bad", `Site ${status.retired_site} is retired`),
     status.upgrade_waiting_for.length > 0 && createBadge("warning",
       `The upgrade waits for ${status.upgrade_waiting_for.join(", ")} (older release, or down)`),

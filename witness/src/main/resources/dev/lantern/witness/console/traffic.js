@@ -1,7 +1,7 @@
 // @ts-check
 // Throughput and latency, from differences between successive scrapes of the gateways' counters.
 
-import { createBadge, createElement, formatCount, getPanel, showContent } from "./dom.js";
+import { createBadge, createElement, createTable, formatCount, getPanel, showContent } from "./dom.js";
 
 /** @import { Tone } from "./dom.js" */
 /** @typedef {{name: string, label: string, value: number}} Sample A metric has at most one label. */
@@ -10,6 +10,7 @@ import { createBadge, createElement, formatCount, getPanel, showContent } from "
 /** @typedef {{label: string, tone: Tone, getValue: (point: Point) => number | undefined}} Series */
 
 const WINDOW_MS = 120_000;
+const MERCHANT_ROW_COUNT = 6;
 const CHART = { height: 150, left: 52, top: 8, bottom: 18 };
 
 /** @type {(rates: Map<string, number>, statuses: string[]) => number} */
@@ -45,6 +46,19 @@ export function parseScrape(body) {
     timeMs: body.time_ms,
     samplesByNode: new Map(entries.map(([node, lines]) => [node, lines.map(parseSample)])),
   };
+}
+
+/** @type {(samplesByNode: Map<string, Sample[]>) => void} */
+export function showMerchants(samplesByNode) {
+  const samples = [...samplesByNode.values()].flat()
+    .filter(({ name }) => name === "lantern_gateway_merchant_request_rate");
+  showContent("merchants", createTable(
+    ["Merchant", "Requests a second"],
+    [...Map.groupBy(samples, ({ label }) => label)]
+      .map(([merchant, group]) => ({ merchant, rate: group.reduce((sum, { value }) => sum + value, 0) }))
+      .sort((first, second) => second.rate - first.rate)
+      .slice(0, MERCHANT_ROW_COUNT)
+      .map(({ merchant, rate }) => [merchant, formatCount(rate)])));
 }
 
 /** Keeps the last two minutes of traffic, and draws them. */
