@@ -49,7 +49,7 @@ class RollingUpgradeIT extends FaultTestBase {
       """
       #!/bin/sh
       launcher='%s'
-      case $1 in init | gateway | store | witness | log-replica) launcher='%s' ;; esac
+      case $1 in init | edge | gateway | store | witness | log-replica) launcher='%s' ;; esac
       for argument; do
         if [ -e "$0.${argument#--node=}" ]; then launcher='%1$s'; fi
       done
@@ -65,7 +65,7 @@ class RollingUpgradeIT extends FaultTestBase {
 
   /** Release 0.1.0 cannot read a configuration with edges. */
   RollingUpgradeIT() {
-    super("--edges=0");
+    super(System.getProperty(OLD_LAUNCHER_PROPERTY).contains("lantern-0.1.0") ? "--edges=0" : "--edges=2");
   }
 
   /** Nodes run the old release until they have a marker file. Stand-ins and commands are new. */
