@@ -12,7 +12,7 @@ Every entry waited for all four stores of its shard, and the log replicas joined
 
 | Option | Outcome commit | One slow standby store | Price |
 | --- | --- | --- | --- |
-| The old rule, with fast removal of outliers | 60 ms | A stall of about 250 ms at each removal | None beyond false removals |
+| The old rule, with fast removal of outliers | 60 ms | A stall of about 250 ms at each removal (derived) | None beyond false removals |
 | Any majority of the six members | 30 ms | Nothing | A majority no longer implies two locations unless it is weighted, and no single store could prove that it has the log. Not built |
 | **The leader's site and either other location** | 30 ms | Nothing | Five streams in place of three. A takeover needs a log replica |
 
@@ -57,7 +57,7 @@ A standby whose stores are all slow is removed, and the tail then grows. At half
 | `SlowLogReplicaTest` | With log replicas that answered 1.5 s late, a takeover took 9 s and four terms. Each candidate was replaced while it waited for the seal | A candidate that needs a log replica says so for up to 4 s |
 | `DiskRecoveryIT`, 2 of 3 cases | Log replicas had been given the stores' rejoin backoff. One was still outside the sets when the status said `fully_replicated`. The other was killed with the active site, and no shard could elect a leader | Log replicas rejoin at once, and the status waits for them |
 | A model-run tester, in 1 of 64 combinations of faults | After a power loss with empty log replicas and no standby, `adopt-survivors` never ended. The only known base preceded every surviving log | An adoption falls back to the start of the adopted log |
-| A planted bug | The check of P1 at each send had been written but was never called, so the first 5,700 schedules did not check it | It is called. The bug now shows in 10 of 12 schedules |
+| A planted bug | The check of P1 at each send had been written but was never called, so the first 6,000 schedules did not check it | It is called. The bug now shows in 10 of 12 schedules |
 | `RejoinTest` | "Within 100 ms of the leader" left a standby only 30 ms beyond its round trip, so the test depended on the random draws | The round trip is allowed for |
 
 ## Figures
@@ -84,9 +84,11 @@ In simulated time, with disks that take up to 80 ms now and then, `TwoPathCommit
 | After | 318 of 1,500 (21%) |
 
 The count did not rise measurably. These schedules restart everything with one location's disks damaged, which needed an operator before too.
-The new cases are a few seconds wide: the active site fails together with every log replica, or everything restarts and one location stays down.
+There are three new cases. The active site fails within a second of every log replica. The third location restarts, and the active site is lost before the witnesses are back.
+Or everything restarts, and one location stays down.
 
-SCHEDULES
+About 6,000 schedules ran on the new rule: 1,800 replication, 600 slow, 600 edge and 3,000 mixed ones. Another 240 ran with the check of P1.
+One settlement schedule failed: an acquirer rejected a reversal five times, and the next attempt came after the cutoff. The aim of 500,000 was missed.
 
 ## Not built
 

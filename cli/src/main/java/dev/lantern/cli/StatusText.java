@@ -2,12 +2,14 @@ package dev.lantern.cli;
 
 import static java.util.stream.Collectors.joining;
 
+import dev.lantern.common.runtime.Role;
 import dev.lantern.replication.witness.ClusterStatus;
 import dev.lantern.witness.ExternalSystems;
 import dev.lantern.witness.InDoubtSummary;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -34,7 +36,9 @@ final class StatusText {
     output.appendStalls(status);
     output.appendTable(
         List.of("SHARD", "STATE", "TERM", "LEADER", "STANDBY LAG", "IN SYNC"),
-        status.shards().stream().filter(shard -> listsAllShards || hasProblem(shard)).toList(),
+        status.shards().stream()
+            .filter(shard -> listsAllShards || hasProblem(status, shard))
+            .toList(),
         shard ->
             List.of(
                 shard.shard(),
@@ -204,9 +208,12 @@ final class StatusText {
         : count + ", by acquirer " + inDoubt.inDoubtByAcquirer();
   }
 
-  private static boolean hasProblem(ClusterStatus.Shard shard) {
-    return !shard.state().equals("serving")
-        || !Set.copyOf(shard.inSync()).equals(Set.copyOf(shard.replicas()));
+  private static boolean hasProblem(ClusterStatus status, ClusterStatus.Shard shard) {
+    Set<String> stores = new HashSet<>(shard.inSync());
+    status.nodes().stream()
+        .filter(node -> node.role().equals(Role.LOG_REPLICA.getLabel()))
+        .forEach(node -> stores.remove(node.name()));
+    return !shard.state().equals("serving") || !stores.equals(Set.copyOf(shard.replicas()));
   }
 
   private <T> void appendTable(List<String> header, List<T> items, Function<T, List<?>> formatter) {

@@ -57,6 +57,22 @@ class StatusTextTest {
         .endsWith("OLDEST FIRST\na-store-1   0 40 75\n");
   }
 
+  @Test
+  void listsOnlyTheShardsThatLackAStore() {
+    String text =
+        formatStatus(
+            """
+            {"nodes": [{"name": "log-1", "role": "log-replica", "location": "third"}],
+             "shards": [
+               {"shard": 1, "state": "serving", "leader": "a-1", "replicas": ["a-1", "b-1"],
+                "in_sync": ["a-1", "b-1", "log-1"]},
+               {"shard": 2, "state": "serving", "leader": "a-2", "replicas": ["a-2", "b-2"],
+                "in_sync": ["a-2", "log-1"]}]}\
+            """);
+
+    assertThat(text).contains("a-2 log-1").doesNotContain("a-1");
+  }
+
   private static String formatStatus(String addedMembers) {
     ObjectNode status = Json.MAPPER.readValue(OLD_STATUS, ObjectNode.class);
     status.setAll(Json.MAPPER.readValue(addedMembers, ObjectNode.class));

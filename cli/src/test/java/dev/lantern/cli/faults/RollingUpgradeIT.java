@@ -65,7 +65,10 @@ class RollingUpgradeIT extends FaultTestBase {
 
   /** Release 0.1.0 cannot read a configuration with edges. */
   RollingUpgradeIT() {
-    super(System.getProperty(OLD_LAUNCHER_PROPERTY).contains("lantern-0.1.0") ? "--edges=0" : "--edges=2");
+    super(
+        System.getProperty(OLD_LAUNCHER_PROPERTY).contains("lantern-0.1.0")
+            ? "--edges=0"
+            : "--edges=2");
   }
 
   /** Nodes run the old release until they have a marker file. Stand-ins and commands are new. */
