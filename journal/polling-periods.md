@@ -42,6 +42,31 @@ connections, so small differences mean nothing.
 - **A loop with a due timer does not wait.** Otherwise work that yields between slices would get one slice a period, and stay
   there, at a utilization just high enough to keep the period. Turning that off gave 395 against 415 and 384 µs, and 337 against 335.
 
+## With the two-path commit
+
+The same run on c804459f (branch `experiment/poll-periods-2`), which is d64fd3e2 with the switches. It has the edges' affinity to gateway
+loops, the HTTP/1.1 changes below, and log replicas that receive the whole journal. The floor is 120 ms. No payment failed or was refused.
+Windows are in the order of their measurement, and the p99 is the range of six seconds.
+
+| Polls | Round | Edges µs | Gateways µs | Stores a, b µs | Log replicas µs | Total µs | p50, p99 ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| **2, 0 (default)** | **4** | 101 | 81 | 95, 61 | 26 | **381** | 143, 167 to 170 |
+| 2, 1 | 4 | 106 | 75 | 81, 61 | 27 | 366 | 147, 169 to 182 |
+| 1, 0 | 4 | 107 | 86 | 87, 55 | 25 | 376 | 139, 162 to 167 |
+| 3, 0 | 4 | 92 | 69 | 82, 54 | 24 | 337 | 145, 154 to 163 |
+| 4, 2 | 8 | 82 | 64 | 64, 42 | 18 | 283 | 160, 173 to 176 |
+| 2, 0 | 8 | 89 | 70 | 78, 38 | 16 | 308 | 146, 155 to 158 |
+| 2, 0 | 2 | 91 | 74 | 90, 63 | 36 | 370 | 138, 148 to 158 |
+| **2, 0 (default)** | **4** | 88 | 72 | 80, 47 | 21 | **322** | 140, 147 to 157 |
+
+The defaults stay: they are the cheapest setting whose p99 reached 150 ms, and only in the last window. The whole run, with its slower
+variants, had a p99 of 170 ms. A log replica with a store's JVM options took 9 to 12 µs, and the other, without the optimizing compiler,
+12 to 14. That did not justify two more compilers at every start.
+
+At 120,000/s over multiplexed connections, with six gateway loops and two store loops, the gateways took 66 µs, the four stores' replicas 81,
+and the log replicas 6. That run had a p99 of 266 ms and 1,576 refusals in 23 s, which is worse than the release's published 206 ms and none.
+The cause is not known. A run to compare the two was lost, because the host withheld half of the time.
+
 ## HTTP/1.1 at the edge
 
 Shares of one edge's worker loop in async-profiler, at 1,500 to 2,000 requests/s on a busy machine:
