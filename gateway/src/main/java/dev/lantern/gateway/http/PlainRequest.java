@@ -30,6 +30,7 @@ final class PlainRequest {
       List.of(
           HttpHeaderNames.TRANSFER_ENCODING,
           HttpHeaderNames.EXPECT,
+          HttpHeaderNames.SEC_WEBSOCKET_KEY1,
           MerchantRequest.STRIPE_ACCOUNT);
 
   private static final List<AsciiString> SINGLE_HEADERS =

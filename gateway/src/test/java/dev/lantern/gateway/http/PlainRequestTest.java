@@ -57,6 +57,7 @@ final class PlainRequestTest {
         "Idempotency-Key: second",
         "Connection: close",
         "Expect: 100-continue",
+        "Sec-WebSocket-Key1: 1",
         "Stripe-Account: acct_1",
         "X-Folded: first\r\n second",
         "X-Bare: first\nContent-Length: 0",
