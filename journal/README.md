@@ -78,6 +78,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Review of loosened tests, and a second reading of the changes](review-changed-tests.md)
 - [Review of rebuilds, takeovers and the upgrade](review-recovery.md)
 - [Review of recovery and settlement](review-settlement.md)
+- [Review of the checkout and settlement changes after 0.3.0](review-checkout-and-settlement.md)
 - [Review of the merchant path](review-merchant-path.md)
 - [Tests that changed after 0.2.0](review-changed-tests-0.3.0.md)
 - [The testers' scripts on the fixed code](reproduction-runs.md)
