@@ -48,7 +48,7 @@ On real processes the tester's script passes (one run): none of 16 sales in doub
 
 Of 1,200 random settlement schedules and 600 with `site_link`, a restore and cluster faults, one failed. Every disk of the active site was rolled back while the standby reached no acquirer, so neither site could serve.
 The cut was meant to end after the cutoff, but the schedule ended it only after its wait for redundancy. A timer now ends it, and that seed passes. The active site did not
-rebuild that shard from the standby's stores in the meantime, which was not examined.
+rebuild that shard from the standby's stores in the meantime, which is [an open bug](bugs/bug-emptied-site-needs-takeover.md).
 
 ## What remains
 
