@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Rule R1 for one in-sync set: whose acknowledgements commit an entry. A commit path is a list of
@@ -22,30 +21,37 @@ import org.jspecify.annotations.Nullable;
  * That is the only rule before format 4, whose sets never span three locations.
  */
 public final class CommitQuorum {
-  private final Map<Location, List<Member>> membersByLocation = new EnumMap<>(Location.class);
+  private final Map<Location, List<Member>> membersByLocation;
   private final List<List<Location>> paths;
 
-  /** {@code leaderSite} may be null for a set that has one path. */
-  public CommitQuorum(
-      Collection<Member> members, @Nullable Location leaderSite, Topology topology) {
-    for (Member member : members) {
-      membersByLocation
-          .computeIfAbsent(topology.getNode(member.getNode()).location(), _ -> new ArrayList<>())
-          .add(member);
-    }
-    this.paths =
-        leaderSite != null && membersByLocation.size() == Location.values().length
-            ? List.of(
-                List.of(leaderSite, leaderSite.getOtherSite()), List.of(leaderSite, Location.THIRD))
-            : List.of(List.copyOf(membersByLocation.keySet()));
+  /** Creates the quorum of a set that a leader at {@code leaderSite} proposes. */
+  public CommitQuorum(Collection<Member> members, Location leaderSite, Topology topology) {
+    this(groupByLocation(members, topology), leaderSite);
   }
 
-  /** Returns the quorum of the set that the witnesses have stored. */
+  private CommitQuorum(Map<Location, List<Member>> membersByLocation, Location leaderSite) {
+    this(
+        membersByLocation,
+        membersByLocation.size() == Location.values().length
+            ? listTwoPaths(leaderSite)
+            : listOnePath(membersByLocation));
+  }
+
+  private CommitQuorum(Map<Location, List<Member>> membersByLocation, List<List<Location>> paths) {
+    this.membersByLocation = membersByLocation;
+    this.paths = paths;
+  }
+
+  /**
+   * Returns the quorum of the set that the witnesses have stored. It keeps both paths even if
+   * {@link KnownMembers} has left out every member of a location.
+   */
   public static CommitQuorum fromConfiguration(
       ShardConfiguration configuration, Topology topology) {
+    Map<Location, List<Member>> members = groupByLocation(configuration.getInSyncList(), topology);
     String site = configuration.getInstalledSite();
     return new CommitQuorum(
-        configuration.getInSyncList(), site.isEmpty() ? null : Location.parseSite(site), topology);
+        members, site.isEmpty() ? listOnePath(members) : listTwoPaths(Location.parseSite(site)));
   }
 
   public boolean hasTwoPaths() {
@@ -90,5 +96,25 @@ public final class CommitQuorum {
   /** Returns whether one sealed member at each of {@code locations} would block every path (R5). */
   boolean isBlockedBy(Set<Location> locations) {
     return paths.stream().allMatch(path -> path.stream().anyMatch(locations::contains));
+  }
+
+  private static Map<Location, List<Member>> groupByLocation(
+      Collection<Member> members, Topology topology) {
+    Map<Location, List<Member>> membersByLocation = new EnumMap<>(Location.class);
+    for (Member member : members) {
+      membersByLocation
+          .computeIfAbsent(topology.getNode(member.getNode()).location(), _ -> new ArrayList<>())
+          .add(member);
+    }
+    return membersByLocation;
+  }
+
+  private static List<List<Location>> listOnePath(Map<Location, List<Member>> membersByLocation) {
+    return List.of(List.copyOf(membersByLocation.keySet()));
+  }
+
+  private static List<List<Location>> listTwoPaths(Location leaderSite) {
+    return List.of(
+        List.of(leaderSite, leaderSite.getOtherSite()), List.of(leaderSite, Location.THIRD));
   }
 }

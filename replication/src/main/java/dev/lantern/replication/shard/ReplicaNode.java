@@ -26,6 +26,7 @@ public final class ReplicaNode {
 
   private static final long PROBE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  private final Topology topology;
   private final Scheduler controlScheduler;
   private final Journal journal;
   private final boolean hadEntriesAtStart;
@@ -48,6 +49,7 @@ public final class ReplicaNode {
       @Nullable StateMachineFactory stateMachines) {
     Loop control = loops.getFirst();
     this.controlScheduler = control.scheduler();
+    this.topology = topology;
     this.journal = journal;
     this.hadEntriesAtStart = !journal.getStoredShards().isEmpty();
     this.workerLoops = loops.subList(1, loops.size());
@@ -137,9 +139,10 @@ public final class ReplicaNode {
   private void publishView(ClusterView view) {
     journal.storeClusterRecord(
         ClusterRecords.createRecord(self, journal.getClusterRecord(), hadEntriesAtStart, view));
+    ClusterView knownView = KnownMembers.removeUnknownMembers(view, topology);
     for (int i = 0; i < hosts.size(); i++) {
       ShardHost host = hosts.get(i);
-      workerLoops.get(i).scheduler().execute(() -> host.updateView(view));
+      workerLoops.get(i).scheduler().execute(() -> host.updateView(knownView));
     }
   }
 }

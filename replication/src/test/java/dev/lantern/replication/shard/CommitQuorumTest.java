@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.ShardConfiguration;
 import java.util.HashMap;
@@ -67,6 +68,9 @@ final class CommitQuorumTest {
     "a1 a2 b1 b2 l1 l2, a, a1* b1* l2*, RESTARTED_MEMBERS",
     "a1 a2 b1 b2 l1 l2, b, b1, CONTINUOUS_MEMBERS",
     "a1 a2 b1 b2 l1 l2, b, a1, INSUFFICIENT",
+    "a1 b1 l1 unknown, a, b1 l1, CONTINUOUS_MEMBERS",
+    "a1 b1 unknown, a, b1, INSUFFICIENT",
+    "a1 l1 unknown, a, l1, INSUFFICIENT",
     "a1 b1, '', b1, CONTINUOUS_MEMBERS",
     "a1 b1, '', b1* l1, INSUFFICIENT",
     "a1 l1, '', a1* l1*, RESTARTED_MEMBERS",
@@ -79,8 +83,12 @@ final class CommitQuorumTest {
       lastTermsByProcess.put(
           createMember(node.substring(0, 2), node.endsWith("*") ? 2 : 1), INSTALLED_TERM);
     }
+    ClusterView view =
+        ClusterView.newBuilder()
+            .addShards(createConfiguration(Stream.of(members.split(" ", -1)), installedSite))
+            .build();
     ShardConfiguration configuration =
-        createConfiguration(Stream.of(members.split(" ", -1)), installedSite);
+        KnownMembers.removeUnknownMembers(view, TOPOLOGY).getShards(0);
 
     assertThat(SealQuorum.evaluate(configuration, lastTermsByProcess, TOPOLOGY))
         .isEqualTo(expected);
