@@ -57,6 +57,7 @@ A standby whose stores are all slow is removed, and the tail then grows. At half
 | `SlowLogReplicaTest` | With log replicas that answered 1.5 s late, a takeover took 9 s and four terms. Each candidate was replaced while it waited for the seal | A candidate that needs a log replica says so for up to 4 s |
 | `DiskRecoveryIT`, 2 of 3 cases | Log replicas had been given the stores' rejoin backoff. One was still outside the sets when the status said `fully_replicated`. The other was killed with the active site, and no shard could elect a leader | Log replicas rejoin at once, and the status waits for them |
 | A model-run tester, in 1 of 64 combinations of faults | After a power loss with empty log replicas and no standby, `adopt-survivors` never ended. The only known base preceded every surviving log | An adoption falls back to the start of the adopted log |
+| The same tester, on real processes | A log replica that the standby's file lacked had joined the sets, and both standby stores halted at the takeover | A node ignores the members that it does not know. The stored site, and not the remaining members, decides whether a set has two paths |
 | A planted bug | The check of P1 at each send had been written but was never called, so the first 6,000 schedules did not check it | It is called. The bug now shows in 10 of 12 schedules |
 | `RejoinTest` | "Within 100 ms of the leader" left a standby only 30 ms beyond its round trip, so the test depended on the random draws | The round trip is allowed for |
 

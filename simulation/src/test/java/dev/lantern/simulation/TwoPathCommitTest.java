@@ -52,9 +52,9 @@ class TwoPathCommitTest {
   void commitsAnOutcomeThroughTheThirdLocationAndGrantsAfterTheStandby() {
     runPayments(2000, _ -> {});
 
-    assertThat(outcomes.getLowerQuartileMs()).isLessThan(50);
+    assertThat(outcomes.getPercentileMs(25)).isLessThan(50);
     assertThat(intents.latenciesMs).isNotEmpty().allMatch(ms -> ms >= 60);
-    assertThat(intents.getLowerQuartileMs()).isLessThan(85);
+    assertThat(intents.getPercentileMs(50)).isLessThan(85);
   }
 
   @ParameterizedTest
@@ -194,7 +194,7 @@ class TwoPathCommitTest {
     assertThat(intents.getMaximumMs()).isLessThan(UNDISTURBED_MS);
     assertThat(getShard().getInSyncCount()).isEqualTo(6);
     runPayments(3000, _ -> {});
-    assertThat(outcomes.getLowerQuartileMs()).isLessThan(50);
+    assertThat(outcomes.getPercentileMs(25)).isLessThan(50);
   }
 
   private static boolean hasFullShape(long seed) {
@@ -286,8 +286,8 @@ class TwoPathCommitTest {
       }
     }
 
-    private long getLowerQuartileMs() {
-      return latenciesMs.stream().sorted().toList().get(latenciesMs.size() / 4);
+    private long getPercentileMs(int percent) {
+      return latenciesMs.stream().sorted().toList().get(latenciesMs.size() * percent / 100);
     }
 
     private long getMaximumMs() {
