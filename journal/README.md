@@ -80,6 +80,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Review of recovery and settlement](review-settlement.md)
 - [Review of the checkout and settlement changes after 0.3.0](review-checkout-and-settlement.md)
 - [Review of the merchant path](review-merchant-path.md)
+- [Review of the two-path commit rule and of moves for slowness](review-commit-rule.md)
 - [Tests that changed after 0.2.0](review-changed-tests-0.3.0.md)
 - [The testers' scripts on the fixed code](reproduction-runs.md)
 - [Where the time goes](where-the-time-goes.md)
