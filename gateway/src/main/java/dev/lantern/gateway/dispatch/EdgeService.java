@@ -210,8 +210,11 @@ public final class EdgeService {
       } else if (message.getReceivedCount() > confirmationNumber) {
         confirmSession(nowNanos);
       }
-      if (isProbe) {
+      // An edge of release 0.3.0 sends none, and the default would read as ready and without lag.
+      if (message.hasEdgeStatus()) {
         edges.recordStatus(edge, message.getEdgeStatus(), nowNanos);
+      }
+      if (isProbe) {
         publishStatus();
         sendStatus(/* needsConfirmation= */ false);
       } else if (confirmationNumber >= 0) {

@@ -2,6 +2,7 @@ package dev.lantern.gateway.edge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.gateway.proto.EdgeMessage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,6 +56,22 @@ final class SlowEdgeTest {
     ingress.runFor(20_000);
 
     assertThat(first.closeCount + second.closeCount).isZero();
+  }
+
+  /** An edge of release 0.3.0 sends no status, so it may be as slow, or stopping. */
+  @Test
+  void keepsItsMerchantsIfTheOtherEdgeReportsNoStatus() {
+    ModelIngress mixedIngress =
+        new ModelIngress(message ->
+            message instanceof EdgeMessage sent
+                ? sent.toBuilder().clearEdgeStatus().build()
+                : message);
+    mixedIngress.startStalls("edge1", 200, 400);
+    mixedIngress.startStalls("edge2", 200, 400);
+    mixedIngress.runFor(10_000);
+
+    assertThat(mixedIngress.edgeLoops.getFirst().closeCount).isZero();
+    assertThat(mixedIngress.edgeLoops.getFirst().isReady()).isTrue();
   }
 
   @Test
