@@ -2,7 +2,7 @@
 
 The main job is a site loss at peak: 12,000 payments/s and 36,000 retries/s from 40,000 merchants' own HTTP/1.1 pools, with RSA-2048.
 This table was measured on 98ff4219 before the speed work was chosen. It must be measured again at the full target size after the big changes.
-[The incidents' baseline](incident-baseline.md) has the other incidents, on one machine.
+[The incidents' figures](incident-figures.md) cover the other incidents, on one machine.
 
 The run was model-run, on 59 AMD EPYC virtual machines with 258 cores. Each site had two 8-core gateways and three 4-core stores. There were
 twenty 4-core edges, 22 generators and two 6-core log replicas. The hosts stole 7 to 25% of each role's CPU time, and half of some gateways'.
