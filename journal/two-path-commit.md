@@ -89,7 +89,7 @@ There are three new cases. The active site fails within a second of every log re
 Or everything restarts, and one location stays down.
 
 About 6,000 schedules ran on the new rule: 1,800 replication, 600 slow, 600 edge and 3,000 mixed ones. Another 240 ran with the check of P1.
-One settlement schedule failed: an acquirer rejected a reversal five times, and the next attempt came after the cutoff. The aim of 500,000 was missed.
+One settlement schedule failed: [a new leader delayed a refused void](bugs/bug-new-leader-delays-refused-void.md), which the commit rule does not cause. The aim of 500,000 was missed.
 
 ## Not built
 

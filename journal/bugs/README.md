@@ -185,6 +185,7 @@ Each file has the cause, the fix and its cost. [Known issues](../../docs/known-i
 - [The SDK test got 503 beyond its retries](bug-6.11-sdk-test-busy.md)
 - [The settlement schedule's time limits had been raised](bug-6.5-schedule-limits.md)
 - [A shard that the active site has lost entirely needs a takeover](bug-emptied-site-needs-takeover.md)
+- [A new leader delays a refused void by 16 s](bug-new-leader-delays-refused-void.md)
 - [The simulator's checker excused much around a gap](bug-6.3-gap-excuses.md)
 - [The simulator's checker excused strays that the close let settle](bug-6.4-checker-excuses.md)
 - [Transaction ids of 64 bits broke both connectors](bug-transaction-ids-of-64-bits.md)
