@@ -81,6 +81,17 @@ The start of each fault is known only to about a second.
 
 None of these runs had another move for slowness. With two-path commits, a store that stalled for 190 ms in 200 gave a p99 of 311 ms, against 296 ms before the fault and 273 ms with the store killed. Release 0.3.0 gave 5.8 s.
 
+## At peak
+
+`lantern bench incident` at 12,000 payments/s on an idle 32-core machine, one run each, at ea7a2c19. That commit has other changes too, such as two-path commits.
+
+| Incident | Failed checkouts in seconds: 0.3.0, now | Added p99 from the third second | Moves |
+| --- | --- | --- | --- |
+| `slow-site` | 0.21, 0 | 395 ms, and 131 ms from the fifth | One epoch |
+| `slow-leader` | 6.4, 0 | 151 ms | Five leaders |
+| `slow-follower` | Now 0 | 146 ms | None |
+| `heavy-merchant`, which left 3% of the machine idle | Now 3.4 | 10.2 s | None, as overload requires |
+
 ## Limits
 
 - A site that barely runs costs more than a dead one. The acquirers' answers wait in its sockets as they do in a dead site's, and it accepts payments for longer.
