@@ -1,0 +1,36 @@
+# Incident figures
+
+Every run of `bin/lantern bench incident NAME --json` at its defaults (12,000 payments/s, 40 s of warm-up), on an otherwise idle
+virtual machine with 32 cores (AMD EPYC) and 128 GiB. [Benchmarks](../docs/benchmarks.md#incidents) defines the incidents and the figures.
+The baseline, 4318864e, is the product of release 0.3.0 (98ff4219) with this benchmark added.
+
+Latencies are added latencies in ms, from the incident's third second. A dash is a figure that was not recorded.
+
+## Baseline
+
+| Incident | Failed checkouts, s | By cause | p50 / p99 | Moves | Stolen | `verify` |
+| --- | --- | --- | --- | --- | --- | --- |
+| `slow-site` | 0.206 | 834 refused, 1,635 late | 961 / 2,203 | None | 3.2% | Passed |
+| `slow-leader` | 6.368 | 41,134 refused, 35,251 late, 20 generator | - / 26,368 | - | 2.2% | Failed the 30 s limit |
+| `kill-active` | 0.892 | 735 voided, 1,282 pending, 8,687 late | - / 1,008 | - | 0.06% | Passed |
+
+## Commit 8c16e3f6
+
+It has the edge's changes and the batching, but neither the new commit rule nor the moves for a slow site or leader.
+
+| Incident | Failed checkouts, s | By cause | p99 | Stolen |
+| --- | --- | --- | --- | --- |
+| `slow-gateway` | 0 | | 179 | About 0.07% |
+| `slow-edge` | 0.003 | 36 resets | 181 | About 0.07% |
+| `kill-active` | 1.662 | 775 voided, 1,501 pending, 15,729 late, 1,940 generator | 3,542 | 2.6%, and the generator lagged |
+
+## This release
+
+| Incident | Commit | Failed checkouts, s | By cause | p50 / p99 | Epoch, leader moves | Stolen | `verify` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `slow-site` | ea7a2c19 | 0 | | 112 / 395 | 1, 13 | 0.23% | Passed |
+| `heavy-merchant` | ea7a2c19 | 3.377 | 9,574 refused, 30,013 late, 927 generator | 1,078 / 10,246 | 0, 0 | 0.10% | Passed, but exit code 1: 84,886 operations stayed unresolved |
+| `slow-leader` | ea7a2c19 | 0 | | 141 / 151 | 0, 5 | 0.69% | Passed |
+| `kill-active` | ea7a2c19 | 0.895 | 701 voided, 1,379 pending, 8,655 late | 111 / 1,082 | 1, 13 | 0.08% | Passed |
+| `kill-standby` | ea7a2c19 | 0.021 | 245 generator, all before the fault | 112 / 142 | 0, 0 | 2.3% | Failed the 30 s limit |
+| `slow-follower` | ea7a2c19 | 0 | | 139 / 146 | 0, 0 | 0.05% | Passed |
