@@ -79,6 +79,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Review of rebuilds, takeovers and the upgrade](review-recovery.md)
 - [Review of recovery and settlement](review-settlement.md)
 - [Review of the checkout and settlement changes after 0.3.0](review-checkout-and-settlement.md)
+- [Review of the edge's sessions, the batching and the webhook lookups](review-edge-and-batching.md)
 - [Review of the merchant path](review-merchant-path.md)
 - [Review of the two-path commit rule and of moves for slowness](review-commit-rule.md)
 - [Tests that changed after 0.2.0](review-changed-tests-0.3.0.md)
