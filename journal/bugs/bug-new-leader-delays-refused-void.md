@@ -6,8 +6,9 @@
 A takeover started a new term at 45.4 s. The new leader first sent the void at 61.4 s, and the cutoff was at 61.0 s. The duplicate settled, and Lantern refunded it at 63.7 s.
 
 **Cause.** `VoidSender.startTask` waits the longest backoff, 16 s, before the first call for an entry that is marked as refused. That is right for the leader that has just had the refusal.
-A new leader starts the same wait again, so two attempts can be 32 s apart, and more with repeated changes of leader. This comes from the trace and the code; no fix was tried.
+A new leader starts the same wait again, so two attempts can be 32 s apart, and more with repeated changes of leader.
 
 The commit rule is not involved. The term was installed in 0.15 s, and the wait is the same in release 0.3.0.
 
-**Left open.** The likely fix is to send at once when the task has no predecessor in this term. It changes the timing of seeded tests, and there was no time left to run them. There is no test yet.
+**Fix.** Only the leader that has just had the refusal waits. A new leader sends at once, which costs one more call for each refused void and change of leader.
+In `HostCloseTest.repeatsARefusedVoidAtOnceAfterATakeover`, the site is lost 16 s before the cutoff. Without the fix 85 duplicates settle, and with it none. It was not run on real processes.

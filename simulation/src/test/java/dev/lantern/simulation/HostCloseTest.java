@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.config.AcquirerProfile.Recovery;
 import dev.lantern.common.config.AcquirerProfile.ReversalKey;
+import dev.lantern.common.runtime.Location;
 import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.proto.OperationKind;
@@ -25,6 +26,7 @@ import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import dev.lantern.simulation.acquirer.ModelTransaction;
+import dev.lantern.simulation.machine.Machine;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,6 +77,23 @@ class HostCloseTest {
     createDuplicatedSales(fixture);
     fixture.runFor(Duration.ofMinutes(42));
 
+    acceptCalls.run();
+    runPastCutoff(fixture);
+
+    fixture.readOutcomes();
+    assertThat(countSettledStrays(fixture)).isZero();
+  }
+
+  @Test
+  void repeatsARefusedVoidAtOnceAfterATakeover() {
+    SettlementFixture fixture =
+        new SettlementFixture(AcquirerContract.E, 1, Duration.ofMinutes(13));
+    long cutoffMs = fixture.getNowMs() + Duration.ofMinutes(13).toMillis();
+    Runnable acceptCalls = rejectCalls(fixture, REVERSE);
+    createDuplicatedSales(fixture);
+    fixture.runUntilMs(cutoffMs - 16_000);
+
+    fixture.applyToSite(Location.A, Machine::kill);
     acceptCalls.run();
     runPastCutoff(fixture);
 

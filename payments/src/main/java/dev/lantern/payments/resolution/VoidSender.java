@@ -94,13 +94,15 @@ public final class VoidSender {
       return;
     }
     VoidQueue.Key key = new VoidQueue.Key(entry);
-    VoidTask task = new VoidTask(entry, entry.getIsRefused() ? unconfirmedTasks.get(key) : null);
+    VoidTask predecessor = entry.getIsRefused() ? unconfirmedTasks.get(key) : null;
+    VoidTask task = new VoidTask(entry, predecessor);
     if (entry.getIsWatched()) {
       task.submitWatchCall();
     } else {
       unconfirmedTasks.put(key, task);
+      // A new leader does not know when the last refusal was, and a cutoff may be near.
       task.submitCall(
-          entry.getIsRefused()
+          predecessor != null
               ? FAILURE_BACKOFF.maxDelay().toNanos()
               : task.getTimeToMinimumAgeNanos());
     }
