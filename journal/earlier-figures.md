@@ -1,7 +1,7 @@
 # Earlier figures
 
 These runs were once the manual's figures. [Performance](../docs/performance.md) has the current ones. Except in the
-first section, and unless a figure names a later commit, they are of 0.1.0 or before, without edges and with all merchants
+first and the last section, and unless a figure names a later commit, they are of 0.1.0 or before, without edges and with all merchants
 on a few shared HTTP/2 connections.
 
 ## Merchants' own connections
@@ -367,3 +367,115 @@ These are single runs, and processor speed varies between the machines by up to 
 | Standby cut off for 15 s, then the active site destroyed with its disks | No approval lost. First approval after 4 s; backlog served after 12 s. |
 | 72 shards; the standby is down for 10 minutes, and starts as the active site is destroyed (`cd3b3f0`) | No approval lost. The epoch moved after 16 s, the 1.6 GB tail was copied and applied 28 s later, and refusals ended after **70 s**. Downloading the same files takes 6.6 s, so this **misses** the target of 1.5 times that, and the 30 s allowed for a takeover. [Details](tail-reads.md#on-separate-machines) |
 | The same with a 1.1 GB tail, written in 3 minutes at 30,000/s, and the changes of `b7fb569`. One run, without `lantern verify` | The epoch moved after 16 s, the tail was applied 19 s later, and refusals ended after **48 s**. **Both targets are still missed.** The stores' loops are now the limit. A follower in the site may need a snapshot afterwards. [Details](tail-reads.md#second-attempt) |
+
+## The manual of release 0.3.0
+
+All runs have TLS, fsync and a 60 ms round trip between the sites. Every commit then waited for all four replicas.
+
+### Merchants' own connections in 0.3.0
+
+Commit f1f6bd6 on 30 virtual machines (AMD EPYC) with an RSA-2048 certificate. Each site has two gateways and three stores.
+Twelve edges share 48 cores, 30 ms by round trip from both sites. `lantern load` sends 12,000 payments/s for 40,000 merchants,
+whose own HTTP/1.1 pools never retry or resume a TLS session. A run has 30 s of warm-up, 10 s before the fault and 12 s after it.
+
+An error is a failed connect, a reset, a timeout, a 429 or a 5xx. Each figure is one run's.
+
+| Fault at the active site | Errors (target 0) | Gap (target 2 s; worst 3 s) | Longest wait in the gap (target 4 s) |
+| --- | --- | --- | --- |
+| Lost without a reset | 0, 0, 0 | 1.8, 1.7, 1.8 s | 2.7, 2.7, 2.7 s |
+| Frozen; partitioned | 0; 0 | 1.7; 1.7 s | 2.6; 2.8 s |
+| Stores; witnesses; acquirers cut off | 0; 0; 0 | 1.9; 1.8; 2.4 s | 2.8; 1.8; 2.9 s |
+| One gateway killed; frozen | 0; 0 | 0.3; 0.3 s | 1.1; 1.2 s |
+| `lantern switchover` | 0 | About 3 s without approvals, in a command of 10 s | 2.9 s |
+| Lost, with 12,000 retries/s | 0 | 2.4 s | 3.9 s |
+
+- **36,000 retries/s miss the targets,** since every retry needs a handshake. After commit 3727a41, a cluster's first takeover had 27,575 errors and its next five none.
+- A site loss voids about 1,200 payments that were in doubt, which get 402 `authorization_voided`. About 1,300 calls end with 202 after 60 s.
+- After the runs of the table and a settlement, `lantern verify` passed on 6.5 million approvals. The load had no captures or refunds.
+
+Commit 10e2ada ran `bench takeover --fault kill --storm-rate 0` three times on one 32-core machine (AMD EPYC), with ECDSA and 0.2 to 6.7% stolen.
+`lantern verify` passed each time. The machine also does the merchants' handshakes, and [cannot carry the full storm](pooled-load.md#at-peak-on-one-machine).
+
+| Errors | Gap | Longest wait | Worst second's p99 before the fault | In doubt, final in the same call (target 85%) |
+| --- | --- | --- | --- | --- |
+| 0, 0, 0 | **4.0, 3.7, 3.7 s** | 2.8, 3.1, 2.9 s | 232, 193, 197 ms | 89, 87, 87% |
+
+At a quarter of the peak and its storm (3,000 payments/s and 9,000 retries/s) with RSA-2048, [three first takeovers](edge.md#a-quarter-of-the-storm)
+of commit 0c08434 on such a machine had no error, and gaps of **5.2, 6.2 and 5.2 s**.
+
+| In a small sandbox | Result |
+| --- | --- |
+| An edge killed at 500/s, three times | Up to 274 errors on its own connections, a gap of up to 92 ms, nothing in doubt |
+| Two rolling restarts at 500/s | No error in 142,354 requests |
+| Stripe's Java, Node and Python SDKs without retries, across most of these faults | No reset, timeout or 5xx in 23,100 calls |
+
+[Direct connections](direct-connections.md) through HAProxy break with a frozen site. At 1,200/s, the gap was 4.0 to 5.0 s.
+
+### Throughput and latency in 0.3.0
+
+`bin/lantern bench throughput --rate RATE --warm-up 60 --duration 30 --check responses` on one 32-core virtual machine (AMD EPYC)
+that holds everything. Merchants share 60 **multiplexed** HTTP/2 connections and bypass the edges, for a floor of 120 ms.
+Pools add `--client pooled --ingress edges --warm-up 70`, for a floor of 150 ms. No run had an error, or unless stated over 0.1% of stolen time.
+
+| Payments/s | Commit | Added p50 ms | p99 ms | Gateways µs | Four replicas µs |
+| --- | --- | --- | --- | --- | --- |
+| 60,000 | f9918ce | 134, 135, 135 | 142, 143, 143 | 92 to 94 | 103 to 105 |
+| 120,000 | f9918ce | 148, 147, 147 | 179, 175, 167 | 61 to 62 | 67 to 70 |
+| 120,000 for 5 minutes; `verify` passed on 38 million approvals | c686584 | 151 | 206 | 67 | 75 |
+| 60,000 through the edges, for 15 s; up to 0.5% stolen | 0886181 | 173, 173, 173 | 193, 190, 188 | 105 to 109; edges 62 to 65 | 114 to 117 |
+| 24,000 from pools | 10e2ada | 174, 171, 171 | 199, 189, 190 | 225 to 230; edges 236 | 259 to 270 |
+| 32,000 from pools | 10e2ada | 203 | 309 | 150; edges 194 | 151 |
+
+**[The targets are missed](gateway-cost.md):** a p99 of 145 ms at 120,000/s, 48,000/s from pools, and 35, 40 and 55 µs in the gateways, edges and replicas.
+
+| Single runs | Result |
+| --- | --- |
+| 150,000/s (6efd109) | Collapses: its bursts need more than 32 cores |
+| A step to 60,000/s with `--idle-before 10` (7605823) | No refusal; p99 136 ms in the first second. A new cluster refuses 110,000 (6efd109) |
+| 120,000/s on 2 GiB gateway heaps (7605823) | No refusal; p99 278 ms. Gateways allocate 13 KB a payment (target 5) |
+| 12,000/s with an export; a close; webhooks for all merchants (7605823) | The median second's p99 rises from 131 ms to 134; 136; 133 ms |
+
+PostgreSQL 18.6 with a synchronous standby ran beside 6efd109. It does only the database work: two commits a payment.
+In batches of 500 it reached 62,000 to 71,000/s, with a p99 of 0.7 to 1.4 s and 85 to 98 µs a payment for two copies.
+
+### Overload in 0.3.0
+
+Commit 5c60b48 with one gateway and one store a site, on 10 or 11 cores (AMD EPYC, up to 0.3% stolen). One merchant sent 83% of
+18,000 payments/s over HTTP/2. Either the journals' writes were throttled to a third of that load, or the bottleneck's workers shared a core with
+busy loops. Each figure is the worst of three runs of 10 s. Small merchants are those from rank 1,000.
+
+| Bottleneck; the heavy merchant's connections | Goodput/s (target 90% of capacity) | Small merchants' p99 (target 250 ms) | Their first attempts unserved |
+| --- | --- | --- | --- |
+| Disk; shared | 5,800, or 92% | 1.2 s | 0 |
+| Disk behind an edge; separate | 5,300, or 87% | 1.3 s | 0 |
+| Store CPU; shared | 5,600 | 1.2 s | 0 |
+| Gateway; separate | 4,800 | 1.0 s | 0 |
+| Gateway; shared | 5,500 | 16 s | 35% |
+| Gateway behind an edge; separate | 7,400 | 1.3 s | 0 |
+| Edge; separate | 5,700 | 7.9 s | 0 |
+
+**Every row misses the latency target.** Only the disk's capacity is known. No run had a takeover or an invalid response.
+[The journal](admission-control.md#against-010) has the other runs.
+
+### Settlement, listings and rebuilds in 0.3.0
+
+Single runs at 12,000 payments/s. The first three had one 32-core machine. The rebuild had six 4-core stores a site and 300 million payments.
+
+| Activity | Result |
+| --- | --- |
+| [`dev cutoff`](../docs/sandbox.md#a-cutoff-with-refusals): a takeover and a cutoff with acquirers that refuse calls (feb5dfb) | Every batch submitted within 20 s of its cutoff. `lantern verify` passed on 5.3 million approvals and 137,000 refunds |
+| `settlement close` of 10 million payments; `ledger export` of 11.9 million (0.1.0) | 98 s, of which 73 s wait for late requests; 53 s |
+| A list page of 100 (0.1.0) | Medians of 68 to 82 ms, the round trip included |
+| [Rebuilding](rebuild.md) a site over 2 Gbit/s | 106 GB in 460 s: 91% of the link, with no rise in p99 |
+
+### Separate machines in 0.3.0
+
+These runs follow [the rehearsal](../docs/deployment.md#rehearse-with-simulated-acquirers), with multiplexed connections and no edges.
+A power loss drops every write that was not fsynced.
+
+| Run | Result |
+| --- | --- |
+| Power loss everywhere at 12,000/s with 36,000 retries/s, three times (cd3b3f0) | No approval lost. The restart's last refusal after 10.4, 11.2 and 11.0 s (target 15 s) |
+| 72 shards; a stale standby starts as the active site is destroyed | Refusals for **70 s** with a 1.6 GB tail and no approval lost (cd3b3f0); **48 s** with 1.1 GB (b7fb569). Both [miss](tail-reads.md) the 30 s allowed for a takeover |
+| 3, 6 and 12 stores a site, with 2, 4 and 8 gateways, all of 4 cores (a5a9c5c) | 50,000, 110,000 and 180,000/s for 30 s without a refusal, at a p99 of 442 to 620 ms |
+| 300 million payments stored, at 96,000/s (a5a9c5c) | p99 is 5% higher than on a small ledger. A payment takes 131 bytes a replica, or about 170 with UUID keys |

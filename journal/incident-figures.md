@@ -13,6 +13,9 @@ Latencies are added latencies in ms, from the incident's third second. A dash is
 | `slow-site` | 0.206 | 834 refused, 1,635 late | 961 / 2,203 | None | 3.2% | Passed |
 | `slow-leader` | 6.368 | 41,134 refused, 35,251 late, 20 generator | - / 26,368 | - | 2.2% | Failed the 30 s limit |
 | `kill-active` | 0.892 | 735 voided, 1,282 pending, 8,687 late | - / 1,008 | - | 0.06% | Passed |
+| `heavy-merchant` | 0 | | 716 / 1,685 | None | 0.62% | Passed, but exit code 1: 95,491 operations stayed unresolved |
+| `slow-acquirers` | 23.430 | 268,263 refused, 11,634 late, 3 unanswered, 1,251 generator | 19,930 / 48,896 | None | 0.21% | Failed the 30 s limit |
+| `slow-follower` | 0.910 | 4,559 refused, 6,358 late | 306 / 8,934 | None | 0.41% | Passed |
 
 ## Commit 8c16e3f6
 
@@ -34,3 +37,15 @@ It has the edge's changes and the batching, but neither the new commit rule nor 
 | `kill-active` | ea7a2c19 | 0.895 | 701 voided, 1,379 pending, 8,655 late | 111 / 1,082 | 1, 13 | 0.08% | Passed |
 | `kill-standby` | ea7a2c19 | 0.021 | 245 generator, all before the fault | 112 / 142 | 0, 0 | 2.3% | Failed the 30 s limit |
 | `slow-follower` | ea7a2c19 | 0 | | 139 / 146 | 0, 0 | 0.05% | Passed |
+| `stale-standby` | feb69fb7 | 6.207 | 378 voided, 1,168 pending, 63,212 late, 3,220 unanswered, 6,498 generator | 118 / 4,666 | 1, 13 | 0.12% | Passed |
+| `slow-acquirers` | feb69fb7 | 0.001 | 1 reset | 140 / 408 | 0, 0 | 0.03% | Passed |
+
+## Throughput
+
+`bin/lantern bench throughput --rate 24000 --client pooled --ingress edges --json`. The generator could not keep its schedule in the
+first two runs, so they compare nothing.
+
+| Commit | Served/s | p50 / p99 | Product µs a payment | Failed checkouts, s | Stolen | `verify` |
+| --- | --- | --- | --- | --- | --- | --- |
+| Baseline | 22,112 | 3,882 / 45,901 | 761 | 36.963, 99% of them generator | 6.1% | Failed the 30 s limit |
+| feb69fb7 | 17,553 | 4,208 / 49,562 | 771 | 36.544, 82% of them generator | 16.9% | Failed the 30 s limit |
