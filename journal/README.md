@@ -11,6 +11,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Adaptive weights and timeouts for acquirers](acquirer-weights.md)
 - [Admission control](admission-control.md)
 - [An export's time is proportional to the stored bytes](export-of-large-metadata.md)
+- [An idle cluster, and its start](idle-cost.md)
 - [Backup and restore](backup.md)
 - [Captures and refunds that wait for their acquirer](deferred-operations.md)
 - [Closing a batch under a backlog of authorizations](close-under-a-backlog.md)
@@ -58,6 +59,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [The stores' cache misses and rounds](store-cache-misses.md)
 - [The takeover gap at peak](takeover-gap.md)
 - [Throughput and latency on one machine](throughput.md)
+- [Two commit paths](two-path-commit.md)
 - [Webhook delivery](webhook-delivery.md)
 - [Webhooks with many endpoints, and beside slow ones](webhook-scale-and-isolation.md)
 - [What a client can make a gateway hold](client-limits.md)
@@ -72,6 +74,7 @@ Each file records one decision: the problem, the options with their numbers, and
 
 - [Code review](code-review.md)
 - [Earlier figures](earlier-figures.md)
+- [Incident figures](incident-figures.md)
 - [Independent audit](independent-audit.md)
 - [Long fault runs](fault-campaigns.md)
 - [Review as a new user](new-user-review.md)

@@ -80,6 +80,7 @@ Each file has the cause, the fix and its cost. [Known issues](../../docs/known-i
 - [A lost response made a host's batch count as recovered](bug-lost-close-response.md)
 - [A lost sale was refunded twice after a second restore](bug-late-void-refunds-twice.md)
 - [A move of the duty during a host's outage canceled its drain](bug-f05-drain-waits-for-host.md)
+- [A new leader delays a refused void by 16 s](bug-new-leader-delays-refused-void.md)
 - [A new site authenticated with stale API keys](bug-stale-api-keys-after-takeover.md)
 - [A node that returned after an adoption lost its newer log](bug-late-survivor.md)
 - [A peer could create a link for each loop index that it claimed](bug-peer-loop-index.md)
@@ -92,6 +93,7 @@ Each file has the cause, the fix and its cost. [Known issues](../../docs/known-i
 - [A request body left after the lease had ended](bug-late-flow-controlled-body.md)
 - [A restarted leader applied the refund limit of 0.1.0](bug-f19-restarted-leader-refund-limit.md)
 - [A sale failed and settled while its inquiry was queued](bug-queued-inquiry.md)
+- [A shard that the active site has lost entirely needs a takeover](bug-emptied-site-needs-takeover.md)
 - [A stalled `ledger export` blocked its gateway's shutdown](bug-stalled-export-blocks-shutdown.md)
 - [A step of a host's own clock defeated its age limit](bug-host-clock-step.md)
 - [A switchover waited for the deferred backlog](bug-f53-switchover-deferred-backlog.md)
@@ -184,8 +186,6 @@ Each file has the cause, the fix and its cost. [Known issues](../../docs/known-i
 - [The retry of an adopted capture got a final error, although the customer was charged](bug-adopted-capture-retry.md)
 - [The SDK test got 503 beyond its retries](bug-6.11-sdk-test-busy.md)
 - [The settlement schedule's time limits had been raised](bug-6.5-schedule-limits.md)
-- [A shard that the active site has lost entirely needs a takeover](bug-emptied-site-needs-takeover.md)
-- [A new leader delays a refused void by 16 s](bug-new-leader-delays-refused-void.md)
 - [The simulator's checker excused much around a gap](bug-6.3-gap-excuses.md)
 - [The simulator's checker excused strays that the close let settle](bug-6.4-checker-excuses.md)
 - [Transaction ids of 64 bits broke both connectors](bug-transaction-ids-of-64-bits.md)
