@@ -39,13 +39,33 @@ It has the edge's changes and the batching, but neither the new commit rule nor 
 | `slow-follower` | ea7a2c19 | 0 | | 139 / 146 | 0, 0 | 0.05% | Passed |
 | `stale-standby` | feb69fb7 | 6.207 | 378 voided, 1,168 pending, 63,212 late, 3,220 unanswered, 6,498 generator | 118 / 4,666 | 1, 13 | 0.12% | Passed |
 | `slow-acquirers` | feb69fb7 | 0.001 | 1 reset | 140 / 408 | 0, 0 | 0.03% | Passed |
+| `heavy-merchant` | 3089971d | None printed: ended by a timeout of 270 s | - | - | - | About 14%, from the host's figures | Failed the 30 s limit |
+| `slow-site --stall-ms 750 --period-ms 1000` | 3089971d | 0.285 | 2,121 voided, 1,291 late | 115 / 1,190 | 1, 13 | 0.81% | Passed |
+| `kill-active` | 3089971d | 0.866 | 728 voided, 1,257 pending, 8,397 late | 114 / 1,582 | 1, 13 | 0.18% | Passed |
+| `kill-standby` | 3089971d | 0 | | 113 / 125 | 0, 0 | 1.4% | Passed |
+
+## Findings
+
+- **`heavy-merchant` went from 0 to 3.377 s,** in one valid run each. The cause is not known. This release refused 9,619 requests of other merchants
+  (4,290 with 429, 5,329 with 5xx), changed in-sync sets 20 times, and had a connect time of 4.4 s at p99. The baseline had no refusal, no change and 0.7 s.
+  Both used 18.8 cores. The heavy merchant's generator lagged by 7 to 8 s at p99, so neither run delivered 120,000/s on schedule. That merchant was served
+  91% and 96% in the end, and 5.9% and 1.5% in time.
+- **`kill-active` did not improve.** Nearly all of its failures are late or pending. The longest first request, 50 s, is the edge's limit for a pending payment.
+- **`stale-standby` saturates the machine:** 1% idle in the worst second, up to 11,151 handshakes a second, and 2,954 failed connects. It needs a run on separate machines.
+- **Without a fault,** six runs with under 0.5% stolen had a p50 of 139 to 144 ms and a p99 of 147 to 157 ms on 9.1 to 10.5 cores. Three such runs of the baseline had
+  167 to 176 and 181 to 201 ms on 13.9 to 14.7 cores. With more stolen time, this release's p99 was 167 to 175 ms, and once 643 ms. The baseline's p50 before `slow-leader` was 372 ms.
+
+No incident has the three runs that its target asks for. `kill-third` was not run on either commit. The baseline also lacks `kill-standby`,
+`stale-standby`, `slow-gateway`, `slow-edge` and the longer stall, and this release lacks a repeat of `slow-gateway` and `slow-edge` after 8c16e3f6.
 
 ## Throughput
 
-`bin/lantern bench throughput --rate 24000 --client pooled --ingress edges --json`. The generator could not keep its schedule in the
-first two runs, so they compare nothing.
+`bin/lantern bench throughput --rate 24000 --client pooled --ingress edges --json`. The generator could not keep its schedule in
+any run, so they compare nothing. The stolen time may be a cause, or an effect of the saturated machine. A run with 60 s of warm-up
+[did not collapse](polling-periods.md#with-the-two-path-commit).
 
 | Commit | Served/s | p50 / p99 | Product µs a payment | Failed checkouts, s | Stolen | `verify` |
 | --- | --- | --- | --- | --- | --- | --- |
 | Baseline | 22,112 | 3,882 / 45,901 | 761 | 36.963, 99% of them generator | 6.1% | Failed the 30 s limit |
 | feb69fb7 | 17,553 | 4,208 / 49,562 | 771 | 36.544, 82% of them generator | 16.9% | Failed the 30 s limit |
+| 3089971d | 18,946 | 3,048 / 39,168 | 709 | 30.199, 80% of them generator | 15.7% | Failed the 30 s limit |
