@@ -9,7 +9,7 @@ Loops waited between polls only above 30 or 50% utilization, and 42 worker loops
 ## Method
 
 `lantern bench throughput --client pooled --ingress edges --check responses --rate 24000 --warm-up 60` on an otherwise idle 32-core
-virtual machine (AMD EPYC), with eight edges and a floor of 150 ms. Commit 9603a163 (branch `experiment/poll-periods`) reads the
+virtual machine (AMD EPYC), with eight edges and a floor of 150 ms. Commit 9603a163 reads the
 periods from a file, so the same warm processes served every variant. Each row is one window of 8 s, with CPU time from
 `schedstat`. Latencies are the median of five seconds. The ledger was not checked.
 
@@ -44,7 +44,7 @@ connections, so small differences mean nothing.
 
 ## With the two-path commit
 
-The same run on c804459f (branch `experiment/poll-periods-2`), which is d64fd3e2 with the switches. It has the edges' affinity to gateway
+The same run on c804459f, which is d64fd3e2 with the switches. It has the edges' affinity to gateway
 loops, the HTTP/1.1 changes below, and log replicas that receive the whole journal. The floor is 120 ms. No payment failed or was refused.
 Windows are in the order of their measurement, and the p99 is the range of six seconds.
 

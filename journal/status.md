@@ -6,17 +6,17 @@ All tests and reviews were model-run. "Simulated" means the deterministic simula
 ## Targets
 
 Failed checkouts are in seconds of traffic, at 12,000 payments/s on one machine. [Performance](../docs/performance.md) has the figures and the number of runs.
-Few incidents have the three runs that the targets ask for.
+No incident has the three runs that the targets ask for.
 
 | Incident | Target | State |
 | --- | --- | --- |
-| A slow gateway, edge, leader or follower | 0.1 s, p99 250 ms | Met at the default stall patterns |
-| A slow site | 1.1 s | Met at the default pattern. Missed, at 2,500/s, for a site that barely runs |
+| A slow gateway, edge, leader or follower | 0.1 s, p99 250 ms | Met at the default stall patterns. The gateway and the edge were measured before the commit rule landed |
+| A slow site | 1.1 s | Met at two stall patterns. Missed, at 2,500/s, for a site that barely runs |
 | Slow acquirers | 0.1 s, p99 250 ms | Failed checkouts met; p99 missed |
 | The active site is lost | 1.1 s | Met at this rate without retries, as 0.3.0 did. No gain, and not run at full size |
 | One merchant at 120,000/s | 0.1 s | **Missed, and worse than 0.3.0.** The first lead below |
 | A stale standby | 1.1 s | **Missed** after only 2 minutes of absence. Needs sealed segments |
-| The third location is lost | 1.1 s | **Missed:** payments stop for as long as it is away. Needs `spread`. This is now the worst incident |
+| The third location is lost | 1.1 s | **Missed:** payments stop for as long as it is away. Not remeasured. Needs `spread`. This is the worst incident |
 
 | Area | Target | State |
 | --- | --- | --- |
@@ -28,12 +28,12 @@ Few incidents have the three runs that the targets ask for.
 | Slow acquirer | 0.3% of payments | 0.11% with 15 or 30% rejections at 600/s. Other patterns, and 12,000/s, only simulated: at most 0.30% |
 | Webhooks | Resume in 5 s with 400,000 endpoints; slow ones delay others by at most 1 s | Met: 0.5 s, and a p90 of 392 ms against 401. One run each |
 | False moves | None in a fault-free hour with 10% stolen | Not run. None in 3,500 simulated schedules, nor in the cluster tests at a load average of 100 |
-| Cost | 120 µs a payment at 24,000/s from pools | **Missed:** 322 to 381 µs in one run, against a published 670 to 750. The first alternating comparison was spoiled by stolen time. The three hot paths are not rewritten |
+| Cost | 120 µs a payment at 24,000/s from pools | **Missed:** 322 to 381 µs in one run, against a published 670 to 750. Three later runs, of both releases, collapsed with 6 to 17% of the time stolen. The three hot paths are not rewritten |
 | | Four replicas 35 µs; 10 KB allocated; 0.5 idle cores | **Missed:** 81 µs; about 50 KB; 1.5 cores, from 2.6 |
 | Overload, warm standby, release by credits, handshakes | | Not started |
 | History, erasure, dialects, payouts, the relay | | Not started |
 | Shops | Compatibility of one-step payments | Built, except `payment_intent.created` and `.processing`. Medusa works only with `confirm: true`. Vendure charges and then throws. Both need two-step PaymentIntents |
-| Wrong answers | The ten known ones | Fixed. The resident heap was checked by its flags, not in a takeover |
+| Wrong answers | The ten known ones | Fixed. Their scripts passed once each, before the commit rule landed. The resident heap was checked by its flags, not in a takeover |
 | | After lost history | A pending capture is fixed. A lost revocation is fixed only for the commands. A deferred refund's id and the gap search's limit are not |
 | Operators | See what is slow | The console and the metrics do. `lantern status` names neither acquirers nor heavy merchants. No payment's time is split by stage |
 | Code | Format 4, the gateway's split, one `RequestPipeline`, `bin/check`, a metrics token, the README | Done |
@@ -51,7 +51,7 @@ Few incidents have the three runs that the targets ask for.
 
 **Speed**
 
-- **The heavy merchant harms the others more than in 0.3.0.** The cause is unknown. The machine was saturated and the merchant hardly limited. Suspects: `bench` now adds loops for its rate;
+- **The heavy merchant harms the others more than in 0.3.0.** Each release has one valid run, and the cause is unknown. The machine was saturated and the merchant hardly limited. Suspects: `bench` now adds loops for its rate;
   polling periods and loop affinity change the lag that `RateLimiter` reads; and slow followers were removed 20 times under the overload. Bisect it before the credits are built.
 - One multiplexed run at 120,000/s had a p99 of 266 ms and 1,576 refusals, against 206 ms and none in 0.2.0. The cause is unknown.
 - A site that barely runs costs more than a dead one: 1.73 s at 2,500/s. Stalls of 40 to 60% take up to 6 s to move. Run-queue wait would find starvation sooner.
