@@ -232,6 +232,7 @@ public final class NodeRuntime implements AutoCloseable {
   }
 
   private EventLoop createLoop(int index) {
+    System.setProperty("role", node.role().name().substring(0, 1));
     String threadName = index == 0 ? "control" : "worker-" + index;
     IoHandlerFactory ioHandlers =
         index > 0 && node.role() == Role.GATEWAY

@@ -33,6 +33,7 @@ public final class PacedIoHandler implements IoHandler {
   private final long maxPeriodNanos;
   private final double minUtilization;
   private long periodNanos;
+  private boolean skips;
   private long lastPollNanos = System.nanoTime();
   private long sampleStartNanos = lastPollNanos;
   private long sampleStartCpuNanos;
@@ -60,7 +61,7 @@ public final class PacedIoHandler implements IoHandler {
       updatePeriod(nowNanos);
     }
     long sleepNanos = lastPollNanos + periodNanos - nowNanos;
-    if (sleepNanos >= MIN_SLEEP_NANOS) {
+    if (sleepNanos >= MIN_SLEEP_NANOS && (context.canBlock() || !skips)) {
       LockSupport.parkNanos(sleepNanos);
       nowNanos = System.nanoTime();
     }
@@ -103,6 +104,11 @@ public final class PacedIoHandler implements IoHandler {
     double utilization = (double) (cpuNanos - sampleStartCpuNanos) / (nowNanos - sampleStartNanos);
     double share = (utilization - minUtilization) / UTILIZATION_RANGE;
     long targetNanos = (long) (maxPeriodNanos * Math.clamp(share, 0, 1));
+    if (minUtilization > 0 && maxPeriodNanos > 0) {
+      double ms = dev.lantern.common.runtime.Tuning.get(System.getProperty("role"), 1);
+      skips = dev.lantern.common.runtime.Tuning.get("skip", 1) > 0;
+      targetNanos = (long) (ms * 1e6 * Math.clamp((utilization - 0.05) / 0.1, 0, 1));
+    }
     // Averaging damps the feedback, since a longer period lowers the utilization.
     periodNanos = (periodNanos + targetNanos) / 2;
     sampleStartNanos = nowNanos;

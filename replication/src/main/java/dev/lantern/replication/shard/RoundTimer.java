@@ -68,11 +68,7 @@ final class RoundTimer {
   }
 
   void handleTick() {
-    if (requestCount >= VERY_BUSY_REQUEST_COUNT) {
-      remotePeriodFactor = 2;
-    } else {
-      remotePeriodFactor = requestCount >= BUSY_REQUEST_COUNT ? 1 : 0;
-    }
+    remotePeriodFactor = requestCount >= 25 ? (int) dev.lantern.common.runtime.Tuning.get("R", 4) / 2 : 0;
     requestCount = 0;
   }
 
