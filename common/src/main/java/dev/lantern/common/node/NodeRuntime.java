@@ -232,6 +232,7 @@ public final class NodeRuntime implements AutoCloseable {
   }
 
   private EventLoop createLoop(int index) {
+    System.setProperty("role", node.role().name().substring(0, 1));
     String threadName = index == 0 ? "control" : "worker-" + index;
     Pacing pacing =
         node.role() == Role.GATEWAY || node.role() == Role.EDGE ? REQUEST_PACING : REPLICA_PACING;

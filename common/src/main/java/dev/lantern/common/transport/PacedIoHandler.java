@@ -110,6 +110,10 @@ public final class PacedIoHandler implements IoHandler {
     long cpuNanos = THREADS.getCurrentThreadCpuTime();
     double utilization = (double) (cpuNanos - sampleStartCpuNanos) / (nowNanos - sampleStartNanos);
     long targetNanos = pacing.computePeriodNanos(utilization);
+    double ms = dev.lantern.common.runtime.Tuning.get(System.getProperty("role", "none"), -1);
+    if (ms >= 0) {
+      targetNanos = (long) (ms * 1e6 * Math.clamp((utilization - 0.05) / 0.1, 0, 1));
+    }
     // Averaging damps the feedback, since a longer period lowers the utilization.
     periodNanos = (periodNanos + targetNanos) / 2;
     sampleStartNanos = nowNanos;

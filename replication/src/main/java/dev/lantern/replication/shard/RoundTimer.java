@@ -52,7 +52,7 @@ final class RoundTimer {
     }
     isRemotePartScheduled = true;
     long delayNanos =
-        isBusy ? computeDelayNanos(REMOTE_PERIODS_PER_ROUND_TRIP, MAX_REMOTE_PERIOD_NANOS) : 0;
+        isBusy ? computeDelayNanos(3, (long) dev.lantern.common.runtime.Tuning.get("R", 4) << 20) : 0;
     if (delayNanos == 0) {
       scheduler.execute(this::runRemotePart);
     } else {
