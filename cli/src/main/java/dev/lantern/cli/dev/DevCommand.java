@@ -6,11 +6,14 @@ import dev.lantern.sandbox.acquirer.AcquirerLogCommand;
 import dev.lantern.sandbox.cluster.ClusterManifest;
 import dev.lantern.sandbox.cluster.ClusterSettingsOptions;
 import dev.lantern.sandbox.cluster.SandboxCluster;
+import dev.lantern.sandbox.cluster.StallPattern;
+import dev.lantern.sandbox.cluster.Throttler;
 import java.io.IOException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code lantern dev}: the sandbox cluster on this machine. */
 @Command(
@@ -64,6 +67,19 @@ public final class DevCommand {
       @Option(names = "--dir", required = true, paramLabel = "D", description = DIRECTORY_HELP)
           Path directory) {
     SandboxCluster.open(directory).stop();
+  }
+
+  @Command(
+      name = Throttler.COMMAND_NAME,
+      hidden = true,
+      description = "Stop and resume the target's nodes, for the fault 'throttle'.")
+  void throttleNodes(
+      @Parameters(paramLabel = "D") Path directory,
+      @Parameters(paramLabel = "TARGET") String target,
+      @Option(names = "--stall-ms", required = true) int stallMs,
+      @Option(names = "--period-ms", required = true) int periodMs) {
+    new Throttler(SandboxCluster.open(directory), target)
+        .throttleNodes(new StallPattern(stallMs, periodMs));
   }
 
   static void printProgress(String line) {

@@ -6,6 +6,7 @@ import dev.lantern.cli.fixture.TestCluster;
 import dev.lantern.common.Json;
 import dev.lantern.sandbox.cluster.Launcher;
 import dev.lantern.sandbox.cluster.ManagedProcess;
+import dev.lantern.sandbox.cluster.Polling;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -14,6 +15,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -22,6 +24,8 @@ import tools.jackson.databind.JsonNode;
 
 /** {@code lantern dev}, through the command line and {@code cluster.json} alone. */
 final class DevCommandIT {
+  private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(30);
+
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
 
   @Test
@@ -30,7 +34,9 @@ final class DevCommandIT {
     assertThat(original.statusCode()).isEqualTo(200);
 
     CLUSTER.runCommand("dev", "fault", "pause", "b-store-1");
+    CLUSTER.runCommand("dev", "fault", "throttle", "edge-1", "--stall-ms=50", "--period-ms=60");
     CLUSTER.runCommand("dev", "down");
+    waitUntilThrottlersExit();
     assertThat(CLUSTER.getSandbox().findNodes("all")).noneMatch(ManagedProcess::isRunning);
     assertThat(runFailingCommand("dev", "up", "--shards=3")).contains("cannot change to 3");
     CLUSTER.runCommand("dev", "up", "--merchants=150");
@@ -56,6 +62,21 @@ final class DevCommandIT {
   }
 
   @Test
+  void stallsAThrottledNodeRepeatedlyUntilTheHeal() {
+    ManagedProcess node = CLUSTER.getSandbox().findNodes("b-gateway-1").getFirst();
+    CLUSTER.runCommand(
+        "dev", "fault", "throttle", node.name(), "--stall-ms", "150", "--period-ms", "300");
+    for (int period = 0; period < 3; period++) {
+      Polling.waitUntil("the node stalls", SIGNAL_TIMEOUT, node::isPaused);
+      Polling.waitUntil("the node runs", SIGNAL_TIMEOUT, () -> !node.isPaused());
+    }
+    CLUSTER.runCommand("dev", "fault", "heal");
+
+    assertThat(Polling.pollUntil(Duration.ofSeconds(1), node::isPaused)).isFalse();
+    waitUntilThrottlersExit();
+  }
+
+  @Test
   void answersWithARetryableErrorAtTheStandbysUrls() throws Exception {
     String activeSite =
         Json.MAPPER.readTree(CLUSTER.runCommand("status", "--json")).get("active_site").asString();
@@ -73,10 +94,22 @@ final class DevCommandIT {
             "wipe a-store-1", "a-store-1 is running",
             "cut-database third", "Unknown site 'third'",
             "heal kill", "Expected one of the cuts",
+            "throttle a --stall-ms 100 --period-ms 100", "--stall-ms",
             "acquirer a sleepy", "sleepy",
             "disk a hung", "--machine-faults")
         .forEach((fault, cause) ->
             assertThat(runFailingCommand(("dev fault " + fault).split(" ", -1))).contains(cause));
+  }
+
+  private static void waitUntilThrottlersExit() {
+    String arguments = "dev throttler " + CLUSTER.getSandbox().getDirectory().root();
+    Polling.waitUntil(
+        "every throttler exits",
+        SIGNAL_TIMEOUT,
+        () ->
+            ProcessHandle.allProcesses()
+                .map(process -> process.info().arguments().orElse(new String[0]))
+                .noneMatch(words -> String.join(" ", words).contains(arguments)));
   }
 
   private static String runFailingCommand(String... arguments) {

@@ -7,7 +7,9 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.sandbox.acquirer.AcquirerLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /** The files of a sandbox cluster. */
 public record ClusterDirectory(Path root) {
@@ -64,6 +66,27 @@ public record ClusterDirectory(Path root) {
 
   Path getStandInFile(String standIn) {
     return getRunDirectory().resolve(standIn + ".json");
+  }
+
+  /** An action on the directory's files. */
+  interface FileAction {
+    void run() throws IOException;
+  }
+
+  /** Runs {@code action} while no other thread or process holds the lock {@code lockName}. */
+  void runLocked(String lockName, FileAction action) {
+    synchronized (ClusterDirectory.class) {
+      try (FileChannel lockFile =
+          FileChannel.open(
+              getRunDirectory().resolve(lockName + ".lock"),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE)) {
+        lockFile.lock();
+        action.run();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   static void writeJson(Path file, Object content) {

@@ -29,6 +29,7 @@ import picocli.CommandLine.ParseResult;
 @Command(name = "fault")
 public final class FaultCommands {
   private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(30);
+  private static final String THROTTLE = "throttle";
 
   private final ProcessTable processes;
   private final NetworkControl network;
@@ -85,16 +86,19 @@ public final class FaultCommands {
   @Command(name = "kill", description = "Send SIGKILL.")
   void killNodes(@Parameters(paramLabel = "TARGET") String target) {
     ManagedProcess.killAll(processes.findNodes(target));
+    endThrottles(target);
   }
 
   @Command(name = "stop", description = "Send SIGTERM and wait for the graceful shutdown.")
   void stopNodes(@Parameters(paramLabel = "TARGET") String target) {
+    endThrottles(target);
     // An edge or a gateway drains keep-alive connections for up to five minutes.
     ManagedProcess.stopAll(processes.findNodes(target), SIGNAL_TIMEOUT.plusMinutes(5));
   }
 
   @Command(name = "restart", description = "Start the target's nodes that are not running.")
   void restartNodes(@Parameters(paramLabel = "TARGET") String target) {
+    endThrottles(target);
     processes.startProcesses(
         processes.findNodes(target).stream().filter(node -> !node.isRunning()).toList());
   }
@@ -151,6 +155,7 @@ public final class FaultCommands {
 
   @Command(name = "pause", description = "Send SIGSTOP.")
   void pauseNodes(@Parameters(paramLabel = "TARGET") String target) {
+    endThrottles(target);
     for (ManagedProcess node : ManagedProcess.sendSignal("STOP", processes.findNodes(target))) {
       Polling.waitUntil(node.name() + " is stopped", SIGNAL_TIMEOUT, node::isPaused);
     }
@@ -159,6 +164,16 @@ public final class FaultCommands {
   @Command(name = "resume", description = "Send SIGCONT.")
   void resumeNodes(@Parameters(paramLabel = "TARGET") String target) {
     ManagedProcess.sendSignal("CONT", processes.findNodes(target));
+  }
+
+  @Command(name = THROTTLE, description = "Suspend the target for that part of each period.")
+  void throttleNodes(
+      @Parameters(paramLabel = "TARGET") String target,
+      @Option(names = "--stall-ms", paramLabel = "N", required = true) int stallMs,
+      @Option(names = "--period-ms", paramLabel = "N", required = true) int periodMs) {
+    processes
+        .getThrottles()
+        .startThrottle(target, processes.findNodes(target), new StallPattern(stallMs, periodMs));
   }
 
   @Command(name = "cut-database", description = "The site's stores reach nobody.")
@@ -261,17 +276,24 @@ public final class FaultCommands {
             isPermanent));
   }
 
-  @Command(name = "heal", description = "End that cut, or all cuts.")
-  void healCuts(
+  @Command(name = "heal", description = "End that cut or throttle, or all of them.")
+  void healFaults(
       @Parameters(paramLabel = "FAULT", arity = "0..1") @Nullable String fault,
       @Parameters(paramLabel = "TARGET", arity = "0..1") @Nullable String target) {
     List<String> labels = Stream.of(Cut.Type.values()).map(Cut.Type::getLabel).toList();
-    if (fault != null && !labels.contains(fault)) {
-      throw new OperationException("Expected one of the cuts " + labels + ", got '" + fault + "'");
+    if (fault == null || fault.equals(THROTTLE)) {
+      endThrottles(Objects.requireNonNullElse(target, "all"));
+    } else if (!labels.contains(fault)) {
+      throw new OperationException(
+          "Expected one of the cuts %s or %s, got '%s'".formatted(labels, THROTTLE, fault));
     }
     network.removeCuts(cut ->
         (fault == null || cut.type().getLabel().equals(fault))
             && (target == null || cut.target().isEmpty() || cut.target().equalsIgnoreCase(target)));
+  }
+
+  private void endThrottles(String target) {
+    processes.getThrottles().endThrottles(processes.findNodes(target));
   }
 
   /** Lets the demo reject a mistyped target before it starts a cluster. */

@@ -13,13 +13,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A background process of a sandbox, found again by later commands through its pid file.
  *
  * @param arguments of the {@code lantern} command
- * @param startupEndpoint a port that the process opens when it has started
+ * @param startupEndpoint a port that the process opens when it has started, or null for none
  */
 public record ManagedProcess(
     ClusterDirectory directory,
@@ -27,7 +29,7 @@ public record ManagedProcess(
     List<String> arguments,
     List<String> javaOptions,
     Map<String, String> environment,
-    Endpoint startupEndpoint) {
+    @Nullable Endpoint startupEndpoint) {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration SIGNAL_TIMEOUT = Duration.ofSeconds(30);
 
@@ -142,7 +144,7 @@ public record ManagedProcess(
 
   private boolean isListening() {
     try (Socket socket = new Socket()) {
-      socket.connect(startupEndpoint.toSocketAddress(), CONNECT_TIMEOUT_MS);
+      socket.connect(Objects.requireNonNull(startupEndpoint).toSocketAddress(), CONNECT_TIMEOUT_MS);
       return true;
     } catch (IOException e) {
       return false;

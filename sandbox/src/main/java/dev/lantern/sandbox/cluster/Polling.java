@@ -14,7 +14,12 @@ public final class Polling {
 
   /** Waits for {@code condition}, or throws a message that contains {@code description}. */
   public static void waitUntil(String description, Duration timeout, BooleanSupplier condition) {
-    if (!pollUntil(timeout, condition)) {
+    waitUntil(description, timeout, MAX_POLL_PERIOD, condition);
+  }
+
+  static void waitUntil(
+      String description, Duration timeout, Duration maxPeriod, BooleanSupplier condition) {
+    if (!pollValue(timeout, maxPeriod, condition::getAsBoolean, isMet -> isMet)) {
       throw createTimeoutError(description, timeout);
     }
   }
@@ -26,12 +31,17 @@ public final class Polling {
 
   /** Returns the first value that {@code isExpected}, or the last one after {@code timeout}. */
   static <T> T pollValue(Duration timeout, Supplier<T> source, Predicate<T> isExpected) {
+    return pollValue(timeout, MAX_POLL_PERIOD, source, isExpected);
+  }
+
+  private static <T> T pollValue(
+      Duration timeout, Duration maxPeriod, Supplier<T> source, Predicate<T> isExpected) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     long periodMs = 1;
     T value = source.get();
     while (!isExpected.test(value) && System.nanoTime() - deadlineNanos < 0) {
       sleepFor(Duration.ofMillis(periodMs));
-      periodMs = Math.min(2 * periodMs, MAX_POLL_PERIOD.toMillis());
+      periodMs = Math.min(2 * periodMs, maxPeriod.toMillis());
       value = source.get();
     }
     return value;

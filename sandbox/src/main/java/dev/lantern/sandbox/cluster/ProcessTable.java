@@ -6,11 +6,7 @@ import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.sandbox.cluster.ClusterManifest.ProcessEntry;
 import dev.lantern.sandbox.cluster.ClusterManifest.Site;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -113,6 +109,11 @@ final class ProcessTable {
   synchronized void killAll() {
     isKilled = true;
     ManagedProcess.killAll(getAll());
+    getThrottles().endThrottles(getNodes());
+  }
+
+  Throttles getThrottles() {
+    return new Throttles(directory);
   }
 
   MachineFaults getMachineFaults() {
@@ -144,18 +145,9 @@ final class ProcessTable {
 
   /** Reads the pids under a lock, so that the last of several concurrent commands has them all. */
   private void writeManifest() {
-    synchronized (ProcessTable.class) {
-      try (FileChannel lockFile =
-          FileChannel.open(
-              directory.getRunDirectory().resolve("manifest.lock"),
-              StandardOpenOption.CREATE,
-              StandardOpenOption.WRITE)) {
-        lockFile.lock();
-        ClusterDirectory.writeJson(directory.getManifestFile(), createManifest());
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
+    directory.runLocked(
+        "manifest",
+        () -> ClusterDirectory.writeJson(directory.getManifestFile(), createManifest()));
   }
 
   private ProcessEntry createEntry(NodeConfiguration node) {

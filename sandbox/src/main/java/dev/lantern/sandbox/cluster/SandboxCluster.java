@@ -120,6 +120,7 @@ public final class SandboxCluster {
 
   /** Stops every process gracefully. The acquirers go last, so that they outlive the sites. */
   public void stop() {
+    processes.getThrottles().endThrottles(processes.getNodes());
     ManagedProcess.stopAll(processes.getNodes(), STOP_TIMEOUT);
     ManagedProcess.stopAll(processes.getStandIns(), STOP_TIMEOUT);
   }

@@ -103,7 +103,7 @@ final class FaultIntervals {
 
   /** Returns whether a fault may have held back a response that a gateway had already decided. */
   boolean mayHaveDelayedResponse(long sentAtMs, long receivedAtMs) {
-    return getIntervals("pause", "cut-ingress", "cut-node").stream()
+    return getIntervals("pause", "throttle", "cut-ingress", "cut-node").stream()
         .anyMatch(interval -> interval.overlaps(sentAtMs, receivedAtMs));
   }
 
@@ -142,8 +142,10 @@ final class FaultIntervals {
   private static boolean isRepairOf(FaultRecord repair, FaultRecord fault) {
     String target = getArgument(fault, 0);
     String subject = getArgument(repair, 0);
-    boolean coversTarget =
-        subject.equals("all") || target.equals(subject) || target.startsWith(subject + "-");
+    boolean coversTarget = coversTarget(subject, target);
+    if (fault.fault().equals("throttle")) {
+      return endsThrottle(repair, target);
+    }
     return switch (repair.fault()) {
       case "restart" -> Set.of("kill", "stop").contains(fault.fault()) && coversTarget;
       case "resume" -> fault.fault().equals("pause") && coversTarget;
@@ -157,10 +159,26 @@ final class FaultIntervals {
     };
   }
 
+  private static boolean endsThrottle(FaultRecord later, String target) {
+    String subject = getArgument(later, 0);
+    return switch (later.fault()) {
+      case "kill", "stop", "restart", "pause", "throttle" -> coversTarget(subject, target);
+      case "heal" ->
+          (subject.isEmpty() || subject.equals("throttle"))
+              && (later.arguments().size() < 2 || coversTarget(getArgument(later, 1), target));
+      default -> false;
+    };
+  }
+
+  private static boolean coversTarget(String subject, String target) {
+    return subject.equals("all") || target.equals(subject) || target.startsWith(subject + "-");
+  }
+
   /** Returns the argument at {@code index}, not counting options, or "". */
   private static String getArgument(FaultRecord record, int index) {
     return record.arguments().stream()
-        .filter(argument -> !argument.startsWith("--"))
+        // A number is the value of an option, such as --stall-ms.
+        .filter(argument -> !argument.startsWith("--") && !argument.matches("[0-9]+"))
         .skip(index)
         .findFirst()
         .orElse("")
