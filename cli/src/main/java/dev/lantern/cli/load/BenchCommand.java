@@ -6,5 +6,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "bench",
     description = "Run a benchmark on a new sandbox cluster.",
-    subcommands = {ThroughputCommand.class, TakeoverCommand.class})
+    subcommands = {ThroughputCommand.class, TakeoverCommand.class, IncidentCommand.class})
 public final class BenchCommand {}

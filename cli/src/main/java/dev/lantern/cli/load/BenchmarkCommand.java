@@ -7,6 +7,7 @@ import dev.lantern.sandbox.cluster.ClusterSettings;
 import dev.lantern.sandbox.cluster.ClusterSettingsOptions;
 import dev.lantern.sandbox.cluster.SandboxCluster;
 import dev.lantern.sandbox.load.LoadProfile;
+import dev.lantern.sandbox.load.LoadReport;
 import dev.lantern.sandbox.scenario.TemporaryCluster;
 import dev.lantern.sandbox.verify.VerificationReport;
 import java.io.IOException;
@@ -71,8 +72,19 @@ abstract class BenchmarkCommand implements Callable<Integer> {
 
   abstract BenchmarkResult runBenchmark(BenchmarkRun run) throws IOException, InterruptedException;
 
+  /** Checks and completes the options before the cluster is sized. */
+  void prepareOptions() {}
+
+  /** Sets an option unless the command line does. */
+  final void changeDefault(String optionName, Object value) {
+    if (!spec.commandLine().getParseResult().hasMatchedOption(optionName)) {
+      spec.findOption(optionName).setValue(value);
+    }
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    prepareOptions();
     profile.validate();
     scaleAcquirerLimits();
     scaleEdges();
@@ -87,7 +99,7 @@ abstract class BenchmarkCommand implements Callable<Integer> {
     result.verification().ifPresent(report -> progress.print(report.format()));
     progress.flush();
     output.printFigures(spec.commandLine().getOut(), result.figures());
-    result.load().requireCorrect();
+    result.loads().forEach(LoadReport::requireCorrect);
     result.verification().ifPresent(VerificationReport::requirePassed);
     return 0;
   }

@@ -26,6 +26,21 @@ final class BenchmarkIT {
     assertThat(figures.get("direct_links").asBoolean()).isTrue();
     assertThat(figures.get("approved_payments").asLong()).isPositive();
     assertThat(figures.get("cpu_us_per_payment_store_a").asDouble()).isPositive();
+    assertThat(figures.get("cpu_us_per_payment_product").asDouble())
+        .isGreaterThan(figures.get("cpu_us_per_payment_store_a").asDouble())
+        .isLessThan(figures.get("cpu_us_per_payment_total").asDouble());
+  }
+
+  @Test
+  void countsTheFailedCheckoutsOfAnIncident() {
+    // Every payment that is due in the stall's first two seconds waits for over 3 s.
+    JsonNode figures =
+        runBenchmark("incident slow-edge --edges=1 --duration=6 --stall-ms=5000 --period-ms=60000");
+
+    assertThat(figures.get("faults").asString()).startsWith("throttle edge-1 --stall-ms=5000");
+    assertThat(figures.get("failed_checkout_seconds").asDouble()).isPositive();
+    assertThat(figures.get("incident_added_latency_p99_ms").asDouble()).isPositive();
+    assertThat(figures.get("timeline").size()).isGreaterThan(6);
   }
 
   @Test

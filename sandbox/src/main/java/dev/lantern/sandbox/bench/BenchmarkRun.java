@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The steps that all benchmarks share, on a running cluster.
@@ -43,15 +44,22 @@ public record BenchmarkRun(
   }
 
   LoadRun startLoad() throws IOException, InterruptedException {
-    LoadTarget target = LoadTarget.readClusterDirectory(getRoot(), profile);
-    return LoadRun.start(
-        profile.isPooled() ? target.withSourceAddresses(POOL_SOURCE_ADDRESSES) : target,
-        profile,
-        getHistoryFile(),
-        second -> progress.accept(second.format()));
+    return startLoad(readTarget(profile));
   }
 
-  Optional<VerificationReport> verifyPromises() throws IOException, InterruptedException {
+  LoadRun startLoad(LoadTarget target) throws IOException, InterruptedException {
+    return LoadRun.start(
+        target, profile, getHistoryFile(), second -> progress.accept(second.format()));
+  }
+
+  LoadTarget readTarget(LoadProfile loadProfile) throws IOException {
+    LoadTarget target = LoadTarget.readClusterDirectory(getRoot(), loadProfile);
+    return loadProfile.isPooled() ? target.withSourceAddresses(POOL_SOURCE_ADDRESSES) : target;
+  }
+
+  /** Checks this run's history together with {@code otherHistoryFiles}. */
+  Optional<VerificationReport> verifyPromises(List<Path> otherHistoryFiles)
+      throws IOException, InterruptedException {
     if (checks == Checks.RESPONSES) {
       return Optional.empty();
     }
@@ -61,9 +69,10 @@ public record BenchmarkRun(
       cluster.runCommand("settlement", "close").requireSuccess();
     }
     progress.accept("Checking the promises");
+    List<Path> historyFiles =
+        Stream.concat(Stream.of(getHistoryFile()), otherHistoryFiles.stream()).toList();
     return Optional.of(
-        Verifier.verify(
-            VerificationInputs.fromSandbox(getRoot(), List.of(getHistoryFile()), shouldSettle)));
+        Verifier.verify(VerificationInputs.fromSandbox(getRoot(), historyFiles, shouldSettle)));
   }
 
   Path getRoot() {

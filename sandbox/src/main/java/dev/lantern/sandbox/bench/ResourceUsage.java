@@ -16,31 +16,41 @@ import java.util.Objects;
 /**
  * What a sandbox's processes and the load generator have used since they started.
  *
- * @param cpuNanosByGroup user and system time, by site and role or by stand-in
+ * @param cpuNanosByGroup user and system time, by site and role, by stand-in, and of all nodes
  * @param storeWrittenBytes bytes that the stores have sent to the disk
  * @param storeFileBytes the size of the stores' data directories, journals included
  */
 record ResourceUsage(
     Map<String, Long> cpuNanosByGroup, long storeWrittenBytes, long storeFileBytes) {
   private static final String WRITTEN_BYTES_PREFIX = "write_bytes: ";
+  private static final String PRODUCT_GROUP = "product";
 
   static ResourceUsage measure(ClusterManifest manifest, LoadRun load) throws IOException {
-    Map<String, Long> cpuNanos = new LinkedHashMap<>();
+    Map<String, Long> cpuNanos = measureCpuNanos(manifest, load);
     long writtenBytes = 0;
     long fileBytes = 0;
     for (ProcessEntry node : manifest.nodes()) {
-      String group = node.role().replace('-', '_') + "_" + node.site();
-      cpuNanos.merge(group, getCpuNanos(node.pid()), Long::sum);
       if (node.role().equals("store")) {
         writtenBytes += readWrittenBytes(node.pid());
         fileBytes += sumFileSizes(new File(Objects.requireNonNull(node.dataDirectory())));
       }
     }
+    return new ResourceUsage(cpuNanos, writtenBytes, fileBytes);
+  }
+
+  /** Returns the time of each group's running processes, and of all nodes as {@code product}. */
+  static Map<String, Long> measureCpuNanos(ClusterManifest manifest, LoadRun load) {
+    Map<String, Long> cpuNanos = new LinkedHashMap<>();
+    for (ProcessEntry node : manifest.nodes()) {
+      String group = node.role().replace('-', '_') + "_" + node.site();
+      cpuNanos.merge(group, getCpuNanos(node.pid()), Long::sum);
+    }
+    cpuNanos.put(PRODUCT_GROUP, cpuNanos.values().stream().mapToLong(Long::longValue).sum());
     manifest
         .standIns()
         .forEach(standIn -> cpuNanos.put(standIn.name(), getCpuNanos(standIn.pid())));
     cpuNanos.put("load_generator", load.getProcessIds().map(ResourceUsage::getCpuNanos).sum());
-    return new ResourceUsage(cpuNanos, writtenBytes, fileBytes);
+    return cpuNanos;
   }
 
   /** Returns the use since {@code earlier}, for each payment. */
@@ -49,7 +59,7 @@ record ResourceUsage(
     long totalNanos = 0;
     for (Map.Entry<String, Long> group : cpuNanosByGroup.entrySet()) {
       long nanos = group.getValue() - earlier.cpuNanosByGroup.getOrDefault(group.getKey(), 0L);
-      totalNanos += nanos;
+      totalNanos += group.getKey().equals(PRODUCT_GROUP) ? 0 : nanos;
       figures.put("cpu_us_per_payment_" + group.getKey(), computeMicrosEach(nanos, paymentCount));
     }
     figures.put("cpu_us_per_payment_total", computeMicrosEach(totalNanos, paymentCount));

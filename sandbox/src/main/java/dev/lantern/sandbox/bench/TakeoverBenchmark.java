@@ -48,7 +48,7 @@ public record TakeoverBenchmark(String fault, int acquirerLatencyMs, @Nullable P
     if (timelineFile != null) {
       Files.writeString(timelineFile, new TimelineChart(report, injected).renderSvg());
     }
-    Optional<VerificationReport> verification = run.verifyPromises();
+    Optional<VerificationReport> verification = run.verifyPromises(List.of());
     Map<String, Object> figures = report.getFigures();
     addGapFigures(figures, run, report, injected.startedAtMs());
     figures.putAll(
@@ -63,7 +63,7 @@ public record TakeoverBenchmark(String fault, int acquirerLatencyMs, @Nullable P
         figures.put(
             "authorizations_caused_by_retries",
             results.getResult(Check.NO_SECOND_ATTEMPT).violationCount()));
-    return new BenchmarkResult(figures, report, verification);
+    return new BenchmarkResult(figures, List.of(report), verification);
   }
 
   private void slowDownAcquirers(BenchmarkRun run, List<AcquirerProfile> acquirers)

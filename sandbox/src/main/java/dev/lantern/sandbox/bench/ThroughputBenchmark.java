@@ -4,6 +4,7 @@ import dev.lantern.sandbox.cluster.ClusterSettings;
 import dev.lantern.sandbox.load.LoadReport;
 import dev.lantern.sandbox.load.LoadRun;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 
 /** Offers a fixed rate to a healthy cluster, and measures latency and the cost of a payment. */
@@ -32,6 +33,6 @@ public final class ThroughputBenchmark {
             usageAtStart,
             Math.max(1, report.getTotals().getServedCount()),
             2 * settings.replicasPerSite()));
-    return new BenchmarkResult(figures, report, run.verifyPromises());
+    return new BenchmarkResult(figures, List.of(report), run.verifyPromises(List.of()));
   }
 }

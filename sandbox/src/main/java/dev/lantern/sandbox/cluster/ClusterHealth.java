@@ -4,6 +4,7 @@ import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.admin.AdminException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The part of {@code lantern status --json} that scenarios wait for. */
@@ -15,10 +16,14 @@ public record ClusterHealth(
     boolean fullyReplicated,
     String witnessLeader,
     List<Node> nodes,
+    List<Shard> shards,
     List<Takeover> epochHistory) {
 
   /** One node; {@code fault} tells why the witness counts it as failed. */
   public record Node(String name, @Nullable String fault, int leaderCount) {}
+
+  /** One shard; {@code leader} is null during an election. */
+  public record Shard(int shard, @Nullable String leader, Set<String> inSync) {}
 
   /** One change of epoch. */
   public record Takeover(long epoch, String activeSite, String reason) {}

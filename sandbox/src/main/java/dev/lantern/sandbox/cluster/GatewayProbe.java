@@ -12,13 +12,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 
 /** Asks a gateway, as a merchant would, whether it serves. It creates no payment. */
-final class GatewayProbe implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+public final class GatewayProbe implements AutoCloseable {
+  private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
   private static final int NO_RESPONSE = 0;
 
   private final HttpClient client;
+  private final Duration timeout;
 
   GatewayProbe(Path caCertificateFile) {
+    this(caCertificateFile, DEFAULT_TIMEOUT);
+  }
+
+  public GatewayProbe(Path caCertificateFile, Duration timeout) {
+    this.timeout = timeout;
     this.client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -28,7 +34,12 @@ final class GatewayProbe implements AutoCloseable {
   }
 
   boolean isReady(Endpoint gateway) {
-    return sendRequest(createRequest(gateway, "/ready")) == HttpURLConnection.HTTP_OK;
+    return isReady(URI.create(ClusterLayout.formatUrl(gateway)));
+  }
+
+  /** Returns whether the gateway or edge at {@code url} answers {@code GET /ready} with 200. */
+  public boolean isReady(URI url) {
+    return sendRequest(HttpRequest.newBuilder(url.resolve("/ready"))) == HttpURLConnection.HTTP_OK;
   }
 
   /** Returns whether the gateway knows {@code apiKey}: it then gets as far as a failed lookup. */
@@ -50,7 +61,7 @@ final class GatewayProbe implements AutoCloseable {
 
   private int sendRequest(HttpRequest.Builder request) {
     try {
-      return client.send(request.timeout(TIMEOUT).build(), BodyHandlers.discarding()).statusCode();
+      return client.send(request.timeout(timeout).build(), BodyHandlers.discarding()).statusCode();
     } catch (IOException e) {
       return NO_RESPONSE;
     } catch (InterruptedException e) {

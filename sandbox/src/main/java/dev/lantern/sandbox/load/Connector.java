@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 
 /**
  * Opens TLS connections to equivalent URLs in rotation, and for a while avoids one that has not
- * accepted a TCP connection. Thread-safe.
+ * accepted a TCP connection or whose health check fails. Thread-safe.
  */
 final class Connector {
   private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -54,9 +54,15 @@ final class Connector {
   private final List<Destination> destinations;
   private final List<InetAddress> sourceAddresses;
   private final SslContext tls;
+  private final HealthChecks healthChecks;
   private final AtomicInteger selectionCount = new AtomicInteger();
 
-  Connector(List<URI> urls, List<InetAddress> sourceAddresses, SslContext tls) {
+  Connector(
+      List<URI> urls,
+      List<InetAddress> sourceAddresses,
+      SslContext tls,
+      HealthChecks healthChecks) {
+    this.healthChecks = healthChecks;
     this.destinations = urls.stream().map(Destination::new).toList();
     this.sourceAddresses = sourceAddresses;
     this.tls = tls;
@@ -89,7 +95,10 @@ final class Connector {
   Destination selectDestination() {
     long nowNanos = System.nanoTime();
     List<Destination> available =
-        destinations.stream().filter(next -> nowNanos - next.avoidedUntilNanos >= 0).toList();
+        destinations.stream()
+            .filter(
+                next -> nowNanos - next.avoidedUntilNanos >= 0 && healthChecks.isReady(next.url))
+            .toList();
     List<Destination> candidates = available.isEmpty() ? destinations : available;
     return candidates.get(Math.floorMod(selectionCount.getAndIncrement(), candidates.size()));
   }

@@ -84,10 +84,12 @@ record Handshakes(Connector connector, EventLoopGroup loops, RunClock clock) {
               workerLoop
                   .register(channel)
                   .addListener(registration -> {
-                    if (registration.isSuccess()) {
+                    if (!registration.isSuccess()) {
+                      reportFailure(registration.cause());
+                    } else if (channel.isActive()) {
                       listener.handleConnection(channel, url, queueTimeUs);
                     } else {
-                      reportFailure(registration.cause());
+                      listener.handleConnectFailure("Closed after the handshake");
                     }
                   }));
     }

@@ -23,6 +23,9 @@ public final class LoadProfile {
     }
   }
 
+  /** The highest rate of payments or retries, a second. */
+  public static final int MAX_RATE = 2_000_000;
+
   /** Each HTTP/1.1 request and each response costs a system call. */
   private static final int POOLED_REQUEST_RATE_PER_WORKER = 6_000;
 
@@ -149,6 +152,13 @@ public final class LoadProfile {
   long idleTimeoutSeconds = 0;
 
   @Option(
+      names = "--health-check-period-ms",
+      paramLabel = "MS",
+      description =
+          "Send GET /ready to each URL this often, and open no connection to one that fails; 0 never does.")
+  long healthCheckPeriodMs = 0;
+
+  @Option(
       names = "--storm-connection-rate",
       paramLabel = "N",
       description = "Multiplexed clients: storm retries a second that open a new TLS connection.")
@@ -204,6 +214,12 @@ public final class LoadProfile {
       description = "When the warm-up starts; 0 starts it once the target is reached.")
   long startAtMs = 0;
 
+  /** Whether a payment ends with a refusal of its first request, with no retry or outcome check. */
+  boolean abandonsRefusals;
+
+  /** Multiplies the connections for which the processes are sized. */
+  double connectionHeadroom = 1;
+
   public LoadProfile withClient(Client kind) {
     client = kind;
     return this;
@@ -254,12 +270,36 @@ public final class LoadProfile {
     return this;
   }
 
+  public LoadProfile withHealthChecks(Duration period) {
+    healthCheckPeriodMs = period.toMillis();
+    return this;
+  }
+
+  public LoadProfile withStartAtMs(long unixTimeMs) {
+    startAtMs = unixTimeMs;
+    return this;
+  }
+
+  public LoadProfile withRefusalsAbandoned() {
+    abandonsRefusals = true;
+    return this;
+  }
+
+  public LoadProfile withConnectionHeadroom(double factor) {
+    connectionHeadroom = factor;
+    return this;
+  }
+
   /** Adds a retry storm that begins {@code start} after the warm-up. */
   public LoadProfile withRetryStorm(int retriesPerSecond, Duration start, Duration duration) {
     stormRate = retriesPerSecond;
     stormStartSeconds = start.toSeconds();
     stormDurationSeconds = duration.toSeconds();
     return this;
+  }
+
+  public Client getClient() {
+    return client;
   }
 
   public int getRate() {
@@ -303,7 +343,7 @@ public final class LoadProfile {
     long capacity = (long) machineCount * getMaxConnectionCountPerProcess();
     return processCount > 0
         ? processCount
-        : Math.toIntExact(Math.ceilDiv(estimateConnectionCount(merchantCount), capacity));
+        : (int) Math.ceil(connectionHeadroom * estimateConnectionCount(merchantCount) / capacity);
   }
 
   static int getMaxConnectionCountPerProcess() {
@@ -342,7 +382,7 @@ public final class LoadProfile {
 
   /** Throws {@link OperationException}, naming the option, if a value is out of range. */
   public void validate() {
-    checkRange("--rate", rate, 1, 2_000_000);
+    checkRange("--rate", rate, 1, MAX_RATE);
     checkRange("--duration", durationSeconds, 1, 86_400);
     checkRange("--warm-up", warmUpSeconds, 0, 3_600);
     checkRange("--idle-before", idleBeforeSeconds, 0, warmUpSeconds);
@@ -352,13 +392,14 @@ public final class LoadProfile {
     checkRange("--replay-share", replayShare, 0, 1);
     checkRange("--lifecycle-share", lifecycleShare, 0, 1);
     checkRange("--probe-rate", probeRate, 0, 10_000);
-    checkRange("--storm-rate", stormRate, 0, 2_000_000);
+    checkRange("--storm-rate", stormRate, 0, MAX_RATE);
     checkRange("--storm-start", stormStartSeconds, 0, 86_400);
     checkRange("--storm-duration", stormDurationSeconds, 0, 86_400);
     if (stormPeriodSeconds != 0) {
       checkRange("--storm-period", stormPeriodSeconds, stormDurationSeconds + 1, 86_400);
     }
     checkRange("--idle-timeout", idleTimeoutSeconds, 0, 86_400);
+    checkRange("--health-check-period-ms", healthCheckPeriodMs, 0, 600_000);
     checkRange("--storm-connection-rate", stormConnectionRate, 0, 5_000);
     checkRange("--silence-timeout-ms", silenceTimeoutMs, 100, 600_000);
     checkRange("--max-unresolved", maxUnresolvedCount, 1_000, 100_000_000);
@@ -371,7 +412,8 @@ public final class LoadProfile {
         "--start-at-ms", startAtMs, 0, System.currentTimeMillis() + Duration.ofDays(1).toMillis());
   }
 
-  private static void checkRange(String option, Number value, long minimum, long maximum) {
+  /** Throws {@link OperationException} unless {@code value} is within the inclusive range. */
+  public static void checkRange(String option, Number value, long minimum, long maximum) {
     if (!(value.doubleValue() >= minimum && value.doubleValue() <= maximum)) {
       throw new OperationException(
           option + "=" + value + " is outside the range " + minimum + " to " + maximum);

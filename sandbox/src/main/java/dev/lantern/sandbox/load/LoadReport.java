@@ -126,6 +126,7 @@ public final class LoadReport {
     figures.put("approved_payments", totals.getOutcomeCount(Result.APPROVED));
     figures.put("declined_payments", totals.getOutcomeCount(Result.DECLINED));
     figures.put("failed_payments", totals.getOutcomeCount(Result.FAILED));
+    totals.addCheckoutFigures(figures, (double) totals.getSubmittedCount() / seconds);
     figures.put("follow_up_operations", totals.getFollowUpCount());
     figures.put("unresolved_operations", getUnresolvedCount());
     figures.put("requests", totals.getRequestCount());
@@ -195,12 +196,15 @@ public final class LoadReport {
     return text.toString();
   }
 
-  /** Returns {@code figures} as aligned lines of name and value. */
+  /** Returns {@code figures} as aligned lines of name and value, with one for each list item. */
   public static String formatFigures(Map<String, Object> figures) {
     int width = figures.keySet().stream().mapToInt(String::length).max().orElse(1);
     StringBuilder text = new StringBuilder();
-    figures.forEach((name, value) ->
-        text.append(String.format(Locale.ROOT, "%-" + width + "s  %s\n", name, value)));
+    figures.forEach((name, value) -> {
+      for (Object item : value instanceof List<?> items ? items : List.of(value)) {
+        text.append(String.format(Locale.ROOT, "%-" + width + "s  %s\n", name, item));
+      }
+    });
     return text.toString();
   }
 }

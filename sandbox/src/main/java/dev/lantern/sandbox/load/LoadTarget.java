@@ -56,6 +56,10 @@ public record LoadTarget(
     return new LoadTarget(urls, caCertificate, merchantsFile, gatewayUrls, addresses);
   }
 
+  public LoadTarget withMerchantsFile(Path file) {
+    return new LoadTarget(urls, caCertificate, file, gatewayUrls, sourceAddresses);
+  }
+
   String formatUrls() {
     return urls.stream().map(URI::toString).collect(Collectors.joining(", "));
   }

@@ -217,11 +217,15 @@ final class LoadWorker implements Request.Listener {
     ResponseChecker.checkResponse(request, headers, body, exchange);
     Result result = exchange.getResult();
     MerchantOperation operation = request.operation;
+    boolean isAbandoned =
+        profile.abandonsRefusals
+            && result == Result.REFUSED
+            && request.cause == Cause.FIRST_ATTEMPT;
     // A retry that overtakes the first response lacks the acquirer's time, so it is not measured.
     if (!operation.isCompleted()
         && !operation.isAwaited
         && result != Result.PENDING
-        && result != Result.REFUSED) {
+        && (result != Result.REFUSED || isAbandoned)) {
       completeOperation(operation, exchange);
     }
     long retryAfterUs =

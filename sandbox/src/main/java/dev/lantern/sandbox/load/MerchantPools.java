@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * event loop.
  */
 final class MerchantPools implements Http1Connection.Owner {
+  /** The messages of EADDRNOTAVAIL and EMFILE: the generator has no free port or descriptor. */
+  private static final List<String> LOCAL_LIMIT_ERRORS =
+      List.of("Cannot assign requested address", "Too many open files");
+
   private record IdleState(Deque<Http1Connection> pool, long startUs) {}
 
   private final Handshakes handshakes;
@@ -145,7 +150,8 @@ final class MerchantPools implements Http1Connection.Owner {
     @Override
     public void handleConnectFailure(String reason) {
       connectingCount--;
-      failRequest(request, Failure.CONNECT_FAILED, reason);
+      boolean isLocalLimit = LOCAL_LIMIT_ERRORS.stream().anyMatch(reason::contains);
+      failRequest(request, isLocalLimit ? Failure.NOT_SENT : Failure.CONNECT_FAILED, reason);
     }
   }
 }

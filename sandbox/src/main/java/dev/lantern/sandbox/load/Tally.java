@@ -22,6 +22,8 @@ public final class Tally {
   private final IntCountsHistogram connectTimes = new IntCountsHistogram(2);
   private final long[] errorCounts = new long[ERROR_KIND_COUNT];
   private final long[] stormErrorCounts = new long[ERROR_KIND_COUNT];
+  private final long[] failedCheckoutCounts = new long[CheckoutFailure.values().length];
+  private long longestAddedWaitUs;
   private long outcomeCheckCount;
   private long servedCount;
   private long submittedCount;
@@ -67,6 +69,10 @@ public final class Tally {
     schedulingLags.recordValue(exchange.getSchedulingLagUs() / HISTOGRAM_UNIT_US);
     if (isSubmission(exchange)) {
       submittedCount++;
+      longestAddedWaitUs = Math.max(longestAddedWaitUs, getAddedLatencyUs(exchange));
+      if (CheckoutFailure.classify(exchange) instanceof CheckoutFailure failure) {
+        failedCheckoutCounts[failure.ordinal()]++;
+      }
     } else if (exchange.getCause() == Cause.FIRST_ATTEMPT) {
       followUpCount++;
     }
@@ -84,6 +90,8 @@ public final class Tally {
     addCounts(outcomeCounts, other.outcomeCounts);
     addCounts(errorCounts, other.errorCounts);
     addCounts(stormErrorCounts, other.stormErrorCounts);
+    addCounts(failedCheckoutCounts, other.failedCheckoutCounts);
+    longestAddedWaitUs = Math.max(longestAddedWaitUs, other.longestAddedWaitUs);
     connectTimes.add(other.connectTimes);
     outcomeCheckCount += other.outcomeCheckCount;
     servedCount += other.servedCount;
@@ -116,6 +124,32 @@ public final class Tally {
         figures.put(name + "_of_storm_retries", stormErrorCounts[kind.ordinal()]);
       }
     }
+  }
+
+  public long getFailedCheckoutCount() {
+    return Arrays.stream(failedCheckoutCounts).sum();
+  }
+
+  public long getFailedCheckoutCount(CheckoutFailure cause) {
+    return failedCheckoutCounts[cause.ordinal()];
+  }
+
+  /** Adds the failed checkouts by cause, in all, and in seconds of traffic at that rate. */
+  public void addCheckoutFigures(Map<String, Object> figures, double paymentsPerSecond) {
+    for (CheckoutFailure cause : CheckoutFailure.values()) {
+      figures.put("failed_checkouts_" + cause.getLabel(), getFailedCheckoutCount(cause));
+    }
+    long count = getFailedCheckoutCount();
+    figures.put("failed_checkouts", count);
+    // Rounded up, so that only a run without a failure has 0.
+    figures.put(
+        "failed_checkout_seconds",
+        count == 0 ? 0 : Math.ceil(1000.0 * count / paymentsPerSecond) / 1000);
+  }
+
+  /** Returns the longest first request of a payment, whatever its result, less acquirer time. */
+  public long getLongestAddedWaitMs() {
+    return longestAddedWaitUs / 1000;
   }
 
   long getOutcomeCheckCount() {

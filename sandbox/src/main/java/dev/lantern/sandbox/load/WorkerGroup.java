@@ -26,12 +26,14 @@ final class WorkerGroup implements Generator {
   private static final int HANDSHAKE_THREADS_PER_WORKER = 2;
 
   private final LoadTarget target;
+  private final HealthChecks healthChecks;
   private final EventLoopGroup loops;
   private final EventLoopGroup handshakeLoops;
   private final List<LoadWorker> workers = new ArrayList<>();
 
   WorkerGroup(RunContext run, Merchants merchants, BlockQueue history) {
     target = run.target();
+    healthChecks = new HealthChecks(target, run.profile().healthCheckPeriodMs);
     int workerCount = run.profile().getWorkerCount(run.partition().count());
     loops =
         new MultiThreadIoEventLoopGroup(
@@ -65,10 +67,12 @@ final class WorkerGroup implements Generator {
         Connector.createTlsContext(target.caCertificate(), ApplicationProtocolNames.HTTP_1_1);
     List<URI> probedUrls = run.profile().probeRate > 0 ? target.gatewayUrls() : List.of();
     return new Routes.Connectors(
-        new Connector(target.urls(), target.sourceAddresses(), http2),
-        probedUrls.stream().map(url -> new Connector(List.of(url), List.of(), http2)).toList(),
+        new Connector(target.urls(), target.sourceAddresses(), http2, healthChecks),
+        probedUrls.stream()
+            .map(url -> new Connector(List.of(url), List.of(), http2, healthChecks))
+            .toList(),
         new Handshakes(
-            new Connector(target.urls(), target.sourceAddresses(), http1),
+            new Connector(target.urls(), target.sourceAddresses(), http1, healthChecks),
             handshakeLoops,
             run.clock()),
         LoadProfile.getMaxConnectionCountPerProcess() / workerCount);
@@ -106,6 +110,7 @@ final class WorkerGroup implements Generator {
 
   @Override
   public void close() {
+    healthChecks.close();
     // A handshake that ends passes its result to a worker's loop.
     handshakeLoops
         .shutdownGracefully(0, 0, TimeUnit.SECONDS)

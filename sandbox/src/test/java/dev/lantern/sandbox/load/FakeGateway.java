@@ -39,6 +39,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -51,6 +52,9 @@ final class FakeGateway implements AutoCloseable {
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final Consumer<Call> script;
   private final LoadTarget target;
+  private final CompletableFuture<Void> secondFailedCheck = new CompletableFuture<>();
+  private volatile boolean isReady = true;
+  private int failedCheckCount;
 
   FakeGateway(Path directory, Consumer<Call> script) throws Exception {
     this.script = script;
@@ -99,6 +103,24 @@ final class FakeGateway implements AutoCloseable {
     loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
+  /** Makes {@code GET /ready} fail. Completes when a second check shows that one has ended. */
+  CompletableFuture<Void> failHealthChecks() {
+    isReady = false;
+    return secondFailedCheck;
+  }
+
+  private void answerHealthCheck(Channel stream) {
+    FullHttpResponse response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            isReady ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE);
+    response.headers().addInt("content-length", 0);
+    stream.writeAndFlush(response);
+    if (!isReady && ++failedCheckCount == 2) {
+      secondFailedCheck.complete(null);
+    }
+  }
+
   private ChannelInitializer<Channel> createInitializer(SslContext tls) {
     return new ChannelInitializer<>() {
       @Override
@@ -141,7 +163,11 @@ final class FakeGateway implements AutoCloseable {
           new SimpleChannelInboundHandler<FullHttpRequest>() {
             @Override
             protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-              new Call(connection, context.channel(), request).handleRequest();
+              if (request.uri().equals("/ready")) {
+                answerHealthCheck(context.channel());
+              } else {
+                new Call(connection, context.channel(), request).handleRequest();
+              }
             }
           });
     }

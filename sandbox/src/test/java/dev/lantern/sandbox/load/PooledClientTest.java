@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -171,6 +172,37 @@ class PooledClientTest {
       assertThat(report.getTotals().getErrorCount()).isZero();
       assertThat(seenSources).containsExactlyInAnyOrderElementsOf(sources);
     }
+  }
+
+  @Test
+  void opensNoConnectionToAUrlWhoseHealthCheckFails() throws Exception {
+    try (FakeGateway gateway = new FakeGateway(directory, _ -> {})) {
+      LoadTarget unready = gateway.getTarget();
+      URI uncheckedUrl = unready.urls().getFirst().resolve("/other");
+      CompletableFuture<Void> checked = gateway.failHealthChecks();
+      try (HealthChecks checks = new HealthChecks(unready, 10)) {
+        checked.get();
+        Connector connector =
+            new Connector(
+                List.of(unready.urls().getFirst(), uncheckedUrl),
+                List.of(),
+                Connector.createTlsContext(unready.caCertificate(), "http/1.1"),
+                checks);
+
+        assertThat(Stream.generate(connector::selectDestination).limit(4))
+            .allMatch(destination -> destination.url.equals(uncheckedUrl));
+      }
+    }
+  }
+
+  @Test
+  void neverRepeatsAnAbandonedPayment() throws Exception {
+    profile.withRefusalsAbandoned();
+    LoadReport report = runLoad(target -> target, Call::refuse);
+
+    assertThat(report.isCorrect()).isTrue();
+    assertThat(history).allMatch(exchange -> exchange.getCause() == Cause.FIRST_ATTEMPT);
+    assertThat(report.getTotals().getFailedCheckoutCount()).isEqualTo(history.size()).isPositive();
   }
 
   private LoadReport runLoad(UnaryOperator<LoadTarget> changeTarget, Consumer<Call> script)
