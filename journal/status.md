@@ -38,7 +38,7 @@ No incident has the three runs that the targets ask for.
 | Operators | See what is slow | The console and the metrics do. `lantern status` names neither acquirers nor heavy merchants. No payment's time is split by stage |
 | Code | Format 4, the gateway's split, one `RequestPipeline`, `bin/check`, a metrics token, the README | Done |
 | | Deleting the gates of 0.1.0 and 0.2.0; a restore package; states for `BatchSubmission`; the settlement cycle; merging the manual's pages | Not started. `ArchitectureTest` forbids cycles only in `gateway` |
-| CI | 25 minutes | 25.5 minutes on 32 cores, from 41. The tests with latency limits have 12 cores of their own |
+| CI | 25 minutes | **Just missed:** 25.5 and 26.2 minutes on 32 cores, from 41. `bin/check` took 4.7 minutes with every module changed, on an idle machine. The tests with latency limits have 12 cores of their own |
 
 ## Open leads
 
