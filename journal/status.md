@@ -71,3 +71,9 @@ No incident has the three runs that the targets ask for.
 - `LifecycleApiIT`'s nested class starts a second cluster, because `TestCluster.beforeAll` runs again for it.
 - `SlowSchedule` repeats the set-up of `EdgeSchedule`.
 - The reviews have more: [commit rule](review-commit-rule.md), [checkout and settlement](review-checkout-and-settlement.md), [edge and batching](review-edge-and-batching.md).
+
+**Left undone**
+
+- Split `ShardSettlement`, `AppliedState`, `SettlementService` and `IntentService`. Each has over 500 lines.
+- The gains of the commit rule and of loop affinity were measured only together with other changes.
+- Medusa's and Vendure's code, the expansions and the Charge refund paths were not run across a takeover.
