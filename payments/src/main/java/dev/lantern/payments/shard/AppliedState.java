@@ -8,22 +8,14 @@ import dev.lantern.payments.account.MerchantAccounts;
 import dev.lantern.payments.account.MerchantListings;
 import dev.lantern.payments.ledger.Ledger;
 import dev.lantern.payments.operation.Attempts;
-import dev.lantern.payments.operation.Event;
-import dev.lantern.payments.operation.KeyHash;
-import dev.lantern.payments.operation.Operations;
-import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Decision;
 import dev.lantern.payments.proto.DecisionSource;
 import dev.lantern.payments.proto.Deferral;
-import dev.lantern.payments.proto.IntentCommand;
-import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
-import dev.lantern.payments.proto.ResultCommand;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.proto.ShardImage;
-import dev.lantern.payments.shard.PaymentLifecycle.Admission;
 import dev.lantern.payments.webhook.WebhookOutbox;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.ArrayList;
@@ -32,7 +24,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** What every replica derives from a payment shard's journal, and the transitions between. */
+/** What every replica derives from a payment shard's journal, and each command's entry point. */
 final class AppliedState implements ShardState {
   private final int shard;
   private final ShardStorage storage;
@@ -45,11 +37,12 @@ final class AppliedState implements ShardState {
   private final WebhookOutbox webhookOutbox;
   private final Ledger ledger;
   private final LedgerAuditor auditor;
+  private final OperationTransitions transitions;
+  private final OperationAdopter adopter;
   private final SettlementState settlement;
   private long journalTimeMs;
   private long epoch;
   private int formatVersion;
-  private long adoptionCount;
   private long recoveryId;
 
   AppliedState(
@@ -73,6 +66,8 @@ final class AppliedState implements ShardState {
     this.webhookOutbox = new WebhookOutbox(storage);
     this.ledger = new Ledger(accounts, image.getLedger());
     this.auditor = new LedgerAuditor(bulkReads, storage, operations, ledger);
+    this.transitions = new OperationTransitions(this);
+    this.adopter = new OperationAdopter(this);
     this.settlement = settlementLoader.loadState(this, image.getSettlement());
   }
 
@@ -83,10 +78,10 @@ final class AppliedState implements ShardState {
     journalTimeMs = Math.max(journalTimeMs, command.getTimeMs());
     switch (command.getKindCase()) {
       case INTENT -> {
-        return applyIntent(command.getIntent());
+        return transitions.applyIntent(command.getIntent());
       }
       case RESULT -> {
-        return applyResult(command.getResult());
+        return transitions.applyResult(command.getResult());
       }
       case SETTLEMENT -> settlement.applyCommand(command.getSettlement());
       case SKIPPED_SEQUENCE_COUNT -> {
@@ -102,7 +97,7 @@ final class AppliedState implements ShardState {
       case WEBHOOK_PROGRESS -> webhookOutbox.applyProgress(command.getWebhookProgress());
       case REJECTED_KEY_HASH -> RejectionFences.markRejected(storage, command.getRejectedKeyHash());
       case INVALID_KEY_HASH -> new InvalidKeyMarks(storage).addMark(command.getInvalidKeyHash());
-      case RENEWED_REFERENCE -> applyRenewal(command.getRenewedReference());
+      case RENEWED_REFERENCE -> transitions.applyRenewal(command.getRenewedReference());
       case KIND_NOT_SET ->
           throw new IllegalStateException(
               "shard=" + shard + " index=" + journalIndex + " has a command of a newer format");
@@ -216,7 +211,7 @@ final class AppliedState implements ShardState {
   @Override
   public void failPayment(Operation payment) {
     Decision decision = Decision.newBuilder().setSource(DecisionSource.RESOLUTION).build();
-    decideOperation(payment, Outcome.VOIDED, decision);
+    transitions.decideOperation(payment, Outcome.VOIDED, decision);
   }
 
   @Override
@@ -256,87 +251,49 @@ final class AppliedState implements ShardState {
 
   @Override
   public @Nullable Operation adoptOperation(Operation request, long transactionId) {
-    Decision.Builder decision =
-        Decision.newBuilder().setTransactionId(transactionId).setSource(DecisionSource.RESOLUTION);
-    if (request.hasDeferral()) {
-      adoptionCount++;
-      return decideOperation(request, Outcome.APPROVED, decision.build());
-    }
-    Operation intent = adoptIntent(request);
-    if (intent == null) {
-      return null;
-    }
-    if (hasFormat3() && intent.getKind() == OperationKind.CAPTURE && !Attempts.hasParent(intent)) {
-      // The lost history may have captured a duplicate of the approval that the ledger holds.
-      intent = intent.toBuilder().setOriginalTransactionId(transactionId).build();
-    }
-    Operation approval =
-        attemptOutcomes.applyOutcome(intent, Outcome.APPROVED, decision.build(), false);
-    if (hasFormat3() && approval.getKind() == OperationKind.AUTHORIZATION) {
-      lifecycle.alignExpiry(approval);
-    }
-    return approval;
+    return adopter.adoptOperation(request, transactionId);
   }
 
   @Override
   public @Nullable Operation adoptDeferredRefund(Operation refund) {
-    Operation intent =
-        adoptIntent(refund.toBuilder().setDeferral(Deferral.getDefaultInstance()).build());
-    if (intent != null) {
-      operations.addIntent(intent);
-    }
-    return intent;
-  }
-
-  private @Nullable Operation adoptIntent(Operation request) {
-    // The key of an attempt needs no index entry, because its parent is decided with it.
-    ByteString key = Attempts.hasParent(request) ? ByteString.EMPTY : request.getIdempotencyKey();
-    OperationTable.KeySlot keySlot = probeKey(request.getMerchant(), key);
-    Operation holder = key.isEmpty() ? null : keySlot.operation();
-    if ((holder != null && !Operations.isAdoptedClaimOf(holder, request.getReference()))
-        || !(lifecycle.checkAdmission(request, formatVersion)
-            instanceof Admission.Admitted admitted)) {
-      return null;
-    }
-    Operation intent =
-        admitted.request().toBuilder()
-            .setReference(operations.adoptReference(request.getReference()))
-            .setCreatedAtMs(journalTimeMs)
-            .setIntentEpoch(epoch)
-            .build();
-    if (!key.isEmpty() && holder == null) {
-      operations.indexKey(keySlot.slot(), intent.getReference());
-    }
-    adoptionCount++;
-    auditor.excludeLaterRecord(intent);
-    lifecycle.recordIntent(intent);
-    listIntent(intent);
-    return intent;
+    return adopter.adoptDeferredRefund(refund);
   }
 
   @Override
   public @Nullable Operation findOperationByKey(int merchant, ByteString key) {
-    return probeKey(merchant, key).operation();
+    return adopter.findOperationByKey(merchant, key);
   }
 
   @Override
   public void claimAdoptedKey(int merchant, ByteString key, long reference) {
-    createIntent(
-        Operation.newBuilder()
-            .setKind(OperationKind.KEY_CLAIM)
-            .setMerchant(merchant)
-            .setIdempotencyKey(key)
-            .setPaymentReference(reference),
-        probeKey(merchant, key).slot());
-  }
-
-  private OperationTable.KeySlot probeKey(int merchant, ByteString key) {
-    return operations.probeKey(new KeyHash().hashKey(merchant, key), merchant, key);
+    adopter.claimAdoptedKey(merchant, key, reference);
   }
 
   /** Returns how many operations this instance has adopted. It is not replicated state. */
   long getAdoptionCount() {
-    return adoptionCount;
+    return adopter.getAdoptionCount();
+  }
+
+  /** Returns the epoch of the current command's entry. */
+  long getEpoch() {
+    return epoch;
+  }
+
+  /** Returns the cluster format of the current command. */
+  int getFormatVersion() {
+    return formatVersion;
+  }
+
+  void incrementJournalTime() {
+    journalTimeMs++;
+  }
+
+  AttemptOutcomes getAttemptOutcomes() {
+    return attemptOutcomes;
+  }
+
+  OperationTransitions getTransitions() {
+    return transitions;
   }
 
   /** Returns the id of the last recovery whose gap is applied. */
@@ -374,173 +331,5 @@ final class AppliedState implements ShardState {
 
   SettlementState getSettlement() {
     return settlement;
-  }
-
-  /** Returns whether {@code transactionId} is an approval that {@code operation} did not adopt. */
-  static boolean isStrayApproval(Operation operation, long transactionId) {
-    // A capture reports its authorization's id, which must never be voided on its account.
-    return transactionId != 0
-        && operation.getKind() != OperationKind.CAPTURE
-        && (operation.getOutcome() != Outcome.APPROVED
-            || operation.getDecision().getTransactionId() != transactionId);
-  }
-
-  /** A sale keeps its batch, whose idle time restarts. An authorization has no batch. */
-  private void applyRenewal(long reference) {
-    if (operations.renewIntent(reference) instanceof OpenOperation open
-        && open.getIntent().getBatchId() != 0) {
-      settlement.assignBatch(open.getIntent());
-    }
-  }
-
-  private @Nullable Operation applyIntent(IntentCommand command) {
-    // The leader checked this too, but an earlier proposal may have changed the payment since.
-    if (!(lifecycle.checkAdmission(command.getRequest(), formatVersion)
-        instanceof Admission.Admitted admitted)) {
-      return null;
-    }
-    Operation.Builder request = admitted.request().toBuilder();
-    if (command.getIsDeferred()) {
-      request.clearAttemptId().setDeferral(Deferral.getDefaultInstance());
-    }
-    return createIntent(request, command.getKeySlot());
-  }
-
-  Operation createIntent(Operation.Builder request, long keySlot) {
-    Operation.Builder builder =
-        request
-            .setReference(operations.assignReference())
-            .setCreatedAtMs(journalTimeMs)
-            .setIntentEpoch(epoch);
-    OperationKind kind = builder.getKind();
-    if (Operations.isSettleable(kind) && !builder.hasDeferral()) {
-      builder.setBatchId(settlement.assignBatch(builder.build()));
-    }
-    Operation intent = builder.build();
-    if (!intent.getIdempotencyKey().isEmpty()) {
-      operations.indexKey(keySlot, intent.getReference());
-    }
-    if (!Operations.isExternal(kind)) {
-      return decideOperation(intent, Outcome.APPROVED, Decision.getDefaultInstance());
-    }
-    operations.addIntent(intent);
-    lifecycle.recordIntent(intent);
-    listIntent(intent);
-    return intent;
-  }
-
-  private void listIntent(Operation intent) {
-    if (Operations.isPayment(intent.getKind())) {
-      addToListing(intent, Listing.PAYMENTS);
-    } else if (intent.getKind() == OperationKind.REFUND && !Attempts.hasParent(intent)) {
-      addToListing(intent, Listing.REFUNDS);
-    }
-  }
-
-  private @Nullable Operation applyResult(ResultCommand command) {
-    Operation operation = operations.findOperation(command.getReference());
-    if (operation == null) {
-      return null;
-    }
-    if (operation.getOutcome() == Outcome.PENDING && !operation.hasDeferral()) {
-      operation =
-          attemptOutcomes.applyOutcome(
-              operation, command.getOutcome(), command.getDecision(), command.getIsRejected());
-    }
-    if (command.getOutcome() == Outcome.APPROVED) {
-      recordIfStray(operation, command.getDecision().getTransactionId(), operation.getAmount());
-    }
-    for (int index = 0; index < command.getOtherTransactionIdsCount(); index++) {
-      long amount =
-          hasFormat3() && index < command.getOtherAmountsCount()
-              ? command.getOtherAmounts(index)
-              : 0;
-      recordIfStray(
-          operation,
-          command.getOtherTransactionIds(index),
-          amount > 0 ? amount : operation.getAmount());
-    }
-    return operation;
-  }
-
-  /** The only transition out of PENDING: the record, postings and events are one step (P2). */
-  Operation decideOperation(Operation intent, Outcome outcome, Decision decision) {
-    // Events are listed by time and then reference, and each holds the total refunded so far.
-    if (intent.getKind() == OperationKind.REFUND
-        && outcome == Outcome.APPROVED
-        && lifecycle.precedesLastRefundEvent(intent, journalTimeMs)) {
-      journalTimeMs++;
-    }
-    Operation operation =
-        Operations.applyDecision(
-            intent,
-            outcome,
-            addPaymentState(intent, outcome, decision)
-                .setHasChargeEvents(hasFormat4() && !lifecycle.isRecoveredCancellation(intent))
-                .setEpoch(epoch)
-                .setDelayMs(journalTimeMs - intent.getCreatedAtMs())
-                .build());
-    operations.storeFinalOperation(operation);
-    lifecycle.recordDecision(operation, formatVersion);
-    if (Operations.isPosted(operation)) {
-      ledger.postApproval(operation);
-      auditor.observeApproval(operation);
-    }
-    Listing event = Operations.findEventListing(operation);
-    if (event != null) {
-      addToListing(operation, event);
-      eventLog.appendEvent(References.getSequence(operation.getReference()));
-    }
-    if (Operations.findSubsetListing(operation) instanceof Listing subset) {
-      addToListing(operation, subset);
-    }
-    if (concernsSettlement(operation)) {
-      settlement.recordDecision(operation);
-    }
-    if (intent.getKind() == OperationKind.REFUND && !Attempts.hasParent(intent)) {
-      settlement.recordRefundOutcome(intent, outcome);
-    }
-    if (intent.getKind() == OperationKind.CAPTURE && !Attempts.hasParent(intent)) {
-      settlement.recordCaptureOutcome(operation);
-    }
-    return operation;
-  }
-
-  /**
-   * Settlement has already seen the attempt that decides a deferred operation. A capture that left
-   * its batch needs no void, nor does the cancellation of a payment that holds no funds.
-   */
-  private boolean concernsSettlement(Operation operation) {
-    if (operation.getKind() == OperationKind.CANCEL) {
-      return !Operations.isUnsuccessful(operations.getOperation(operation.getPaymentReference()));
-    }
-    return operation.getDecision().getAttemptReference() == 0
-        && !(operation.getKind() == OperationKind.CAPTURE
-            && operation.getOutcome() == Outcome.VOIDED);
-  }
-
-  private Decision.Builder addPaymentState(Operation intent, Outcome outcome, Decision decision) {
-    if (!hasFormat2()
-        || (intent.getKind() != OperationKind.CAPTURE
-            && intent.getKind() != OperationKind.REFUND)) {
-      return decision.toBuilder();
-    }
-    Operation payment = operations.getOperation(intent.getPaymentReference());
-    return decision.toBuilder()
-        .setHasPaymentEventId(
-            hasFormat3()
-                && intent.getKind() == OperationKind.CAPTURE
-                && outcome == Outcome.APPROVED)
-        .setPaymentState(Event.computeStateAfter(intent, outcome, lifecycle.getState(payment)));
-  }
-
-  private void recordIfStray(Operation operation, long transactionId, long amount) {
-    if (isStrayApproval(operation, transactionId)) {
-      settlement.recordStrayApproval(operation, transactionId, amount);
-    }
-  }
-
-  private void addToListing(Operation operation, Listing listing) {
-    listings.appendEntry(operation.getMerchant(), listing, journalTimeMs, operation.getReference());
   }
 }

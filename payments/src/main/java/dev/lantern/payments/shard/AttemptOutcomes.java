@@ -31,7 +31,7 @@ final class AttemptOutcomes {
   Operation applyOutcome(Operation intent, Outcome outcome, Decision decision, boolean isRejected) {
     boolean hasParent = Attempts.hasParent(intent);
     if (!hasParent && !(Attempts.isDeferrable(intent.getKind()) && state.hasFormat2())) {
-      return state.decideOperation(intent, outcome, decision);
+      return state.getTransitions().decideOperation(intent, outcome, decision);
     }
     boolean isVoidedRefund = outcome == Outcome.VOIDED && intent.getKind() == OperationKind.REFUND;
     // A stale request was delayed in the network, or overtaken by its own void.
@@ -55,7 +55,7 @@ final class AttemptOutcomes {
             ? countRejections(deferral) >= MAX_REJECTION_COUNT && !deferral.getIsInDoubt()
             : outcome == Outcome.APPROVED || outcome == Outcome.DECLINED;
     if (hasParent) {
-      Operation attempt = state.decideOperation(intent, outcome, decision);
+      Operation attempt = state.getTransitions().decideOperation(intent, outcome, decision);
       if (isFinal) {
         decideParent(
             parent,
@@ -71,7 +71,7 @@ final class AttemptOutcomes {
       return attempt;
     }
     if (isFinal) {
-      return state.decideOperation(intent, outcome, decision);
+      return state.getTransitions().decideOperation(intent, outcome, decision);
     }
     Operation deferred = deferOperation(intent, deferral);
     if (isVoidedRefund) {
@@ -146,17 +146,21 @@ final class AttemptOutcomes {
     Operation attempt = state.getOperations().getOperation(Attempts.getAttemptReference(parent));
     if (attempt.hasDeferral()) {
       attempt =
-          state.createIntent(Attempts.createRequest(parent).toBuilder().clearIdempotencyKey(), 0);
+          state
+              .getTransitions()
+              .createIntent(Attempts.createRequest(parent).toBuilder().clearIdempotencyKey(), 0);
     }
     applyOutcome(attempt, outcome, decision.setSource(DecisionSource.RESOLUTION).build(), false);
   }
 
   private void decideParent(
       Operation parent, Outcome outcome, Decision.Builder decision, Deferral.Builder deferral) {
-    state.decideOperation(
-        parent,
-        outcome,
-        decision.addAllFailedReferences(deferral.getFailedReferencesList()).build());
+    state
+        .getTransitions()
+        .decideOperation(
+            parent,
+            outcome,
+            decision.addAllFailedReferences(deferral.getFailedReferencesList()).build());
   }
 
   private Operation deferOperation(Operation parent, Deferral.Builder deferral) {

@@ -82,7 +82,7 @@ final class LostCancellationSearch {
     // While a duplicate is live, the inquiry may name it whether or not the approval is reversed.
     boolean hidesApproval =
         result.getStatus() == AcquirerResult.Status.APPROVED
-            && AppliedState.isStrayApproval(payment, result.getTransactionId());
+            && OperationTransitions.isStrayApproval(payment, result.getTransactionId());
     if (hidesApproval) {
       settlement.voidDuplicates(payment, result.getTransactionsList());
     }

@@ -223,9 +223,10 @@ final class OutcomeService {
 
   private static boolean hasStrayApproval(Operation operation, AcquirerResult result) {
     return (result.getStatus() == AcquirerResult.Status.APPROVED
-            && AppliedState.isStrayApproval(operation, result.getTransactionId()))
+            && OperationTransitions.isStrayApproval(operation, result.getTransactionId()))
         || result.getTransactionsList().stream()
-            .anyMatch(listed -> AppliedState.isStrayApproval(operation, listed.getTransactionId()));
+            .anyMatch(listed ->
+                OperationTransitions.isStrayApproval(operation, listed.getTransactionId()));
   }
 
   private boolean isDecisive(Operation intent, AcquirerResult.Status status, Outcome outcome) {

@@ -250,8 +250,7 @@ final class PaymentShardLeader implements ShardLeader {
     gapRecorder.proposeGapIfDue(proposer);
     inDoubtTracker.sweepOperations(scheduler.getMonotonicNanos());
     watchers.sweepWatchers();
-    intents.updateFullCurrencies();
-    intents.sweepDetailQuota();
+    intents.sweepQuotas();
     usageTracker.publishUsage(leadership.getClusterView());
   }
 }
