@@ -136,6 +136,15 @@ record OperationRequest(
               "charge_not_refundable", "The acquirer of this payment is no longer connected.");
       case LEDGER_FULL ->
           createError("amount_too_large", "The ledger holds its maximum total in this currency.");
+      case TOO_MANY_REVISIONS ->
+          createError(
+              "payment_intent_unexpected_state",
+              "The PaymentIntent has the maximum number of updates and attempts. Cancel it.");
+      case PRECEDES_GAP ->
+          createError(
+              "payment_intent_unexpected_state",
+              "A data recovery may have lost changes of this PaymentIntent, so it can only be"
+                  + " canceled. Before you create another, look for a recovered payment.");
       case NOT_REJECTED, UNRECOGNIZED -> ApiError.INTERNAL;
     };
   }
@@ -146,7 +155,7 @@ record OperationRequest(
       case NO_ACQUIRER -> RefusalReason.NO_ACQUIRER;
       case AT_CAPACITY -> RefusalReason.JOURNAL_QUOTA;
       case DETAIL_QUOTA -> RefusalReason.MEMORY_BUDGET;
-      case PAYMENT_BUSY -> RefusalReason.PAYMENT_BUSY;
+      case PAYMENT_BUSY, STALE_REVISION -> RefusalReason.PAYMENT_BUSY;
       case PRECEDES_REJECTION -> RefusalReason.PRECEDES_REJECTION;
       case SHARD_TIMEOUT -> RefusalReason.SHARD_TIMEOUT;
       case RECOVERY_HOLD -> RefusalReason.RECOVERY_HOLD;

@@ -251,6 +251,7 @@ final class OpenSubmission
       case CHECK_ARRIVAL -> checkArrival(response);
       case ACQUIRER_DRAINING -> reroutePayment();
       case PAYMENT_BUSY -> waitForCapture();
+      case STALE_REVISION -> refuseSubmission(Reason.STALE_REVISION);
       case AT_CAPACITY -> refuseSubmission(Reason.AT_CAPACITY);
       case DETAIL_QUOTA -> refuseSubmission(Reason.DETAIL_QUOTA);
       case RECOVERY_HOLD -> refuseSubmission(Reason.RECOVERY_HOLD);

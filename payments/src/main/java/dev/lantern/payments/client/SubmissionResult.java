@@ -31,6 +31,8 @@ public sealed interface SubmissionResult {
     DETAIL_QUOTA,
     RECOVERY_HOLD,
     PAYMENT_BUSY,
+    /** The PaymentIntent has changed since the gateway read it. */
+    STALE_REVISION,
     /** The request may have arrived before another with its key was rejected (P9). */
     PRECEDES_REJECTION
   }

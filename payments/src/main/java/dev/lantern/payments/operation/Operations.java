@@ -136,6 +136,7 @@ public final class Operations {
                   .setCanceledAtMs(operation.getCreatedAtMs())
                   .setCancelDetails(operation.getDetails())
                   .setIsExpired(operation.getIdempotencyKey().isEmpty()));
+      case CHECKOUT, CHECKOUT_UPDATE -> view.setState(state);
       case REFUND, PAYMENT_METHOD, KEY_CLAIM, STRAY_REFUND, TOMBSTONE, UNRECOGNIZED -> {}
     }
     return view.build();
@@ -156,7 +157,9 @@ public final class Operations {
       }
       case CANCEL -> Listing.PAYMENT_CANCELED;
       case REFUND -> isApproved ? Listing.REFUND_SUCCEEDED : Listing.REFUND_FAILED;
-      case PAYMENT_METHOD, KEY_CLAIM, STRAY_REFUND, TOMBSTONE, UNRECOGNIZED -> null;
+      case CHECKOUT -> Listing.PAYMENT_CREATED;
+      case CHECKOUT_UPDATE, PAYMENT_METHOD, KEY_CLAIM, STRAY_REFUND, TOMBSTONE, UNRECOGNIZED ->
+          null;
     };
   }
 
@@ -216,7 +219,7 @@ public final class Operations {
               RefundCall.newBuilder()
                   .setOperation(fixedFields)
                   .setChargeTransactionId(operation.getOriginalTransactionId()));
-      case CANCEL, PAYMENT_METHOD, KEY_CLAIM, TOMBSTONE, UNRECOGNIZED ->
+      case CANCEL, CHECKOUT, CHECKOUT_UPDATE, PAYMENT_METHOD, KEY_CLAIM, TOMBSTONE, UNRECOGNIZED ->
           throw new IllegalArgumentException("kind=" + operation.getKind() + " is never sent");
     }
     return call.build();

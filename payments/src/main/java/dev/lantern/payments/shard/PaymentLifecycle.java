@@ -291,7 +291,14 @@ final class PaymentLifecycle {
         }
         storeState(operation, state);
       }
-      case SALE, PAYMENT_METHOD, KEY_CLAIM, STRAY_REFUND, TOMBSTONE, UNRECOGNIZED -> {}
+      case SALE,
+          CHECKOUT,
+          CHECKOUT_UPDATE,
+          PAYMENT_METHOD,
+          KEY_CLAIM,
+          STRAY_REFUND,
+          TOMBSTONE,
+          UNRECOGNIZED -> {}
     }
   }
 
