@@ -1,46 +1,44 @@
 package dev.lantern.simulation;
 
 import com.google.protobuf.Message;
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.consensus.RecordFormat;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.WitnessRecord;
 import dev.lantern.replication.witness.InitialState;
-import dev.lantern.simulation.check.FaultHistory;
 import dev.lantern.simulation.machine.WitnessMachine;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps a new cluster at the format of an earlier release for a while. Every node runs today's
+ * Keeps a new cluster at the format of the previous release for a while. Every node runs today's
  * code, but reports the format version that a node of that release would.
  */
 final class RollingUpgrade {
+  private static final int PREVIOUS_FORMAT = FormatVersions.FORMAT_3;
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final SimulatedCluster cluster;
-  private final FaultHistory history;
   private final Map<String, Long> viewRevisionsByNode = new HashMap<>();
   private long upgradeRevision = Long.MAX_VALUE;
   private boolean isFinished;
 
-  /** Starts from release 0.1.0, which reports no format version. */
-  RollingUpgrade(SimulatedCluster cluster, FaultHistory history) {
-    this(cluster, history, 0);
-  }
-
   /** Requires that {@code cluster} has not run yet. */
-  RollingUpgrade(SimulatedCluster cluster, FaultHistory history, int formatVersion) {
+  RollingUpgrade(SimulatedCluster cluster) {
     this.cluster = cluster;
-    this.history = history;
     WitnessRecord.Builder record =
         RecordFormat.decodeRecord(
             InitialState.createContent(cluster.getTopology(), cluster.getReplicasPerSite()))
             .orElseThrow()
             .toBuilder();
-    record.getAcceptedBuilder().getStateBuilder().getViewBuilder().setFormatVersion(formatVersion);
+    record
+        .getAcceptedBuilder()
+        .getStateBuilder()
+        .getViewBuilder()
+        .setFormatVersion(PREVIOUS_FORMAT);
     for (WitnessMachine witness : cluster.getMachines(WitnessMachine.class)) {
       witness.kill();
       witness.setContent(RecordFormat.encodeRecord(record.build()));
@@ -51,9 +49,8 @@ final class RollingUpgrade {
         .getWorld()
         .setMessageRewriter(message ->
             message instanceof NodeReport report
-                ? report.toBuilder().setFormatVersion(formatVersion).build()
+                ? report.toBuilder().setFormatVersion(PREVIOUS_FORMAT).build()
                 : message);
-    history.setUpgradedAtMs(Long.MAX_VALUE);
   }
 
   /** Lets the witnesses see that every node runs this release. */
@@ -90,7 +87,6 @@ final class RollingUpgrade {
     if (isCurrent && hasReachedShardLeaders(view)) {
       cluster.addTrace("The format is current");
       isFinished = true;
-      history.setUpgradedAtMs(cluster.getWorld().getWallClockMillis());
     } else {
       cluster.getWorld().schedule(POLL_PERIOD_NANOS, this::awaitCurrentFormat);
     }

@@ -1,6 +1,5 @@
 package dev.lantern.simulation;
 
-import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.simulation.acquirer.ModelAcquirer;
@@ -74,8 +73,7 @@ public final class Schedule {
   private Result run() {
     ClusterWaiter waiter = new ClusterWaiter(cluster);
     if (world.getRandom().nextInt(UPGRADE_INTERVAL) == 0) {
-      RollingUpgrade upgrade =
-          new RollingUpgrade(cluster, new FaultHistory(), FormatVersions.FORMAT_3);
+      RollingUpgrade upgrade = new RollingUpgrade(cluster);
       world.schedule(world.getRandom().nextLong(FAULT_PHASE_NANOS), upgrade::finishUpgrade);
     }
     FaultInjector faults = new FaultInjector(cluster);

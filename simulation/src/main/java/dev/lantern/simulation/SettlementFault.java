@@ -26,7 +26,7 @@ public enum SettlementFault {
   RESTORE(20),
   /** An acquirer is added, given the weight 0, renamed or removed. */
   CONFIGURATION_CHANGE(15),
-  /** The cluster starts with the format of release 0.1.0. */
+  /** The cluster starts with the format of the previous release. */
   UPGRADE(15),
   /** A terminal-capture acquirer never accepts the totals of its first batch. */
   REFUSED_BATCH(10),

@@ -93,7 +93,7 @@ public final class SettlementSchedule {
     cluster.addTrace("Faults: " + faults);
     RollingUpgrade upgrade = null;
     if (faults.contains(SettlementFault.UPGRADE)) {
-      upgrade = new RollingUpgrade(cluster, history);
+      upgrade = new RollingUpgrade(cluster);
       scheduleAtMs(drawFaultTimeMs(), upgrade::finishUpgrade);
     }
     runUntilMs(getNowMs() + START_UP_MS);
@@ -289,10 +289,6 @@ public final class SettlementSchedule {
       if (random.nextInt(100) < fault.getPercent()) {
         drawnFaults.add(fault);
       }
-    }
-    // Before the upgrade ends, nothing protects against these.
-    if (drawnFaults.contains(SettlementFault.UPGRADE)) {
-      drawnFaults.removeAll(EnumSet.of(RESTORE, CONFIGURATION_CHANGE));
     }
     return drawnFaults;
   }

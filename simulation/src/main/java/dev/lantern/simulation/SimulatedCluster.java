@@ -1,5 +1,6 @@
 package dev.lantern.simulation;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Location;
@@ -50,6 +51,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -79,6 +81,7 @@ final class SimulatedCluster {
   private final ForwardingChecker forwardingChecker = new ForwardingChecker(paymentChecker);
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Map<Integer, AcquirerUsage>> usageByStore = new HashMap<>();
+  private UnaryOperator<ByteString> paymentCommandRewriter = UnaryOperator.identity();
   private List<AcquirerProfile> storeProfiles;
   private BiConsumer<GatewayMachine, AcquirerCall> callObserver = (_, _) -> {};
   private Consumer<Message> messageObserver = _ -> {};
@@ -340,10 +343,17 @@ final class SimulatedCluster {
                     getUsage(node)));
 
     return new CheckedStateMachine(
-        stateMachine,
-        journalCheckers.get(shard),
-        loop.scheduler(),
-        () -> protocolChecker.observeErasure(node, shard));
+            stateMachine,
+            journalCheckers.get(shard),
+            loop.scheduler(),
+            () -> protocolChecker.observeErasure(node, shard))
+        .withCommandRewriter(command ->
+            shard == Topology.SYSTEM_SHARD ? command : paymentCommandRewriter.apply(command));
+  }
+
+  /** Requires that every replica has applied the same entries, or their states differ. */
+  void setPaymentCommandRewriter(UnaryOperator<ByteString> rewriter) {
+    paymentCommandRewriter = rewriter;
   }
 
   private Topology createTopology(RandomGenerator random, IntSupplier paymentShardCount) {

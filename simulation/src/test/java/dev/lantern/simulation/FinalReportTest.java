@@ -14,6 +14,7 @@ import static dev.lantern.simulation.SettlementScenarios.resolveException;
 import static dev.lantern.simulation.SettlementScenarios.sendUnrecordedSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.lantern.common.proto.RpcRequest;
 import dev.lantern.common.runtime.FormatVersions;
@@ -22,6 +23,7 @@ import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.settlement.CorrectedBatches;
 import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchCommand;
@@ -33,8 +35,8 @@ import dev.lantern.payments.settlement.proto.SettledBatch;
 import dev.lantern.payments.settlement.proto.SettledBatches;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
-import dev.lantern.replication.proto.ViewUpdate;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
+import dev.lantern.simulation.machine.GatewayMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -173,17 +175,12 @@ class FinalReportTest {
   @ValueSource(booleans = {false, true})
   void countsASaleThatFormat2AdoptedIntoASettledBatch(boolean isAdoptingDuringRecount) {
     SettlementFixture fixture = new SettlementFixture(AcquirerContract.D, 1);
-    fixture.world.setMessageRewriter(message ->
-        message instanceof ViewUpdate update
-            ? update.toBuilder()
-                .setView(update.getView().toBuilder().setFormatVersion(FormatVersions.FORMAT_2))
-                .build()
-            : message);
-    publishView(fixture);
+    fixture.cluster.setPaymentCommandRewriter(FinalReportTest::convertToFormat2);
     fixture.startPayments(10);
     closeWithUnrecordedSales(fixture, 500, 501);
     adoptSale(fixture);
 
+    fixture.cluster.setPaymentCommandRewriter(command -> command);
     // A request to a shard that does not exist gets no response, which suspends the recount.
     int pageTypeId = MessageTypes.getTypeId(ReadBatchPage.getDefaultInstance());
     fixture.world.setMessageRewriter(message ->
@@ -193,7 +190,7 @@ class FinalReportTest {
                 && request.getScope() == 2
             ? request.toBuilder().setScope(99).build()
             : message);
-    publishView(fixture);
+    restartGateways(fixture);
     fixture.runFor(Duration.ofSeconds(10));
     adoptSale(fixture);
     fixture.world.setMessageRewriter(message -> message);
@@ -202,9 +199,17 @@ class FinalReportTest {
     assertThatTotalsAgree(fixture, 1);
   }
 
-  private static void publishView(SettlementFixture fixture) {
-    LostHistoryTest.setHold(fixture);
-    LostHistoryTest.releaseHold(fixture);
+  /** An upgrade restarts them, and the acquirer's next coordinator starts the recount. */
+  private static void restartGateways(SettlementFixture fixture) {
+    for (GatewayMachine gateway : fixture.cluster.getMachines(GatewayMachine.class)) {
+      gateway.kill();
+      gateway.start();
+    }
+  }
+
+  private static ByteString convertToFormat2(ByteString command) {
+    return command.concat(
+        ShardCommand.newBuilder().setFormatVersion(FormatVersions.FORMAT_2).build().toByteString());
   }
 
   private static void closeWithUnrecordedSales(SettlementFixture fixture, long... sequences) {

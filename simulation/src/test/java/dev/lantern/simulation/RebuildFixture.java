@@ -1,6 +1,5 @@
 package dev.lantern.simulation;
 
-import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.replication.proto.RangeResponse;
@@ -13,7 +12,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
 /** A stopped store that the journal no longer covers, in a cluster with one payment shard. */
@@ -34,19 +32,11 @@ final class RebuildFixture {
 
   long sentBytes;
 
+  /** The store stops with the first 6,000 payments, and misses the following ones. */
   RebuildFixture(Location site) {
-    this(site, UnaryOperator.identity());
-  }
-
-  /**
-   * The store stops with the first 6,000 payments, and misses the following ones. From then on,
-   * every message passes through {@code rewriter}.
-   */
-  RebuildFixture(Location site, UnaryOperator<Message> rewriter) {
     store = (ReplicaMachine) settlement.findStore(site);
     settlement.startPayments(6_000);
     settlement.runFor(Duration.ofSeconds(30));
-    settlement.world.setMessageRewriter(rewriter);
     store.kill();
     settlement.cluster.setMessageObserver(message -> {
       if (message instanceof ShardMessage sent

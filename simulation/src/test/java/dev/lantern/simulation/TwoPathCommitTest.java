@@ -5,14 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Message;
 import dev.lantern.common.proto.RpcRequest;
 import dev.lantern.common.proto.RpcResponse;
-import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.RecordOutcome;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.replication.proto.ShardConfiguration;
-import dev.lantern.simulation.check.FaultHistory;
 import dev.lantern.simulation.machine.Machine;
 import dev.lantern.simulation.machine.ReplicaMachine;
 import java.time.Duration;
@@ -181,9 +179,7 @@ class TwoPathCommitTest {
             SEED,
             Duration.ofHours(12),
             time -> List.of(AcquirerContract.A.createProfile(time, AcquirerContract.A.recovery)),
-            cluster ->
-                upgrades.add(
-                    new RollingUpgrade(cluster, new FaultHistory(), FormatVersions.FORMAT_3)));
+            cluster -> upgrades.add(new RollingUpgrade(cluster)));
     runPayments(3000, _ -> {});
     assertThat(getShard().getInSyncCount()).isEqualTo(4);
     assertThat(outcomes.latenciesMs).isNotEmpty().allMatch(ms -> ms >= 60);

@@ -19,10 +19,6 @@ final class ApiFormat {
     view = newView;
   }
 
-  boolean hasFormat2() {
-    return ClusterFormat.hasFormat2(view);
-  }
-
   boolean hasFormat4() {
     return ClusterFormat.hasFormat4(view);
   }

@@ -58,7 +58,7 @@ final class NewPaymentEndpoint {
 
   private void selectCard(OperationRequest submission, Parameters parameters) {
     submission.call().requireKeyOrOption();
-    PaymentParameters payment = PaymentParameters.parsePayment(parameters, format.hasFormat2());
+    PaymentParameters payment = PaymentParameters.parsePayment(parameters);
     addFormat4Details(submission.call(), parameters, payment.details());
     Parameters methodData = parameters.findObject("payment_method_data");
     if (methodData != null) {

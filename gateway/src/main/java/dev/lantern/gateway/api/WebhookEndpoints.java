@@ -76,7 +76,6 @@ public final class WebhookEndpoints {
   private final RequestFingerprinter fingerprinter;
   private final KeyHash keyHash = new KeyHash();
   private final SecureRandom random = new SecureRandom();
-  private boolean hasFormat3;
   private boolean hasFormat4;
 
   public WebhookEndpoints(
@@ -90,7 +89,6 @@ public final class WebhookEndpoints {
   }
 
   public void updateView(ClusterView view) {
-    hasFormat3 = ClusterFormat.hasFormat3(view);
     hasFormat4 = ClusterFormat.hasFormat4(view);
   }
 
@@ -246,7 +244,7 @@ public final class WebhookEndpoints {
     WebhookEdit.Builder edit =
         WebhookEdit.newBuilder().setCallTag(callId.getLeastSignificantBits());
     GetWebhooks.Builder query = GetWebhooks.newBuilder().setMerchant(merchant);
-    if (key != null && hasFormat3) {
+    if (key != null) {
       edit.setKeyHash(keyHash.hashKey(merchant, IdempotencyKeys.encodeKey(key)))
           .setFingerprint(
               fingerprinter.computeFingerprint(

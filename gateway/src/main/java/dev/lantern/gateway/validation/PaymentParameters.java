@@ -3,8 +3,6 @@ package dev.lantern.gateway.validation;
 import dev.lantern.common.money.CurrencyDefinition;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.ObjectDetails;
-import dev.lantern.gateway.request.ApiError;
-import dev.lantern.gateway.request.ApiException;
 import java.util.List;
 import java.util.Set;
 
@@ -53,28 +51,14 @@ public record PaymentParameters(
 
   private static final int MAX_URL_LENGTH = 2_048;
 
-  /**
-   * Validates the top-level {@code parameters} of a request.
-   *
-   * @param hasFormat2 false while a gateway of release 0.1.0 may serve the same key. It accepts
-   *     more requests and converts no amount, so a request on which the two could differ must wait.
-   */
-  public static PaymentParameters parsePayment(Parameters parameters, boolean hasFormat2) {
+  /** Validates the top-level {@code parameters} of a request. */
+  public static PaymentParameters parsePayment(Parameters parameters) {
     parameters.requireKnownKeys(KEYS);
     long amount = parameters.requireInteger("amount");
-    CurrencyDefinition currency;
-    boolean isManualCardCapture;
-    try {
-      currency = Amounts.parseCurrency(parameters);
-      Amounts.checkPaymentAmount(amount, currency);
-      PaymentOptions.refuseNetworkParameters(parameters);
-      isManualCardCapture = PaymentOptions.parseManualCardCapture(parameters);
-    } catch (ApiException e) {
-      throw hasFormat2 ? e : new ApiException(ApiError.ofUpgrade(e.getError().message()));
-    }
-    if (currency.isConverted() && !hasFormat2) {
-      throw new ApiException(ApiError.ofUpgrade("The units of " + currency.code() + " change."));
-    }
+    CurrencyDefinition currency = Amounts.parseCurrency(parameters);
+    Amounts.checkPaymentAmount(amount, currency);
+    PaymentOptions.refuseNetworkParameters(parameters);
+    boolean isManualCardCapture = PaymentOptions.parseManualCardCapture(parameters);
     if (!parameters.getFlag("confirm")) {
       throw parameters.createError(
           "confirm", "it must be true, because a PaymentIntent is confirmed when it is created");

@@ -30,7 +30,7 @@ final class RequestDecoderFuzzTest {
     for (String contentType : List.of(TestRequests.FORM, TestRequests.JSON)) {
       try {
         Parameters parameters = new Parameters(TestRequests.decodeBody(contentType, body));
-        PaymentParameters.parsePayment(parameters, true);
+        PaymentParameters.parsePayment(parameters);
         CardParameters.parsePaymentMethod(
             parameters.requireObject("payment_method_data"), NOW_MILLIS);
       } catch (ApiException e) {

@@ -93,9 +93,7 @@ final class BatchCoordinator {
   }
 
   private void runNextStep(BatchProgress progress, BatchInquiry inquiry) {
-    if (progress.hasFormat2()) {
-      refunds.startPolling();
-    }
+    refunds.startPolling();
     BatchState state = progress.getState();
     boolean isKnownClosed = progress.findSettledShard().isPresent() || progress.isSkipped();
     boolean isClosed =
@@ -112,9 +110,7 @@ final class BatchCoordinator {
     }
     // A close is sent only after every shard has drained.
     boolean isClosedByLostHistory = isClosed && progress.isAnyShardAt(BatchStage.OPEN);
-    if (progress.isHeld()
-        ? !isClosed || !progress.hasFormat2()
-        : isClosedByLostHistory && !progress.hasFormat2()) {
+    if (progress.isHeld() && !isClosed) {
       session.schedule(POLL_PERIOD_NANOS, this::inspectOldestBatch);
       return;
     }
@@ -189,7 +185,6 @@ final class BatchCoordinator {
           long nowMs = clock.getNowMs();
           if (state.getStage() != BatchStage.OPEN
               || state.getBatchId() != previous.getState().getBatchId()
-              || status.getIsFormatCurrent() != previous.getIsFormatCurrent()
               || status.getIsHeld() != previous.getIsHeld()
               // A whole recovery hold can pass between two answers.
               || status.getUnsearchedGapsCount() > previous.getUnsearchedGapsCount()) {

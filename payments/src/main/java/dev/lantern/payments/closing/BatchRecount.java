@@ -18,18 +18,18 @@ final class BatchRecount {
   private static final int BATCHES_PER_REQUEST = 100;
 
   private final ShardRequests shards;
-  private boolean hasFormat3;
+  private boolean isStarted;
 
   BatchRecount(AcquirerSession session) {
     this.shards = new ShardRequests(session);
   }
 
-  /** Starts at the home shard's first {@code status} with format 3. */
+  /** Starts at the home shard's first {@code status}. */
   void observeStatus(BatchStatus status) {
-    if (!hasFormat3 && status.getHasFormat3()) {
+    if (!isStarted) {
+      isStarted = true;
       recountBatches(status.getState().getBatchId() - 1);
     }
-    hasFormat3 = status.getHasFormat3();
   }
 
   private void recountBatches(long maxBatchId) {

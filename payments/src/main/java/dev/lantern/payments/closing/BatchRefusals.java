@@ -52,7 +52,7 @@ final class BatchRefusals {
    * about a line, unless it has also caused the previous batch to be skipped.
    */
   Set<Status> getOmittingStatuses(BatchProgress progress) {
-    if (failureCount == 0 || !progress.hasFormat2()) {
+    if (failureCount == 0) {
       return Set.of();
     }
     return isRefused && progress.getState().getSkippedCount() > 0
@@ -67,8 +67,7 @@ final class BatchRefusals {
     }
     if (isRefused
         || failureCount < MIN_FAILURE_COUNT
-        || session.getNowNanos() - firstFailureNanos < MIN_FAILURE_TIME_NANOS
-        || !progress.hasFormat2()) {
+        || session.getNowNanos() - firstFailureNanos < MIN_FAILURE_TIME_NANOS) {
       onRecorded.run();
       return;
     }
@@ -87,7 +86,7 @@ final class BatchRefusals {
   void checkSkip(BatchProgress progress, boolean mayHaveCloseInFlight, Consumer<Boolean> onAnswer) {
     BatchState state = progress.getStatus(Transactions.HOME_SHARD).getState();
     long nowMs = clock.getNowMs();
-    if (!isRefused || !RefusedBatches.canSkip(state, progress.hasFormat3(), nowMs)) {
+    if (!isRefused || !RefusedBatches.canSkip(state, nowMs)) {
       onAnswer.accept(false);
     } else if (state.getRequestedBatchId() > state.getBatchId()) {
       onAnswer.accept(true);

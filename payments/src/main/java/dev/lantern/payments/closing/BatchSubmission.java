@@ -169,7 +169,6 @@ final class BatchSubmission {
    */
   private boolean mayChargeStrays(BatchProgress progress) {
     return schedule.isHostCapture()
-        && progress.hasFormat2()
         && !isListClean
         && !isCloseForced
         && !(isPassRunning && deadlines.isPastVoidDeadline());
@@ -387,7 +386,6 @@ final class BatchSubmission {
     return (!omittedIds.isEmpty()
             || totals.getUnverifiedTransactionIdsCount() > 0
             || home.hasPartialClose())
-        && progress.hasFormat3()
         && home.getStage() == BatchStage.DRAINING
         && !(home.hasPartialClose() && home.getPartialClose().equals(totals));
   }
@@ -420,7 +418,7 @@ final class BatchSubmission {
           acquirerTotals,
           closeCall.getTotalsList(),
           isAcceptable -> {
-            if (isAcceptable && progress.hasFormat2()) {
+            if (isAcceptable) {
               closeCall.clearTotals().addAllTotals(acquirerTotals);
               forceClose.run();
             } else {
@@ -515,10 +513,8 @@ final class BatchSubmission {
         repeatCheck.run();
       } else if (progress.findSettledShard().isPresent() || coversBatch(acquirerTotals, progress)) {
         finishClose(progress);
-      } else if (progress.hasFormat2()) {
-        shards.markRecovered(state.getBatchId(), this::markSubmitted);
       } else {
-        repeatCheck.run();
+        shards.markRecovered(state.getBatchId(), this::markSubmitted);
       }
     });
   }

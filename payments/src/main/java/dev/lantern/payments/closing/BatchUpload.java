@@ -148,7 +148,7 @@ final class BatchUpload {
     private void reportMismatch(Consumer<Boolean> onAnswer) {
       ExceptionKind kind = ExceptionKind.DIGEST_MISMATCH;
       shards.readStatuses(current -> {
-        if (current.hasFormat3() && current.getBatchId() == batchId) {
+        if (current.getBatchId() == batchId) {
           shards.recordBatchException(
               kind, current, () -> shards.readApproval(kind, batchId, onAnswer));
         } else {

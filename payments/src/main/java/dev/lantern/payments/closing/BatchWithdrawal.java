@@ -39,10 +39,7 @@ final class BatchWithdrawal {
           if (status == Status.OK) {
             Runnable reportFenced = () -> onResult.accept(Result.FENCED);
             emptyParts(
-                session,
-                progress,
-                sender,
-                () -> recordFence(session, progress, batchId, reportFenced));
+                session, progress, sender, () -> recordFence(session, batchId, reportFenced));
           } else {
             onResult.accept(status == Status.DUPLICATE ? Result.CLOSED : Result.REFUSED);
           }
@@ -50,14 +47,9 @@ final class BatchWithdrawal {
   }
 
   /** A fence is permanent, so the refusal of its repetition need not delay the next batch. */
-  private static void recordFence(
-      AcquirerSession session, BatchProgress progress, long batchId, Runnable onDone) {
-    if (progress.hasFormat3()) {
-      new ShardRequests(session)
-          .commitAtHome(BatchCommand.newBuilder().setBatchId(batchId).setRecordFence(true), onDone);
-    } else {
-      onDone.run();
-    }
+  private static void recordFence(AcquirerSession session, long batchId, Runnable onDone) {
+    new ShardRequests(session)
+        .commitAtHome(BatchCommand.newBuilder().setBatchId(batchId).setRecordFence(true), onDone);
   }
 
   private static void emptyParts(

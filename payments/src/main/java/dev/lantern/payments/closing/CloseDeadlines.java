@@ -64,9 +64,7 @@ final class CloseDeadlines {
     // authorizations in doubt keeps it near 0. The time since the drain is also a lower bound.
     long drainedMs = TimeUnit.NANOSECONDS.toMillis(session.getNowNanos() - drainedNanos);
     idleMs = Math.max(progress.getIdleMs(), drainedMs);
-    // In the previous format a capture cannot move, so it counts like any open operation.
-    captureCount =
-        progress.hasFormat2() ? progress.getBatchSum(BatchStatus::getOpenCaptureCount) : 0;
+    captureCount = progress.getBatchSum(BatchStatus::getOpenCaptureCount);
     voidableCount = progress.getBatchSum(BatchStatus::getOpenCount) - captureCount;
     maxVoidableCount = Math.max(maxVoidableCount, voidableCount);
     holdVoidCount = progress.getBatchSum(BatchStatus::getHoldVoidCount);

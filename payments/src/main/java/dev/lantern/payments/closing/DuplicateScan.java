@@ -65,10 +65,7 @@ final class DuplicateScan {
         lastEndCursor = 0;
       }
       boolean hasUnreadLines = startCursor == 0 || progress.getIdleMs() < 3 * PERIOD_MS;
-      if (hasUnreadLines
-          && !progress.isHeld()
-          && progress.hasFormat2()
-          && !progress.isAnyShardAt(BatchStage.DRAINING)) {
+      if (hasUnreadLines && !progress.isHeld() && !progress.isAnyShardAt(BatchStage.DRAINING)) {
         readPage(progress, startCursor);
       } else {
         endPass();

@@ -14,7 +14,6 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 final class FinalMatch {
   private static final Logger LOG = LoggerFactory.getLogger(FinalMatch.class);
-  private static final long UPGRADE_POLL_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final AcquirerSession session;
   private final ShardRequests shards;
@@ -142,19 +140,6 @@ final class FinalMatch {
       finishMatch(progress, 0);
       return;
     }
-    if (!progress.hasFormat2()) {
-      session.schedule(
-          UPGRADE_POLL_PERIOD_NANOS,
-          () ->
-              shards.readStatuses(current -> {
-                if (current.getBatchId() == batchId) {
-                  handleDifferences(current, differingShards);
-                } else {
-                  onEnd.run();
-                }
-              }));
-      return;
-    }
     Map<Integer, Long> differingShardSizes = new TreeMap<>();
     for (int shard : differingShards) {
       differingShardSizes.put(shard, progress.getStatus(shard).getState().getDigest().getCount());
@@ -165,7 +150,7 @@ final class FinalMatch {
             report,
             reportedTotals.toList(),
             findOmittedIds(progress),
-            !isReportConfirmed && progress.hasFormat3(),
+            !isReportConfirmed,
             () -> verifier.rejectRead(this::start, this::abandonReport))
         .handleDifferences(
             differingShardSizes,

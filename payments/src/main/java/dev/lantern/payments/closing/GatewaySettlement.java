@@ -48,15 +48,13 @@ public final class GatewaySettlement {
   }
 
   private void updateSessions() {
-    for (int index = 0; index < profiles.size(); index++) {
-      AcquirerProfile profile = profiles.get(index);
+    for (AcquirerProfile profile : profiles) {
       boolean isDesignated =
           AcquirerDuty.isAssigned(
               view,
               ports.topology(),
               localAddress,
               profile.name(),
-              index,
               excludedLoopsByAcquirer.getOrDefault(profile.name(), Set.of()));
       updateSession(recoverySessions, profile, isDesignated, RateLimitedSender::startSenders);
       updateSession(

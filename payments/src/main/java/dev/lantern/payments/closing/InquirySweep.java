@@ -58,7 +58,7 @@ final class InquirySweep {
   }
 
   private void startRoundIfAllowed(BatchProgress progress) {
-    if (!progress.hasFormat3() || progress.isHeld() || progress.hasUnsearchedGap()) {
+    if (progress.isHeld() || progress.hasUnsearchedGap()) {
       return;
     }
     gapSearch.postponeInquiries(MAX_ROUND_NANOS);

@@ -92,7 +92,7 @@ public final class Reconciliation {
       BatchProgress batch,
       boolean isLastResort,
       Consumer<Result> onResult) {
-    boolean skipsQueuedReferences = canSkipQueuedReferences(session, batch) && !isLastResort;
+    boolean skipsQueuedReferences = canSkipQueuedReferences(session) && !isLastResort;
     Reconciliation run = new Reconciliation(session, batch, skipsQueuedReferences);
     Runnable reportResult = () -> onResult.accept(new Result(run.strayCount, run.totals.toList()));
     run.readList(run::addLine, () -> run.checkDifferingShards(reportResult));
@@ -104,15 +104,13 @@ public final class Reconciliation {
       BatchProgress batch,
       List<AcquirerTransaction> lines,
       Runnable onCommitted) {
-    Reconciliation run =
-        new Reconciliation(session, batch, canSkipQueuedReferences(session, batch));
+    Reconciliation run = new Reconciliation(session, batch, canSkipQueuedReferences(session));
     run.uncheckedLines.addAll(lines);
     run.checkLines(onCommitted);
   }
 
-  private static boolean canSkipQueuedReferences(AcquirerSession session, BatchProgress batch) {
-    return batch.hasFormat2()
-        && session.getProfile().recovery().reversalKey() != ReversalKey.TRANSACTION_ID;
+  private static boolean canSkipQueuedReferences(AcquirerSession session) {
+    return session.getProfile().recovery().reversalKey() != ReversalKey.TRANSACTION_ID;
   }
 
   private void readList(Consumer<AcquirerTransaction> lineVisitor, Runnable onEnd) {
@@ -173,7 +171,7 @@ public final class Reconciliation {
             strays.add(line);
             boolean isHold = line.getKind() == TransactionKind.TRANSACTION_KIND_AUTHORIZATION;
             strayCount += verdict == Verdict.LATER_STRAY || isHold ? 0 : 1;
-          } else if (VerdictRules.isUnrecorded(verdict) && batch.hasFormat2()) {
+          } else if (VerdictRules.isUnrecorded(verdict)) {
             unrecordedLines.add(line);
           }
         },

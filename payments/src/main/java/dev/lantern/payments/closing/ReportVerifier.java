@@ -100,7 +100,7 @@ final class ReportVerifier {
       return;
     }
     shards.readStatuses(progress -> {
-      if (progress.hasFormat3() && progress.getBatchId() == oldestBatchId) {
+      if (progress.getBatchId() == oldestBatchId) {
         isReported = true;
         shards.recordBatchException(ExceptionKind.REPORT_MISSING, progress, onDone);
       } else {

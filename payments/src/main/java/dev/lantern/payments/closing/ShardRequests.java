@@ -211,7 +211,7 @@ final class ShardRequests {
         batchId,
         kind);
     // Overdue voids concern none of the batch's approvals.
-    boolean hasTotals = progress.hasFormat2() && kind != ExceptionKind.VOIDS_OVERDUE;
+    boolean hasTotals = kind != ExceptionKind.VOIDS_OVERDUE;
     SettlementException.Builder exception =
         SettlementException.newBuilder()
             .setKey(Transactions.createKey(acquirer, kind, batchId))

@@ -86,7 +86,7 @@ final class StallWatchdog {
 
   private void raiseException() {
     shards.readStatuses(progress -> {
-      if (isWaiting && progress.hasFormat3() && progress.getBatchId() == batchId) {
+      if (isWaiting && progress.getBatchId() == batchId) {
         isReported = true;
         shards.recordBatchException(kind, progress, this::scheduleCheck);
       } else {

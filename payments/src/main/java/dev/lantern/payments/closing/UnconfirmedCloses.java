@@ -35,10 +35,6 @@ final class UnconfirmedCloses {
 
   /** Records that a close of {@code batchId} may be in flight, while the oldest batch drains. */
   void addId(BatchProgress progress, long batchId, Runnable onCommitted) {
-    if (!progress.hasFormat3()) {
-      onCommitted.run();
-      return;
-    }
     BatchCommand.Builder step =
         BatchCommand.newBuilder().setBatchId(progress.getBatchId()).setAddUnconfirmedId(batchId);
     // The home shard is first, so that no shard refuses sales without an exception.

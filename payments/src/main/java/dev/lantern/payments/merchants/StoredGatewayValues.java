@@ -1,7 +1,6 @@
 package dev.lantern.payments.merchants;
 
 import dev.lantern.payments.merchants.proto.GatewayValues;
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterSettings;
 import dev.lantern.replication.proto.ClusterView;
 import java.util.Map;
@@ -15,7 +14,7 @@ final class StoredGatewayValues {
   /** Rebuilt witnesses can elect a wrong key, so only an operator's order changes a value. */
   static Optional<GatewayValues> findUpdate(GatewayValues stored, ClusterView view) {
     ClusterSettings settings = view.getSettings();
-    if (!ClusterFormat.hasFormat3(view) || settings.getPermanentNamesCount() == 0) {
+    if (settings.getPermanentNamesCount() == 0) {
       return Optional.empty();
     }
     Map<String, String> values =

@@ -15,7 +15,6 @@ import dev.lantern.payments.webhook.WebhookRegistry;
 import dev.lantern.payments.webhook.proto.GetWebhooks;
 import dev.lantern.payments.webhook.proto.LookUpWebhooks;
 import dev.lantern.payments.webhook.proto.ReadWebhookChanges;
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.cluster.Recoveries;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
@@ -115,11 +114,7 @@ public final class SystemShard implements CheckpointedStateMachine.State {
       proposeCommand(
           leadership,
           MerchantCommand.newBuilder()
-              // A gateway of format 2 allocates memory for every number up to a merchant's.
-              .setSkippedNumberCount(
-                  ClusterFormat.hasFormat3(view)
-                      ? drawSkippedNumberCount()
-                      : MIN_SKIPPED_NUMBER_COUNT)
+              .setSkippedNumberCount(drawSkippedNumberCount())
               .setRecoveryId(view.getRecoveryId())
               .build(),
           _ -> {});

@@ -2,7 +2,6 @@ package dev.lantern.payments.resolution;
 
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Topology;
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.cluster.SettingsRules;
 import dev.lantern.replication.proto.AcquirerExclusion;
 import dev.lantern.replication.proto.ClusterView;
@@ -19,7 +18,6 @@ public final class AcquirerDuty {
    * Returns whether {@code view} assigns the acquirer to the loop at {@code address}. An exclusion
    * moves only the duties of the gateway that it names.
    *
-   * @param localIndex the index of {@code acquirer} in this gateway's configuration
    * @param excludedLoops the indexes of this gateway's loops that cannot reach {@code acquirer}
    */
   public static boolean isAssigned(
@@ -27,7 +25,6 @@ public final class AcquirerDuty {
       Topology topology,
       Address address,
       String acquirer,
-      int localIndex,
       Set<Integer> excludedLoops) {
     List<String> candidates = new ArrayList<>(view.getLiveGatewaysList());
     for (AcquirerExclusion exclusion : view.getAcquirerExclusionsList()) {
@@ -38,7 +35,7 @@ public final class AcquirerDuty {
     if (candidates.isEmpty()) {
       return false;
     }
-    int acquirerIndex = getSharedIndex(view, acquirer, localIndex);
+    int acquirerIndex = getSharedIndex(view, acquirer);
     int gatewayCount = view.getLiveGatewaysCount();
     String gateway = view.getLiveGateways(acquirerIndex % gatewayCount);
     if (!candidates.contains(gateway)) {
@@ -55,11 +52,7 @@ public final class AcquirerDuty {
     return address.equals(new Address(gateway, loopIndex));
   }
 
-  /** Gateways of release 0.2.0 use the order of their own files, so all do while one may run. */
-  private static int getSharedIndex(ClusterView view, String acquirer, int localIndex) {
-    if (!ClusterFormat.hasFormat3(view)) {
-      return localIndex;
-    }
+  private static int getSharedIndex(ClusterView view, String acquirer) {
     int index = SettingsRules.findAcquirerIndex(view, acquirer);
     return index >= 0 ? index : acquirer.hashCode() & Integer.MAX_VALUE;
   }

@@ -3,7 +3,6 @@ package dev.lantern.payments.resolution;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.shard.ShardLeader;
-import dev.lantern.replication.cluster.ClusterFormat;
 import java.util.function.Consumer;
 
 /**
@@ -16,12 +15,4 @@ public record LeaderContext(
     ShardLeader leader,
     AcquirerProfiles profiles,
     CallDispatcher dispatcher,
-    Consumer<ResolutionCommand> proposer) {
-  boolean hasFormat2() {
-    return ClusterFormat.hasFormat2(leader.getLeadership().getClusterView());
-  }
-
-  boolean hasFormat3() {
-    return ClusterFormat.hasFormat3(leader.getLeadership().getClusterView());
-  }
-}
+    Consumer<ResolutionCommand> proposer) {}

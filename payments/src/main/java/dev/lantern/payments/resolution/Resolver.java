@@ -237,7 +237,7 @@ public final class Resolver {
         proposeVoid();
       } else if (status == Status.APPROVED || status == Status.DECLINED) {
         handleDecision(result);
-      } else if (status == Status.REJECTED && wasResubmitted && context.hasFormat2()) {
+      } else if (status == Status.REJECTED && wasResubmitted) {
         proposeResult(result);
       } else if (status == Status.DUPLICATE && wasResubmitted) {
         handleDuplicate();
@@ -290,7 +290,7 @@ public final class Resolver {
      * decides nothing, the second refusal defers the capture, in doubt and with an exception.
      */
     private void handleDuplicate() {
-      if (hasDuplicate && context.hasFormat2()) {
+      if (hasDuplicate) {
         proposeResult(AcquirerResult.newBuilder().setStatus(Status.REJECTED).build());
       } else {
         submitCall(hasDuplicate ? BACKOFF.getDelayNanos(failureCount++) : 0);
@@ -390,7 +390,7 @@ public final class Resolver {
         submitCall(BACKOFF.maxDelay().toNanos());
         return;
       }
-      Limit limit = isResubmitting && context.hasFormat2() ? Limit.OPERATIONS : Limit.INQUIRIES;
+      Limit limit = isResubmitting ? Limit.OPERATIONS : Limit.INQUIRIES;
       callDueNanos = getNowNanos() + Math.max(0, delayNanos);
       context.dispatcher().submitTask(profile.name(), limit, this, delayNanos);
     }

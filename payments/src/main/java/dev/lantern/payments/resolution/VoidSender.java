@@ -229,7 +229,7 @@ public final class VoidSender {
           refusalCount >= MAX_REFUSAL_COUNT
               || (failureCount >= MAX_REFUSAL_COUNT
                   && nowNanos - firstFailureNanos >= MAX_FAILURE_TIME_NANOS);
-      if (isRefused && !entry.getIsRefused() && !entry.getIsWatched() && context.hasFormat2()) {
+      if (isRefused && !entry.getIsRefused() && !entry.getIsWatched()) {
         proposeResult(VoidResult.Status.REFUSED);
       } else if (isRefused && nowNanos - startNanos >= FREQUENT_RETRY_TIME_NANOS) {
         submitCall(getInfrequentRetryDelayNanos());

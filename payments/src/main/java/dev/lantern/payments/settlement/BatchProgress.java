@@ -85,14 +85,6 @@ public record BatchProgress(List<BatchStatus> statuses) {
         .toList();
   }
 
-  public boolean hasFormat2() {
-    return statuses.stream().allMatch(BatchStatus::getIsFormatCurrent);
-  }
-
-  public boolean hasFormat3() {
-    return statuses.stream().allMatch(BatchStatus::getHasFormat3);
-  }
-
   /** Returns the time of the first batch's first operation, or {@code nowMs} if that is earlier. */
   public long getFirstOperationTimeMs(long nowMs) {
     return statuses.stream()

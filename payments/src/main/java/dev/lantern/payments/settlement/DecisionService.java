@@ -12,7 +12,6 @@ import dev.lantern.payments.settlement.proto.SearchReference;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.shard.ShardLeader;
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,10 +73,7 @@ final class DecisionService {
 
   private void handleSearch(SearchReference request, Consumer<Message> responder) {
     ExceptionResolution.Builder resolution = ExceptionResolution.newBuilder();
-    if (!ClusterFormat.hasFormat3(leader.getLeadership().getClusterView())) {
-      responder.accept(
-          resolution.setRefusal("the upgrade of the cluster has not finished").build());
-    } else if (!state.mayBeLost(request.getReference(), /* isHeld= */ true)) {
+    if (!state.mayBeLost(request.getReference(), /* isHeld= */ true)) {
       responder.accept(resolution.setRefusal("the ledger has it, or it is in no gap").build());
     } else {
       leader.proposeCommand(
@@ -93,7 +89,6 @@ final class DecisionService {
   private void recordSearchEnd() {
     ClusterView view = leader.getLeadership().getClusterView();
     if (!isSearchEndProposed
-        && ClusterFormat.hasFormat3(view)
         && !view.getRecoveryHold()
         && state.getSearchProgress().findUnrecordedEnd() instanceof EndSearch end) {
       isSearchEndProposed = true;

@@ -22,10 +22,8 @@ public final class RefusedBatches {
   }
 
   /** Limits the rate of skips, so that {@link #computeMaxSkippedCount} holds after a restore. */
-  public static boolean canSkip(BatchState state, boolean hasFormat3, long nowMs) {
-    return hasFormat3
-        ? state.getSkippedCount() < IMMEDIATE_SKIP_LIMIT || nowMs >= state.getCutoffAtMs()
-        : state.getSkippedCount() < FORMAT_2_SKIP_LIMIT;
+  public static boolean canSkip(BatchState state, long nowMs) {
+    return state.getSkippedCount() < IMMEDIATE_SKIP_LIMIT || nowMs >= state.getCutoffAtMs();
   }
 
   /** Returns how many consecutive ids a history that was lost after {@code progress} can skip. */

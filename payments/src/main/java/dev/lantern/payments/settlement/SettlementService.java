@@ -41,7 +41,6 @@ import dev.lantern.payments.settlement.proto.ListPendingRefunds;
 import dev.lantern.payments.settlement.proto.ListSettledBatches;
 import dev.lantern.payments.settlement.proto.ReadBatchPage;
 import dev.lantern.payments.settlement.proto.RecordDifferences;
-import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.SettledBatches;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
@@ -53,7 +52,6 @@ import dev.lantern.payments.shard.OpenOperation;
 import dev.lantern.payments.shard.SettlementLeader;
 import dev.lantern.payments.shard.ShardLeader;
 import dev.lantern.payments.shard.ShardState;
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -180,9 +178,7 @@ final class SettlementService implements SettlementLeader {
   public long findHostTimeMs(String acquirer) {
     boolean hasAgeLimit =
         profiles.isConfigured(acquirer) && profiles.getProfile(acquirer).maxRequestAgeMs() > 0;
-    return hasAgeLimit && ClusterFormat.hasFormat3(leader.getLeadership().getClusterView())
-        ? hostClocks.findTimeMs(acquirer)
-        : 0;
+    return hasAgeLimit ? hostClocks.findTimeMs(acquirer) : 0;
   }
 
   @Override
@@ -234,9 +230,7 @@ final class SettlementService implements SettlementLeader {
         .filter(line -> line.getKind() == TransactionKind.TRANSACTION_KIND_AUTHORIZATION)
         .filter(line -> line.getReference() == payment.getReference())
         .forEach(strays::addTransactions);
-    if (strays.getTransactionsCount() > 0
-        && hasFormat2()
-        && !leader.getLeadership().isAtCapacity()) {
+    if (strays.getTransactionsCount() > 0 && !leader.getLeadership().isAtCapacity()) {
       handleCommand(SettlementCommand.newBuilder().setVoidStrays(strays).build(), _ -> {});
     }
   }
@@ -271,18 +265,11 @@ final class SettlementService implements SettlementLeader {
     return leader.getLeadership().getClusterView().getRecoveryHold();
   }
 
-  private boolean hasFormat2() {
-    return ClusterFormat.hasFormat2(leader.getLeadership().getClusterView());
-  }
-
   /** A hold allows the steps that record what an acquirer did, but none that leads to a void. */
   private boolean isSuspendedByHold(SettlementCommand command) {
     BatchCommand step = command.getBatch();
     return isHeld()
-        && (command.hasVoidStrays()
-            || step.hasVoidOpenOperations()
-            || step.hasRequestClose()
-            || (command.hasBatch() && !hasFormat2()));
+        && (command.hasVoidStrays() || step.hasVoidOpenOperations() || step.hasRequestClose());
   }
 
   private void handleResolution(ResolveException request, Consumer<Message> responder) {
@@ -294,11 +281,7 @@ final class SettlementService implements SettlementLeader {
               (exception == null ? resolution : resolution.setException(exception)).build());
         };
     Operation unlistedPayment = findUnlistedPayment(request);
-    if (!hasFormat2()
-        || (needsFormat3(request)
-            && !ClusterFormat.hasFormat3(leader.getLeadership().getClusterView()))) {
-      respond.accept("the upgrade of the cluster has not finished");
-    } else if (state.getOperatorRemedies().marksRefundPaid(request)
+    if (state.getOperatorRemedies().marksRefundPaid(request)
         && !isHostCapture(request.getKey().getAcquirer())) {
       // Replicas can have different profiles, so the application cannot check this.
       respond.accept("the acquirer pays only the refunds that a batch lists: use mark-failed");
@@ -325,13 +308,6 @@ final class SettlementService implements SettlementLeader {
             .getExceptions()
             .loadUnrecordedTransactions()
             .hasRefundOf(request.getKey().getAcquirer(), exception.getTransaction());
-  }
-
-  /** Format 2 ignores a refund's id, and all fields of an adoption that is repeated. */
-  private boolean needsFormat3(ResolveException request) {
-    SettlementException exception = state.getExceptions().findException(request.getKey());
-    return request.getRefundReference() != 0
-        || (exception != null && exception.getRemedy() == Remedy.ADOPTED);
   }
 
   /** Returns the withheld payment that {@code request} adopts, if no report has listed it. */
@@ -413,7 +389,7 @@ final class SettlementService implements SettlementLeader {
     Verdicts.Builder verdicts = Verdicts.newBuilder();
     for (var transaction : request.getTransactionsList()) {
       verdicts.addVerdicts(
-          state.checkTransaction(request.getAcquirer(), transaction, hasFormat2()));
+          state.checkTransaction(request.getAcquirer(), transaction, /* hasFormat2= */ true));
     }
     return verdicts.build();
   }
@@ -453,8 +429,7 @@ final class SettlementService implements SettlementLeader {
   private BatchStatus readStatus(GetBatchStatus request) {
     String acquirer = request.getAcquirer();
     ShardBatches batches = state.getBatches(acquirer);
-    if (request.getHostTimeMs() != 0
-        && ClusterFormat.hasFormat3(leader.getLeadership().getClusterView())) {
+    if (request.getHostTimeMs() != 0) {
       hostClocks.recordTime(acquirer, request.getHostTimeMs());
     }
     long batchId = batches.getOldestBatchId();
@@ -479,8 +454,8 @@ final class SettlementService implements SettlementLeader {
         .setJournalTimeMs(state.getShardState().getJournalTimeMs())
         .setIsUnreachable(resolver.isUnreachable(acquirer))
         .addAllInDoubtLines(request.getWithInDoubtLines() ? listInDoubtLines(acquirer) : List.of())
-        .setIsFormatCurrent(hasFormat2())
-        .setHasFormat3(ClusterFormat.hasFormat3(leader.getLeadership().getClusterView()))
+        .setIsFormatCurrent(true)
+        .setHasFormat3(true)
         .setFirstOperationAtMs(
             state.getKnownAcquirers().contains(acquirer) ? batches.findFirstOperationTimeMs() : 0)
         .addAllUnsearchedGaps(state.findUnsearchedGaps(acquirer))

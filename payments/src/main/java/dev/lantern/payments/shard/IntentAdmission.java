@@ -9,7 +9,6 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Rejection;
 import dev.lantern.payments.shard.PaymentLifecycle.Admission;
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.cluster.SettingsRules;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EpochPhase;
@@ -156,9 +155,7 @@ final class IntentAdmission {
   }
 
   boolean isDeferrable(Operation request) {
-    return Attempts.isDeferrable(request.getKind())
-        && !Attempts.hasParent(request)
-        && ClusterFormat.hasFormat2(leadership.getClusterView());
+    return Attempts.isDeferrable(request.getKind()) && !Attempts.hasParent(request);
   }
 
   /** The gateways' caps count only their own payments, and none inherited in a takeover (P7). */

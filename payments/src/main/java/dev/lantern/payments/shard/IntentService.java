@@ -20,7 +20,6 @@ import dev.lantern.payments.proto.Rejection;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.shard.OperationTable.KeySlot;
 import dev.lantern.payments.shard.PaymentLifecycle.Admission;
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -193,7 +192,6 @@ final class IntentService {
     long reference = intent.getReference();
     if (!begin.getNeedsRenewal()
         || isDatedInTerm(reference)
-        || !ClusterFormat.hasFormat3(leadership.getClusterView())
         || !settlement.permitsLateSend(intent, /* isRenewed= */ true)) {
       grantIntent(intent, responder);
       return;
@@ -230,9 +228,7 @@ final class IntentService {
         }
       }
       case Admission.Rejected(Rejection rejection) -> {
-        boolean needsFence =
-            RejectionFences.needsFence(begin.getOperation(), rejection)
-                && ClusterFormat.hasFormat3(leadership.getClusterView());
+        boolean needsFence = RejectionFences.needsFence(begin.getOperation(), rejection);
         if (needsFence && !fences.isMarkedRejected(begin.getKeyHash())) {
           proposeRejectedKey(begin, slot, responder);
         } else if (isConfirmed) {

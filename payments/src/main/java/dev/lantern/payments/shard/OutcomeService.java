@@ -241,9 +241,6 @@ final class OutcomeService {
     if (outcome != Outcome.NOT_SENT || !Attempts.isDeferrable(intent.getKind())) {
       return true;
     }
-    if (!ClusterFormat.hasFormat2(leadership.getClusterView())) {
-      return !isCapture && status == AcquirerResult.Status.NOT_SENT;
-    }
     if (isCapture && status == AcquirerResult.Status.REJECTED && hasParentInDoubt(intent)) {
       // An acquirer can reject every repetition, so each one must lead to another inquiry.
       return false;

@@ -28,7 +28,6 @@ import dev.lantern.payments.proto.StartAudit;
 import dev.lantern.payments.proto.WatchOperation;
 import dev.lantern.payments.webhook.WebhookOutbox;
 import dev.lantern.payments.webhook.proto.PollWebhookWork;
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.shard.Leadership;
 import java.util.List;
@@ -189,7 +188,7 @@ final class PaymentShardLeader implements ShardLeader {
 
   private void handleFindOperation(
       QueryService queries, FindOperation query, Consumer<Message> responder) {
-    if (query.getFencesKey() && ClusterFormat.hasFormat3(leadership.getClusterView())) {
+    if (query.getFencesKey()) {
       intents.fenceKey(
           query,
           () -> queries.handleFindOperation(query, responder),

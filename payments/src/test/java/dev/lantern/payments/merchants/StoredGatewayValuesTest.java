@@ -44,14 +44,6 @@ class StoredGatewayValuesTest {
     assertThat(reportedValues).isEqualTo(Map.of("hmac.key", "second"));
   }
 
-  @Test
-  void storesNothingWhileAnOlderReleaseRuns() {
-    view.setFormatVersion(FormatVersions.FORMAT_2);
-    leadWithValue("hmac.key", "first");
-
-    assertThat(reportedValues).isEmpty();
-  }
-
   /** Opens the shard from its checkpoint, and leads until the next one is written. */
   private void leadWithValue(String name, String value) {
     view.getSettingsBuilder()

@@ -9,7 +9,6 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.proto.ClusterView;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,21 +38,8 @@ final class AcquirerDutyTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"x", "not-yet-in-the-view"})
-  void assignsOneLoopWhateverTheOrderOfEachFile(String acquirer) {
-    for (int firstIndex = 0; firstIndex < 4; firstIndex++) {
-      for (int secondIndex = 0; secondIndex < 4; secondIndex++) {
-        assertThat(findAssignedLoops(acquirer, Map.of("g1", firstIndex, "g2", secondIndex)))
-            .hasSize(1);
-      }
-    }
-  }
-
-  @Test
-  void followsTheFileWhileAGatewayOfFormat2MayRun() {
-    view.setFormatVersion(FormatVersions.FORMAT_2);
-
-    assertThat(findAssignedLoops("x", Map.of("g1", 3, "g2", 3)))
-        .containsExactly(new Address("g2", 2));
+  void assignsOneLoop(String acquirer) {
+    assertThat(findAssignedLoops(acquirer)).hasSize(1);
   }
 
   @Test
@@ -70,23 +56,17 @@ final class AcquirerDutyTest {
     for (int period = 0; period < periodCount; period++) {
       exclusions.updateExclusions(List.of(firstLoop, secondLoop));
     }
-    List<Address> loops = findAssignedLoops("x", Map.of("g1", 0, "g2", 0));
+    List<Address> loops = findAssignedLoops("x");
     assertThat(loops).hasSize(1);
     return loops.getFirst().loopIndex();
   }
 
-  private List<Address> findAssignedLoops(String acquirer, Map<String, Integer> indexesByGateway) {
+  private List<Address> findAssignedLoops(String acquirer) {
     Set<Integer> excludedLoops = exclusions.getExclusions().getOrDefault(acquirer, Set.of());
     return GATEWAYS.stream()
         .flatMap(gateway -> IntStream.of(1, 2).mapToObj(index -> new Address(gateway, index)))
         .filter(address ->
-            AcquirerDuty.isAssigned(
-                view.build(),
-                topology,
-                address,
-                acquirer,
-                indexesByGateway.get(address.node()),
-                excludedLoops))
+            AcquirerDuty.isAssigned(view.build(), topology, address, acquirer, excludedLoops))
         .toList();
   }
 }

@@ -13,13 +13,11 @@ public final class ClusterFormat {
 
   private ClusterFormat() {}
 
-  /** Returns whether every node understands the commands and messages of format 2. */
-  public static boolean hasFormat2(ClusterViewOrBuilder view) {
-    return view.getFormatVersion() >= FormatVersions.FORMAT_2;
-  }
-
-  /** Returns whether every node understands the commands and messages of format 3. */
-  public static boolean hasFormat3(ClusterViewOrBuilder view) {
+  /**
+   * Returns false for a view that witnesses stored before format 3. No node acts on such a view, so
+   * such a cluster serves only after every node runs this release and the version has risen.
+   */
+  public static boolean isSupported(ClusterViewOrBuilder view) {
     return view.getFormatVersion() >= FormatVersions.FORMAT_3;
   }
 

@@ -8,11 +8,10 @@ public final class Recoveries {
 
   /**
    * Returns whether {@code view} has a recovery other than the one with {@code recordedId}. A
-   * witness of format 2 sets the hold without a new id, so such a hold counts in every term.
+   * witness of format 2 stored its hold without an id, so such a hold counts in every term.
    */
   public static boolean hasUnrecordedRecovery(ClusterView view, long recordedId) {
     return (view.getRecoveryId() != 0 && view.getRecoveryId() != recordedId)
-        || (view.getRecoveryHold()
-            && (view.getRecoveryId() == 0 || !ClusterFormat.hasFormat3(view)));
+        || (view.getRecoveryHold() && view.getRecoveryId() == 0);
   }
 }

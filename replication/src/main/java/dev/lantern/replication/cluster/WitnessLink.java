@@ -159,7 +159,8 @@ public final class WitnessLink {
   private void applyUpdate(ViewUpdate update) {
     // An update that skips revisions is dropped; the next report requests the missing ones.
     if (update.getBaseRevision() > view.getRevision()
-        || update.getView().getRevision() <= view.getRevision()) {
+        || update.getView().getRevision() <= view.getRevision()
+        || !ClusterFormat.isSupported(update.getView())) {
       return;
     }
     TreeMap<Integer, ShardConfiguration> shards = new TreeMap<>();

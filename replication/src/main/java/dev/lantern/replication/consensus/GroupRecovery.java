@@ -128,7 +128,7 @@ final class GroupRecovery {
   /** An id is proposed only after format 3 has committed, so every later proposal has it. */
   private static boolean wouldLowerFormat(WitnessRecord record, WitnessRecord replacedRecord) {
     return getClusterId(replacedRecord) != 0
-        && !ClusterFormat.hasFormat3(record.getAccepted().getState().getView())
+        && !ClusterFormat.isSupported(record.getAccepted().getState().getView())
         && Acceptor.isAfter(record.getAccepted(), replacedRecord.getAccepted());
   }
 

@@ -38,7 +38,6 @@ final class FollowerGroup {
   private static final int INSTALL_GRACE_TICKS = 3;
 
   private final ShardContext context;
-  private final StateMachine stateMachine;
   private final long termStartIndex;
   private final InSyncSet inSyncSet;
   private final ProgressHistory history;
@@ -68,13 +67,8 @@ final class FollowerGroup {
   private boolean needsMember = true;
 
   FollowerGroup(
-      ShardContext context,
-      InSyncSet inSyncSet,
-      SlowFollowers slowFollowers,
-      StateMachine stateMachine,
-      long termStartIndex) {
+      ShardContext context, InSyncSet inSyncSet, SlowFollowers slowFollowers, long termStartIndex) {
     this.context = context;
-    this.stateMachine = stateMachine;
     this.termStartIndex = termStartIndex;
     this.inSyncSet = inSyncSet;
     this.quorums = List.of(inSyncSet.getQuorum());
@@ -253,8 +247,7 @@ final class FollowerGroup {
     for (String node : nodes) {
       // The committed prefix is the likeliest point of agreement, and is where a new base lies.
       long nextIndex = context.replicatedLog().getCommitIndex() + 1;
-      FollowerStream stream =
-          new FollowerStream(context, node, nextIndex, stateMachine, this::createAppend);
+      FollowerStream stream = new FollowerStream(context, node, nextIndex, this::createAppend);
       streamsByNode.put(node, stream);
       stream.sendRound(round, true);
     }

@@ -11,7 +11,6 @@ import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.ShardMessage;
 import dev.lantern.replication.proto.SnapshotMessage;
 import dev.lantern.replication.proto.SnapshotNeeded;
-import dev.lantern.replication.proto.SnapshotResult;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -22,12 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class FollowerStream {
   /** Allows 30 MB/s a shard at a 60 ms round trip, and bounds what a hung follower buffers. */
   private static final long MAX_IN_FLIGHT_BYTES = 2L << 20;
-
-  /**
-   * A transfer of rows cannot be resumed, and release 0.1.0 is silent while it installs one, so it
-   * outlasts a far longer silence than a member may.
-   */
-  private static final int SNAPSHOT_TIMEOUT_TICKS = 2400;
 
   /** A store that is busy with its own elections is silent for longer than a member may be. */
   private static final int BACKLOG_RETENTION_TICKS = 200;
@@ -43,7 +36,6 @@ final class FollowerStream {
 
   private final ShardContext context;
   private final String node;
-  private final StateMachine stateMachine;
   private final Supplier<Append.Builder> appendFactory;
   private final Deque<InFlightRange> inFlightRanges = new ArrayDeque<>();
 
@@ -64,7 +56,6 @@ final class FollowerStream {
   /** For how long the follower has fsynced none of the entries that it was sent. */
   private int stallTicks;
 
-  private @Nullable SnapshotSender snapshot;
   private boolean isAwaitingSnapshot;
   private boolean isUrgent;
   private long rebuildProgressCount;
@@ -82,17 +73,12 @@ final class FollowerStream {
 
   /** {@code appendFactory} supplies the leader's current version, round and base. */
   FollowerStream(
-      ShardContext context,
-      String node,
-      long nextIndex,
-      StateMachine stateMachine,
-      Supplier<Append.Builder> appendFactory) {
+      ShardContext context, String node, long nextIndex, Supplier<Append.Builder> appendFactory) {
     this.context = context;
     this.node = node;
     this.isLocal = context.getLocation(node) == context.getLocation(context.getSelf().getNode());
     this.initialNextIndex = nextIndex;
     this.nextIndex = nextIndex;
-    this.stateMachine = stateMachine;
     this.appendFactory = appendFactory;
   }
 
@@ -148,14 +134,11 @@ final class FollowerStream {
 
   /** Returns a number that changes whenever the follower stores more of the log or a snapshot. */
   long getProgress() {
-    return durableIndex + rebuildProgressCount + (snapshot == null ? 0 : snapshot.getSequence());
+    return durableIndex + rebuildProgressCount;
   }
 
   /** Returns the index after which the leader must keep its log for this follower. */
   long getRetainedIndex() {
-    if (snapshot != null) {
-      return snapshot.getPosition().getIndex();
-    }
     // A log replica needs nothing before the base.
     if (stallTicks == STALL_TIMEOUT_TICKS || context.isLogReplica(node)) {
       return Long.MAX_VALUE;
@@ -178,7 +161,6 @@ final class FollowerStream {
 
   void close() {
     isClosed = true;
-    closeSnapshot();
   }
 
   /** {@code isUrgent} tells that commits wait for a new member. */
@@ -189,12 +171,7 @@ final class FollowerStream {
     if (!inFlightRanges.isEmpty()) {
       stallTicks = Math.min(stallTicks + 1, STALL_TIMEOUT_TICKS);
     }
-    silentTicks = Math.min(silentTicks + 1, SNAPSHOT_TIMEOUT_TICKS);
-    if (silentTicks == SNAPSHOT_TIMEOUT_TICKS) {
-      closeSnapshot();
-    } else if (snapshot != null) {
-      snapshot.handleTick(isUrgent);
-    }
+    silentTicks = Math.min(silentTicks + 1, BACKLOG_RETENTION_TICKS);
   }
 
   /** Sends the current {@code round}, with new entries if flow control allows any. */
@@ -204,7 +181,7 @@ final class FollowerStream {
       timedRound = round;
       timedRoundStartNanos = context.loop().scheduler().getMonotonicNanos();
     }
-    boolean isStreaming = !isSilent() && snapshot == null && !isAwaitingSnapshot;
+    boolean isStreaming = !isSilent() && !isAwaitingSnapshot;
     if (!isStreaming || nextIndex <= context.log().getStart().getIndex()) {
       // Probe with the end of the log; the rejection tells where the follower is.
       moveTo(context.log().getLastIndex() + 1);
@@ -216,8 +193,7 @@ final class FollowerStream {
     }
   }
 
-  /** {@code hasFormat2} tells that the follower can copy a snapshot's files by itself. */
-  void handleAppendResult(Member sender, AppendResult result, boolean hasFormat2) {
+  void handleAppendResult(Member sender, AppendResult result) {
     silentTicks = 0;
     rebuildProgressCount = isAwaitingSnapshot ? result.getRebuildProgressCount() : 0;
     isRebuilding = result.getIsRebuilding();
@@ -226,7 +202,6 @@ final class FollowerStream {
       durableIndex = 0;
       durableVersion = 0;
       acknowledgedRound = 0;
-      closeSnapshot();
     }
     acknowledgedRound = Math.max(acknowledgedRound, result.getRound());
     if (timedRound != 0 && acknowledgedRound >= timedRound) {
@@ -247,22 +222,13 @@ final class FollowerStream {
       inFlightBytes -= inFlightRanges.removeFirst().byteCount();
       stallTicks = 0;
     }
-    if (result.hasRejection() && result.getStreamId() == streamId && snapshot == null) {
-      handleRejection(result, hasFormat2);
+    if (result.hasRejection() && result.getStreamId() == streamId) {
+      handleRejection(result);
     } else if (!result.hasRejection() && durableIndex >= nextIndex - 1) {
       // The snapshot ended where this log does, so the follower accepted a probe.
       isAwaitingSnapshot = false;
     }
     sendEntries();
-  }
-
-  void handleSnapshotResult(SnapshotResult result) {
-    if (snapshot != null && snapshot.handleResult(result)) {
-      // The last heartbeat may precede a long installation.
-      silentTicks = 0;
-      restartStream(snapshot.getPosition().getIndex());
-      closeSnapshot();
-    }
   }
 
   boolean isSilent() {
@@ -280,7 +246,7 @@ final class FollowerStream {
         && !isAwaitingSnapshot;
   }
 
-  private void handleRejection(AppendResult result, boolean hasFormat2) {
+  private void handleRejection(AppendResult result) {
     long agreedIndex = context.replicatedLog().findAgreedIndex(result.getRejection());
     boolean isLogReplica = context.isLogReplica(node);
     if (isLogReplica) {
@@ -288,15 +254,13 @@ final class FollowerStream {
     }
     if (agreedIndex >= context.log().getStart().getIndex() && !result.getNeedsSnapshot()) {
       restartStream(agreedIndex);
-    } else if (!isLogReplica && hasFormat2) {
+    } else if (!isLogReplica) {
       isAwaitingSnapshot = true;
       SnapshotNeeded.Builder needed =
           SnapshotNeeded.newBuilder()
               .setStartIndex(context.log().getStart().getIndex())
               .setIsUrgent(isUrgent);
       context.sendSnapshotMessage(node, SnapshotMessage.newBuilder().setNeeded(needed));
-    } else if (!isLogReplica) {
-      snapshot = new SnapshotSender(context, node, stateMachine.openSnapshot());
     }
   }
 
@@ -338,7 +302,6 @@ final class FollowerStream {
   private boolean canSendEntries() {
     return !isClosed
         && !isReading
-        && snapshot == null
         && !isAwaitingSnapshot
         && inFlightBytes < MAX_IN_FLIGHT_BYTES
         && nextIndex > context.log().getStart().getIndex()
@@ -365,12 +328,5 @@ final class FollowerStream {
     }
     Append.Builder append = appendFactory.get().setStreamId(streamId).setRange(range);
     context.sendMessage(node, ShardMessage.newBuilder().setAppend(append));
-  }
-
-  private void closeSnapshot() {
-    if (snapshot != null) {
-      snapshot.close();
-      snapshot = null;
-    }
   }
 }

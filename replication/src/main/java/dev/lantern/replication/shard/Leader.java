@@ -4,14 +4,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.rpc.RequestHandler;
 import dev.lantern.common.runtime.Cancellable;
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.AppendResult;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.Member;
-import dev.lantern.replication.proto.SnapshotResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -69,12 +67,7 @@ final class Leader implements ShardRole, Leadership {
     this.termStartIndex = context.log().getLastIndex() + 1;
     InSyncSet inSyncSet = new InSyncSet(context, view, conservativeBase);
     this.followers =
-        new FollowerGroup(
-            context,
-            inSyncSet,
-            new SlowFollowers(context, view),
-            applier.getStateMachine(),
-            termStartIndex);
+        new FollowerGroup(context, inSyncSet, new SlowFollowers(context, view), termStartIndex);
     this.progress = new LeaderProgress(context, view.getShards(context.shard()));
     this.roundTimer =
         new RoundTimer(
@@ -160,15 +153,8 @@ final class Leader implements ShardRole, Leadership {
       }
       // A log replica can have trimmed to a later base than any that this candidate has sealed.
       context.replicatedLog().recordBase(result.getRejection().getBase());
-      stream.handleAppendResult(sender, result, ClusterFormat.hasFormat2(view));
+      stream.handleAppendResult(sender, result);
       handleAcknowledgement();
-    }
-  }
-
-  void handleSnapshotResult(Member sender, SnapshotResult result) {
-    FollowerStream stream = followers.findStream(sender.getNode());
-    if (stream != null) {
-      stream.handleSnapshotResult(result);
     }
   }
 

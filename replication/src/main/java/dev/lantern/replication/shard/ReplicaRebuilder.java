@@ -1,6 +1,5 @@
 package dev.lantern.replication.shard;
 
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.ManifestRequest;
@@ -62,7 +61,6 @@ final class ReplicaRebuilder {
   private final SnapshotSourceSelector sources;
   private final ProgressEstimator estimator = new ProgressEstimator();
   private ShardConfiguration configuration = ShardConfiguration.getDefaultInstance();
-  private boolean hasFormat2;
   private State state = State.IDLE;
 
   /** Changes with the state. It identifies a manifest request, and cancels older callbacks. */
@@ -100,7 +98,6 @@ final class ReplicaRebuilder {
 
   void updateView(ClusterView view) {
     configuration = view.getShards(context.shard());
-    hasFormat2 = ClusterFormat.hasFormat2(view);
     if (state == State.CATCHING_UP && isMember()) {
       enterState(State.IDLE);
     }
@@ -203,7 +200,7 @@ final class ReplicaRebuilder {
         estimator.recordRemainingAmount(context.loop().scheduler().getMonotonicNanos(), lag);
       }
     }
-    if (--ticksUntilLease <= 0 && activeTicks > 0 && hasFormat2 && !isMember()) {
+    if (--ticksUntilLease <= 0 && activeTicks > 0 && !isMember()) {
       sendLease();
     }
   }

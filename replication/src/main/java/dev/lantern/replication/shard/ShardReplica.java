@@ -133,8 +133,8 @@ final class ShardReplica {
    */
   boolean isObsolete() {
     String node = context.getSelf().getNode();
-    return snapshots != null
-        && !snapshots.isBusy()
+    return applier != null
+        && !applier.isSuspended()
         && isExcluded()
         && !configuration.hasBase()
         && !configuration.getReplicasList().contains(node)
@@ -212,10 +212,6 @@ final class ShardReplica {
       sealLog(senderNode);
     } else if (message.hasSealResult() && role instanceof Election election) {
       election.handleSealResult(message.getSender(), message.getSealResult());
-    } else if (message.hasSnapshotChunk() && snapshots != null) {
-      snapshots.handleChunk(senderNode, message.getSnapshotChunk());
-    } else if (message.hasSnapshotResult() && role instanceof Leader leader) {
-      leader.handleSnapshotResult(message.getSender(), message.getSnapshotResult());
     }
   }
 
@@ -246,9 +242,6 @@ final class ShardReplica {
       case Leader leader -> leader.stop();
       case Election election -> election.abandon();
       case Follower _ -> {}
-    }
-    if (snapshots != null) {
-      snapshots.abandonTerm();
     }
   }
 

@@ -6,7 +6,6 @@ import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.RebuildProgress;
 import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.ShardMessage;
-import dev.lantern.replication.proto.SnapshotChunk;
 import dev.lantern.replication.proto.SnapshotMessage;
 import java.util.Optional;
 
@@ -16,19 +15,12 @@ final class SnapshotTransfers {
   private final Applier applier;
   private final ReplicaRebuilder rebuilder;
   private final SnapshotServer server;
-  private final SnapshotReceiver rowReceiver;
 
   SnapshotTransfers(ShardContext context, Applier applier) {
     this.context = context;
     this.applier = applier;
     this.rebuilder = new ReplicaRebuilder(context, applier);
     this.server = new SnapshotServer(context, applier);
-    this.rowReceiver = new SnapshotReceiver(context, applier);
-  }
-
-  /** Returns whether the state is being replaced, or rows are being written. */
-  boolean isBusy() {
-    return rowReceiver.isBusy();
   }
 
   /** Returns the index after which this replica's state, or another store, needs the journal. */
@@ -82,15 +74,6 @@ final class SnapshotTransfers {
 
   void handleAcceptedRange(EntryRange range) {
     rebuilder.handleAcceptedRange(range);
-  }
-
-  void handleChunk(String leaderNode, SnapshotChunk chunk) {
-    rowReceiver.handleChunk(leaderNode, chunk);
-  }
-
-  /** Only a transfer of rows belongs to a term. */
-  void abandonTerm() {
-    rowReceiver.abortTransfer();
   }
 
   /** A candidate or leader never replaces its state. */

@@ -38,9 +38,6 @@ public interface StateMachine {
   /** Captures the state as rows, at a position not before the checkpoint position. */
   SnapshotReader openSnapshot();
 
-  /** Starts to receive a snapshot. The current state stays intact until the writer finishes. */
-  SnapshotWriter beginSnapshotInstall(LogPosition position);
-
   /** Releases resources, and erases the stored state if {@code deleteData} is true. */
   void close(boolean deleteData);
 }

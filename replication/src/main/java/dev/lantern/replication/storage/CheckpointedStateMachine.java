@@ -7,7 +7,6 @@ import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.shard.Leadership;
 import dev.lantern.replication.shard.SnapshotFiles;
 import dev.lantern.replication.shard.SnapshotReader;
-import dev.lantern.replication.shard.SnapshotWriter;
 import dev.lantern.replication.shard.StateMachine;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -101,11 +100,6 @@ public final class CheckpointedStateMachine implements StateMachine {
   @Override
   public SnapshotReader openSnapshot() {
     return storage.openSnapshot();
-  }
-
-  @Override
-  public SnapshotWriter beginSnapshotInstall(LogPosition position) {
-    return storage.beginSnapshotInstall(position);
   }
 
   @Override

@@ -26,17 +26,12 @@ final class AcquirerPolicy {
   private final List<NodeSettings> nodes;
   private final Set<String> ledgerAcquirers = new TreeSet<>();
   private final List<AcquirerUsage> usages = new ArrayList<>();
-  private final boolean hasFormat3;
   private final boolean hasGateway;
   private final boolean isEveryStoreRunning;
   private boolean isEveryShardExamined = true;
 
   AcquirerPolicy(
-      Topology topology,
-      List<ShardConfiguration> shards,
-      List<SettingsPolicy.Voter> voters,
-      boolean hasFormat3) {
-    this.hasFormat3 = hasFormat3;
+      Topology topology, List<ShardConfiguration> shards, List<SettingsPolicy.Voter> voters) {
     this.isEveryStoreRunning =
         voters.stream()
             .map(SettingsPolicy.Voter::node)
@@ -106,7 +101,7 @@ final class AcquirerPolicy {
       state = isOnEveryNode || !isFenced(identity.getName()) ? State.IDLE : State.RETIRED;
     }
     return createEntry(isOnEveryNode ? common.orElse(identity) : identity, state).toBuilder()
-        .setIsRetiring(hasFormat3 && state == State.IDLE && !isOnEveryNode)
+        .setIsRetiring(state == State.IDLE && !isOnEveryNode)
         .build();
   }
 
@@ -114,8 +109,7 @@ final class AcquirerPolicy {
    * A leader admits refunds after its usage report, until it sees that the acquirer is retiring.
    */
   private boolean isFenced(String name) {
-    return !hasFormat3
-        || usages.stream().allMatch(it -> it.getFencedAcquirersList().contains(name));
+    return usages.stream().allMatch(it -> it.getFencedAcquirersList().contains(name));
   }
 
   private boolean isUnconfigured(String name) {

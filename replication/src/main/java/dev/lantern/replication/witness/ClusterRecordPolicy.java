@@ -44,7 +44,7 @@ record ClusterRecordPolicy(Topology topology, ClusterHealth health) {
    */
   void assignClusterId(ClusterView previous, ClusterView.Builder next, long wallClockMillis) {
     if (next.getClusterId() != 0
-        || !ClusterFormat.hasFormat3(next)
+        || !ClusterFormat.isSupported(next)
         || next.getShardsList().stream().anyMatch(ShardConfiguration::getAdoptSurvivors)) {
       return;
     }

@@ -1,7 +1,6 @@
 package dev.lantern.replication.witness;
 
 import dev.lantern.common.runtime.Location;
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.GatewayReport;
 import java.util.HashMap;
@@ -73,9 +72,7 @@ final class GatewayMembership {
         next.addIsolatedGateways(gateway);
       }
     }
-    if (ClusterFormat.hasFormat2(next.build())) {
-      acquirerExclusions.updateExclusions(next, g -> countUnreachable(g, leaders), nowMillis);
-    }
+    acquirerExclusions.updateExclusions(next, g -> countUnreachable(g, leaders), nowMillis);
   }
 
   private GatewayReport getReport(String gateway) {

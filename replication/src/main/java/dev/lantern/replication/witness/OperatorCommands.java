@@ -3,7 +3,6 @@ package dev.lantern.replication.witness;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.AuditRecord;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EpochPhase;
@@ -164,7 +163,7 @@ final class OperatorCommands {
 
   /** Sets the hold, and obliges every shard to record one more gap. */
   static void startRecovery(ClusterView.Builder next) {
-    // The revision exceeds every id that FormatUpgrade has cleared.
+    // The revision exceeds every id that an upgrade to release 0.3.0 cleared.
     next.setRecoveryHold(true)
         .setRecoveryId(Math.max(next.getRecoveryId(), next.getRevision()) + 1);
   }
@@ -179,8 +178,7 @@ final class OperatorCommands {
     if (!isHeld && !shards.isEmpty()) {
       return refuseCommand("shards " + shards + " have not yet adopted a surviving log");
     }
-    // Nothing is lost, and under format 2 each leader that sees the hold records a gap.
-    if (isHeld && !next.getView().getRecoveryHold() && ClusterFormat.hasFormat3(next.getView())) {
+    if (isHeld && !next.getView().getRecoveryHold()) {
       startRecovery(next.getViewBuilder());
     } else {
       next.getViewBuilder().setRecoveryHold(isHeld);

@@ -2,7 +2,6 @@ package dev.lantern.replication.witness;
 
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterSettings;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeReport;
@@ -38,8 +37,7 @@ final class SettingsPolicy {
       String activeSite,
       List<ShardConfiguration> shards,
       List<Topology.Node> nodes,
-      List<Voter> voters,
-      boolean hasFormat3) {}
+      List<Voter> voters) {}
 
   private final Topology topology;
   private final ClusterHealth health;
@@ -92,8 +90,7 @@ final class SettingsPolicy {
               next.getActiveSite(),
               List.copyOf(next.getShardsList()),
               topology.getNodes(),
-              voters,
-              ClusterFormat.hasFormat3(next));
+              voters);
       // The elections take time quadratic in the nodes, and their inputs rarely change.
       if (!inputs.equals(lastInputs)) {
         ClusterSettings elected = electSettings(inputs);
@@ -109,8 +106,7 @@ final class SettingsPolicy {
     restoreStoredValues(settings, inputs);
     updateGatewayValues(settings, inputs.voters(), inputs.activeSite());
     updateWorkerCounts(settings, inputs.voters(), inputs.activeSite());
-    new AcquirerPolicy(topology, inputs.shards(), inputs.voters(), inputs.hasFormat3())
-        .updateAcquirers(settings);
+    new AcquirerPolicy(topology, inputs.shards(), inputs.voters()).updateAcquirers(settings);
     return settings.build();
   }
 

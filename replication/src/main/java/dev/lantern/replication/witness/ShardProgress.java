@@ -68,11 +68,6 @@ final class ShardProgress {
     return status == Status.SERVING && nowMillis - statusStartMillis >= durationMillis;
   }
 
-  /** A leader that does not apply its first proposal is reported as stalled within this time. */
-  boolean hasAppliedFirstProposal(long nowMillis) {
-    return hasServedFor(2 * MAX_STALL_MILLIS, nowMillis);
-  }
-
   /** Returns whether a new term is due. Terms that follow stalled terms back off exponentially. */
   boolean needsNewTerm(long nowMillis) {
     long backoffMillis =

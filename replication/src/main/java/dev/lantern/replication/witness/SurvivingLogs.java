@@ -1,6 +1,5 @@
 package dev.lantern.replication.witness;
 
-import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.proto.LogPosition;
@@ -40,7 +39,7 @@ record SurvivingLogs(Topology topology, ClusterHealth health) {
       if (LogPositions.isAfter(source.getLast(), last)
           && last.getIndex() >= source.getStartIndex()
           && last.getTerm() >= source.getStartTerm()
-          && canSeal(store, log.node(), shard)) {
+          && health.getProcessCondition(log.node()) != NodeCondition.FAILED) {
         last = source.getLast();
       }
     }
@@ -66,13 +65,6 @@ record SurvivingLogs(Topology topology, ClusterHealth health) {
                 .formatted(holders);
     return "its stores cannot copy the newest log of shard %d (index=%d term=%d). %s"
         .formatted(shard.getShard(), target.getIndex(), target.getTerm(), remedy);
-  }
-
-  /** A candidate of a release before format 3 seals only the in-sync set. */
-  private boolean canSeal(String store, String source, ShardConfiguration shard) {
-    return health.getProcessCondition(source) != NodeCondition.FAILED
-        && (health.getNode(store).getReport().getFormatVersion() >= FormatVersions.FORMAT_3
-            || shard.getInSyncList().stream().anyMatch(m -> m.getNode().equals(source)));
   }
 
   /** Returns the reported logs of {@code shard}, oldest first. */

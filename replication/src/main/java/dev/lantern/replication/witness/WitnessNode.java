@@ -353,8 +353,7 @@ public final class WitnessNode {
       applyCommands(next);
       settings.updateSettings(next.getViewBuilder());
       settings.updateReplicaCount(next);
-      if (new FormatUpgrade(topology, health)
-          .raiseVersion(next.getViewBuilder(), controller::getProgress)) {
+      if (new FormatUpgrade(topology, health).raiseVersion(next.getViewBuilder())) {
         eventLog.accept("Every node runs this release: formatVersion=" + ClusterFormat.CURRENT);
       }
     }

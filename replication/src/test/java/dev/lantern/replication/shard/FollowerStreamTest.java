@@ -1,7 +1,6 @@
 package dev.lantern.replication.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.fail;
 
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
@@ -12,7 +11,6 @@ import dev.lantern.replication.proto.AppendResult;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.testkit.SimulatedWorld;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,19 +35,9 @@ class FollowerStreamTest {
             topology,
             directory,
             Journal.Settings.DEFAULT);
-    StateMachine unusedStateMachine =
-        (StateMachine)
-            Proxy.newProxyInstance(
-                StateMachine.class.getClassLoader(),
-                new Class<?>[] {StateMachine.class},
-                (_, method, _) -> fail("Unexpected call: %s", method));
     stream =
         new FollowerStream(
-            leader.contexts.getFirst(),
-            "store-2",
-            COMMIT_INDEX + 1,
-            unusedStateMachine,
-            Append::newBuilder);
+            leader.contexts.getFirst(), "store-2", COMMIT_INDEX + 1, Append::newBuilder);
   }
 
   @Test
@@ -80,8 +68,7 @@ class FollowerStreamTest {
   private void acknowledgeIndex(long index) {
     stream.handleAppendResult(
         Member.newBuilder().setNode("store-2").build(),
-        AppendResult.newBuilder().setDurableIndex(index).build(),
-        true);
+        AppendResult.newBuilder().setDurableIndex(index).build());
   }
 
   private void runTicks(int tickCount) {

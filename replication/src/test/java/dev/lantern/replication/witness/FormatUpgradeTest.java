@@ -2,12 +2,15 @@ package dev.lantern.replication.witness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.consensus.RecordFormat;
+import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.replication.proto.WitnessRecord;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,11 +22,11 @@ final class FormatUpgradeTest {
   @ValueSource(strings = {"a-gateway-1", "b-store-3", "log-replica-2", "witness-3"})
   void waitsForTheLastNodeOfTheOldRelease(String node) {
     startOldCluster(node);
-    assertThat(cluster.getView().getFormatVersion()).isZero();
+    assertThat(cluster.getView().getFormatVersion()).isEqualTo(FormatVersions.FORMAT_3);
 
     cluster.killNodes(node);
     cluster.runFor(3_000);
-    assertThat(cluster.getView().getFormatVersion()).isZero();
+    assertThat(cluster.getView().getFormatVersion()).isEqualTo(FormatVersions.FORMAT_3);
 
     cluster.oldReleaseNodes.clear();
     cluster.startNodes(node);
@@ -31,58 +34,29 @@ final class FormatUpgradeTest {
   }
 
   @Test
-  void assignsNoRecoveryIdThatAnOldReplicaWouldForget() {
-    startOldCluster("b-");
-
-    cluster.executeCommand(OperatorAction.OPERATOR_ACTION_SET_HOLD, "");
-
-    assertThat(cluster.getView().getRecoveryHold()).isTrue();
-    assertThat(cluster.getView().getRecoveryId()).isZero();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void replacesTheRecoveryIdOfAnAdoptionWhenTheUpgradeEnds(boolean isHeld) {
-    startOldCluster("a-gateway-1");
-    cluster.killNodes("a-");
-    cluster.startNodes("b-");
+  void servesNothingFromAViewOfFormat2UntilEveryNodeIsUpgraded() {
+    storeView(view -> view.setFormatVersion(FormatVersions.FORMAT_2));
+    cluster.oldReleaseNodes.add("b-store-3");
+    cluster.startNodes("");
     cluster.runFor(10_000);
-    cluster.executeCommand(OperatorAction.OPERATOR_ACTION_ADOPT_SURVIVORS, "");
-    cluster.waitUntilServing("b", 3_000);
-    long oldId = cluster.getView().getRecoveryId();
-    if (!isHeld) {
-      cluster.executeCommand(OperatorAction.OPERATOR_ACTION_RELEASE_HOLD, "");
-    }
+    assertThat(cluster.getGateway("a-gateway-1").client.isReady()).isFalse();
 
+    cluster.killNodes("b-store-3");
     cluster.oldReleaseNodes.clear();
-    cluster.startNodes("a-");
-    cluster.waitUntil(() -> ClusterFormat.hasFormat3(cluster.getView()), 3_000);
+    cluster.startNodes("b-store-3");
 
-    assertThat(oldId).isPositive();
-    assertThat(cluster.getView().getRecoveryId()).matches(id -> isHeld ? id > oldId : id == 0);
+    cluster.waitUntil(() -> hasCurrentFormat() && cluster.getStatus().serving(), 15_000);
   }
 
   @Test
-  void keepsTheRecoveryIdOfAnAdoptionUntilEveryLeaderHasRecordedItsGap() {
-    startOldCluster("a-gateway-1");
-    cluster.killNodes("a-");
-    cluster.startNodes("b-");
-    cluster.runFor(10_000);
-    List<ModelStore> stores = cluster.findNodes("b-store").stream().map(cluster::getStore).toList();
-    stores.forEach(store -> store.isReplaying = true);
-    cluster.executeCommand(OperatorAction.OPERATOR_ACTION_ADOPT_SURVIVORS, "");
-    cluster.runFor(3_000);
-    cluster.executeCommand(OperatorAction.OPERATOR_ACTION_RELEASE_HOLD, "");
+  void givesAHoldOfFormat2ARecoveryId() {
+    storeView(view -> view.setFormatVersion(FormatVersions.FORMAT_2).setRecoveryHold(true));
 
-    cluster.oldReleaseNodes.clear();
-    cluster.startNodes("a-");
-    cluster.runFor(5_000);
+    cluster.startNodes("");
+    cluster.waitUntil(this::hasCurrentFormat, 4_000);
 
-    assertThat(cluster.getView().getRecoveryHold()).isFalse();
-    assertThat(cluster.getStatus().serving()).isFalse();
+    assertThat(cluster.getView().getRecoveryHold()).isTrue();
     assertThat(cluster.getView().getRecoveryId()).isPositive();
-    stores.forEach(store -> store.isReplaying = false);
-    cluster.waitUntil(this::hasCurrentFormat, 5_000);
   }
 
   @Test
@@ -132,13 +106,17 @@ final class FormatUpgradeTest {
     return cluster.getView().getFormatVersion() == ClusterFormat.CURRENT;
   }
 
-  private void startOldCluster(String oldNodePrefix) {
+  private void storeView(Consumer<ClusterView.Builder> change) {
     WitnessRecord.Builder record =
         RecordFormat.decodeRecord(InitialState.createContent(cluster.topology, 2))
             .orElseThrow()
             .toBuilder();
-    record.getAcceptedBuilder().getStateBuilder().getViewBuilder().clearFormatVersion();
+    change.accept(record.getAcceptedBuilder().getStateBuilder().getViewBuilder());
     cluster.getWitnessDisk("witness-1").setContent(RecordFormat.encodeRecord(record.build()));
+  }
+
+  private void startOldCluster(String oldNodePrefix) {
+    storeView(view -> view.setFormatVersion(FormatVersions.FORMAT_3));
     cluster.oldReleaseNodes.addAll(cluster.findNodes(oldNodePrefix));
     cluster.startNodes("");
     cluster.waitUntilServing("a", 4_000);

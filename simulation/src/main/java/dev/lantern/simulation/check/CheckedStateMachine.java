@@ -7,11 +7,11 @@ import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.shard.Leadership;
 import dev.lantern.replication.shard.SnapshotFiles;
 import dev.lantern.replication.shard.SnapshotReader;
-import dev.lantern.replication.shard.SnapshotWriter;
 import dev.lantern.replication.shard.StateMachine;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Checks what replication promises to any {@link StateMachine}, and delegates to the real one. */
 public final class CheckedStateMachine implements StateMachine {
@@ -21,6 +21,7 @@ public final class CheckedStateMachine implements StateMachine {
   private final JournalChecker checker;
   private final Scheduler scheduler;
   private final Runnable onErased;
+  private UnaryOperator<ByteString> commandRewriter = UnaryOperator.identity();
   private Cancellable readTimer = () -> {};
   private long appliedIndex;
 
@@ -33,6 +34,12 @@ public final class CheckedStateMachine implements StateMachine {
     this.onErased = onErased;
     this.appliedIndex = delegate.getCheckpointPosition().getIndex();
     checker.checkCheckpoint(delegate.getCheckpointPosition());
+  }
+
+  /** Applies each command as {@code rewriter} returns it, such as in an earlier format. */
+  public CheckedStateMachine withCommandRewriter(UnaryOperator<ByteString> rewriter) {
+    commandRewriter = rewriter;
+    return this;
   }
 
   @Override
@@ -48,7 +55,7 @@ public final class CheckedStateMachine implements StateMachine {
           "index=" + position.getIndex() + " expected=" + appliedIndex);
     }
     checker.checkAppliedEntry(position, epoch, commands);
-    delegate.applyEntry(position, epoch, commands);
+    delegate.applyEntry(position, epoch, commands.stream().map(commandRewriter).toList());
   }
 
   @Override
@@ -82,11 +89,6 @@ public final class CheckedStateMachine implements StateMachine {
   @Override
   public SnapshotReader openSnapshot() {
     return delegate.openSnapshot();
-  }
-
-  @Override
-  public SnapshotWriter beginSnapshotInstall(LogPosition position) {
-    return delegate.beginSnapshotInstall(position);
   }
 
   @Override

@@ -28,7 +28,6 @@ public final class FaultHistory {
   private final List<Operation> refundRequests = new ArrayList<>();
   private final List<Long> cutoffTimesMs = new ArrayList<>();
   private Interval gap = new Interval(0, 0);
-  private long upgradedAtMs;
   private long firstCloseMs = Long.MAX_VALUE;
 
   /** Records a period in which no node may have been able to work with an acquirer. */
@@ -50,11 +49,6 @@ public final class FaultHistory {
 
   long getRestoreTimeMs() {
     return gap.endMs();
-  }
-
-  /** Records that the cluster had the format of release 0.1.0 until {@code timeMs}. */
-  public void setUpgradedAtMs(long timeMs) {
-    upgradedAtMs = timeMs;
   }
 
   /**
@@ -146,8 +140,8 @@ public final class FaultHistory {
 
   /**
    * Returns the length of the longest part of a period that has no disruption, no outage of {@code
-   * acquirer}, none of {@code failureTimesMs} and no unfinished upgrade. The time after {@code
-   * settledAtMs} counts as free of faults, because no later fault can have caused the settlement.
+   * acquirer} and none of {@code failureTimesMs}. The time after {@code settledAtMs} counts as free
+   * of faults, because no later fault can have caused the settlement.
    */
   long findLongestFaultFreeMs(
       ModelAcquirer acquirer,
@@ -157,7 +151,6 @@ public final class FaultHistory {
       long settledAtMs) {
     List<Interval> faults = new ArrayList<>(disruptions);
     faults.addAll(outagesByAcquirer.getOrDefault(acquirer, List.of()));
-    faults.add(new Interval(0, upgradedAtMs));
     failureTimesMs.forEach(timeMs -> faults.add(new Interval(timeMs, timeMs)));
     faults.removeIf(fault -> fault.startMs() > settledAtMs);
     faults.replaceAll(fault -> new Interval(fault.startMs(), Math.min(fault.endMs(), settledAtMs)));
@@ -170,10 +163,6 @@ public final class FaultHistory {
       freeFromMs = Math.max(freeFromMs, fault.endMs());
     }
     return longestMs;
-  }
-
-  boolean isBeforeUpgrade(long timeMs) {
-    return timeMs <= upgradedAtMs;
   }
 
   public boolean overlapsGap(long startMs, long endMs) {

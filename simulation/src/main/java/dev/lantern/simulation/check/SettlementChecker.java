@@ -192,7 +192,6 @@ public final class SettlementChecker {
         !stray.isSettledByClose()
             || isInGap(stray)
             || isWithheld(stray.getReference())
-            || history.isBeforeUpgrade(stray.getSettledAtMs())
             || (isClosedOnCommand(stray.getBatchId())
                 && acquirer.hasPermanentFailureAbout(stray.getReference())),
         "a close settles no stray that can be voided",
@@ -203,7 +202,6 @@ public final class SettlementChecker {
         stray);
     requireInvariant(
         acquirer.hasRefusedRefundOf(stray.getId())
-            || history.isBeforeUpgrade(stray.getSettledAtMs())
             || findExceptions(stray).noneMatch(e -> e.getRemedy() == Remedy.REFUND_FAILED),
         "a stray's refund fails only if it is refused",
         stray);
@@ -242,8 +240,7 @@ public final class SettlementChecker {
     }
     if (operation.getKind() == OperationKind.REFUND
         && !Set.of(Outcome.APPROVED, Outcome.PENDING).contains(operation.getOutcome())
-        && !acquirer.hasRefusedRefundOf(originalId)
-        && !history.isBeforeUpgrade(operation.getCreatedAtMs())) {
+        && !acquirer.hasRefusedRefundOf(originalId)) {
       throw createViolation("an accepted refund is paid", operation);
     }
     if (isRepeatedRefund(operation) && !isPaidOrHeld(operation)) {
