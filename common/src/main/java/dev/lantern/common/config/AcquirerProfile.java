@@ -1,5 +1,6 @@
 package dev.lantern.common.config;
 
+import static dev.lantern.common.config.ConfigurationChecks.require;
 import static dev.lantern.common.config.ConfigurationChecks.requirePresent;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -11,6 +12,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The contract with one acquirer: how to reach it, and the behaviour that recovery relies on.
@@ -88,9 +90,15 @@ public record AcquirerProfile(
    * @param endpoints the address that each site uses
    * @param serverName the name in the acquirer's certificate
    * @param caCertificate the path of the PEM file that verifies that certificate
+   * @param dialect the file that describes an ISO 8583 host; null for the simulators' dialect
    */
   public record Connection(
-      Protocol protocol, Map<Location, Endpoint> endpoints, String serverName, Path caCertificate) {
+      Protocol protocol,
+      Map<Location, Endpoint> endpoints,
+      String serverName,
+      Path caCertificate,
+      @Nullable Path dialect,
+      @Nullable Credentials credentials) {
     public Connection {
       requirePresent("protocol", protocol);
       requirePresent("endpoints", endpoints);
@@ -99,10 +107,56 @@ public record AcquirerProfile(
       requirePresent("server_name", serverName);
       requirePresent("ca_certificate", caCertificate);
       endpoints = Collections.unmodifiableMap(new EnumMap<>(endpoints));
+      require(
+          dialect == null || protocol == Protocol.ISO_8583, "dialect requires protocol iso-8583");
+      if (credentials != null) {
+        credentials.checkProtocol(protocol);
+      }
+    }
+
+    /** Describes a host that speaks a simulator's protocol and needs no credentials. */
+    public Connection(
+        Protocol protocol,
+        Map<Location, Endpoint> endpoints,
+        String serverName,
+        Path caCertificate) {
+      this(protocol, endpoints, serverName, caCertificate, null, null);
     }
 
     public Endpoint getEndpoint(Location site) {
       return Objects.requireNonNull(endpoints.get(site));
+    }
+  }
+
+  /**
+   * The files with which gateways authenticate to an acquirer. Only gateways read them.
+   *
+   * @param clientCertificate a PEM certificate chain, whose private key is {@code clientKey}
+   * @param headers HTTP headers such as Authorization, one {@code name: value} a line
+   * @param macKey the MAC key with which each connection starts, in hexadecimal
+   * @param keyEncryptionKey the key under which the host sends new MAC keys, in hexadecimal
+   */
+  public record Credentials(
+      @Nullable Path clientCertificate,
+      @Nullable Path clientKey,
+      @Nullable Path headers,
+      @Nullable Path macKey,
+      @Nullable Path keyEncryptionKey) {
+    public static final Credentials NONE = new Credentials(null, null, null, null, null);
+
+    public Credentials {
+      require(
+          (clientCertificate == null) == (clientKey == null),
+          "client_certificate and client_key require each other");
+    }
+
+    private void checkProtocol(Protocol protocol) {
+      require(
+          headers == null || protocol == Protocol.HTTP_JSON,
+          "credentials.headers requires protocol http-json");
+      require(
+          (macKey == null && keyEncryptionKey == null) || protocol == Protocol.ISO_8583,
+          "credentials.mac_key and key_encryption_key require protocol iso-8583");
     }
   }
 

@@ -60,11 +60,17 @@ public final class TlsContexts {
 
   /** Returns a client context that trusts only {@code caFile} and verifies host names. */
   public static SslContext createClientContext(Path caFile, String... applicationProtocols) {
+    return buildContext(createClientBuilder(caFile), selectProvider(caFile), applicationProtocols);
+  }
+
+  /** Like {@link #createClientContext}, and presents {@code identity} to a server that asks. */
+  public static SslContext createAuthenticatedClientContext(
+      Path caFile, TlsIdentity identity, String... applicationProtocols) {
+    Path certificateFile = identity.certificateFile();
     return buildContext(
-        SslContextBuilder.forClient()
-            .trustManager(Pem.readCertificates(caFile))
-            .protocols(TLS_1_3, TLS_1_2),
-        selectProvider(caFile),
+        createClientBuilder(caFile)
+            .keyManager(Pem.readPrivateKey(identity), Pem.readCertificates(certificateFile)),
+        selectProvider(selectProvider(caFile) == SslProvider.JDK ? caFile : certificateFile),
         applicationProtocols);
   }
 
@@ -142,6 +148,12 @@ public final class TlsContexts {
     } catch (GeneralSecurityException | IOException e) {
       throw new OperationException("Cannot set up TLS", e);
     }
+  }
+
+  private static SslContextBuilder createClientBuilder(Path caFile) {
+    return SslContextBuilder.forClient()
+        .trustManager(Pem.readCertificates(caFile))
+        .protocols(TLS_1_3, TLS_1_2);
   }
 
   private static SslContextBuilder createServerBuilder(TlsIdentity identity) {
