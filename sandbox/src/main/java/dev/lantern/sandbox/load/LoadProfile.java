@@ -119,6 +119,19 @@ public final class LoadProfile {
   double lifecycleShare = 0;
 
   @Option(
+      names = "--checkout-share",
+      paramLabel = "FRACTION",
+      description =
+          "Share of the new payments that are created first and then confirmed, with another card after a decline.")
+  double checkoutShare = 0;
+
+  @Option(
+      names = "--abandoned-share",
+      paramLabel = "FRACTION",
+      description = "Chance that the shopper leaves such a payment before each further step.")
+  double abandonedShare = 0.1;
+
+  @Option(
       names = "--probe-rate",
       paramLabel = "N",
       description = "Requests a second sent straight to each gateway of both sites.")
@@ -260,6 +273,11 @@ public final class LoadProfile {
     return this;
   }
 
+  public LoadProfile withCheckoutShare(double share) {
+    checkoutShare = share;
+    return this;
+  }
+
   public LoadProfile withProbeRate(int requestsPerSecondPerGateway) {
     probeRate = requestsPerSecondPerGateway;
     return this;
@@ -391,6 +409,8 @@ public final class LoadProfile {
     checkRange("--burst-factor", burstFactor, 1, 100);
     checkRange("--replay-share", replayShare, 0, 1);
     checkRange("--lifecycle-share", lifecycleShare, 0, 1);
+    checkRange("--checkout-share", checkoutShare, 0, 1);
+    checkRange("--abandoned-share", abandonedShare, 0, 1);
     checkRange("--probe-rate", probeRate, 0, 10_000);
     checkRange("--storm-rate", stormRate, 0, MAX_RATE);
     checkRange("--storm-start", stormStartSeconds, 0, 86_400);

@@ -73,7 +73,7 @@ final class LoadWorker implements Request.Listener {
     this.loop = loop;
     this.random = random;
     this.history = history;
-    operations = new OperationFactory(merchants, profile.lifecycleShare, random);
+    operations = new OperationFactory(merchants, profile, random);
     retryTargets = new RetryTargets(random);
     routes = new Routes(run, connectors, loop, this);
     maxUnresolvedCount = profile.maxUnresolvedCount / run.partition().count();
@@ -149,7 +149,9 @@ final class LoadWorker implements Request.Listener {
         MerchantOperation completed = retryTargets.drawCompleted();
         if (completed != null) {
           boolean isChanged =
-              completed.payment == null && random.nextDouble() < CHANGED_REQUEST_SHARE;
+              completed.payment == null
+                  && !completed.specification.isConfirmation()
+                  && random.nextDouble() < CHANGED_REQUEST_SHARE;
           Cause cause = isChanged ? Cause.CHANGED_REQUEST : Cause.REPLAY;
           routes.send(createRequest(completed, cause, dueAtUs, nowUs));
         }
@@ -250,14 +252,19 @@ final class LoadWorker implements Request.Listener {
     if (operation.hasOutcome()) {
       retryTargets.addCompleted(operation);
     }
+    long nowUs = exchange.getReceivedAtUs();
     if (exchange.getResult() == Result.APPROVED) {
-      for (MerchantOperation followUp :
-          operations.createFollowUps(operation, exchange.getReceivedAtUs())) {
-        unresolvedCount++;
-        delayedRequests.add(
-            new DelayedRequest(followUp.submittedAtUs, followUp, Cause.FIRST_ATTEMPT));
-      }
+      operations.createFollowUps(operation, nowUs).forEach(this::scheduleOperation);
     }
+    operations
+        .continueCheckout(operation, exchange.getResult(), nowUs)
+        .forEach(this::scheduleOperation);
+  }
+
+  private void scheduleOperation(MerchantOperation operation) {
+    unresolvedCount++;
+    delayedRequests.add(
+        new DelayedRequest(operation.submittedAtUs, operation, Cause.FIRST_ATTEMPT));
   }
 
   /**

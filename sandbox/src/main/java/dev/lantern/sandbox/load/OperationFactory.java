@@ -1,6 +1,7 @@
 package dev.lantern.sandbox.load;
 
 import dev.lantern.sandbox.history.proto.Operation;
+import dev.lantern.sandbox.history.proto.Result;
 import io.netty.util.AsciiString;
 import java.time.Year;
 import java.time.ZoneOffset;
@@ -8,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Creates payments with new keys and new cards, and their follow-ups. Owned by one worker. */
 final class OperationFactory {
@@ -23,18 +25,23 @@ final class OperationFactory {
 
   private static final String[] CARD_PREFIXES = {"41", "45", "47", "51", "53", "55"};
   private static final int CARD_NUMBER_LENGTH = 16;
+  private static final String REQUIRES_PAYMENT_METHOD = "requires_payment_method";
   private static final long MAX_FOLLOW_UP_DELAY_US = 1_000_000;
 
   private final Merchants merchants;
   private final double lifecycleShare;
+  private final double checkoutShare;
+  private final double abandonedShare;
   private final RandomGenerator random;
   private final String keyPrefix;
   private final int currentYear = Year.now(ZoneOffset.UTC).getValue();
   private long keyCount;
 
-  OperationFactory(Merchants merchants, double lifecycleShare, RandomGenerator random) {
+  OperationFactory(Merchants merchants, LoadProfile profile, RandomGenerator random) {
     this.merchants = merchants;
-    this.lifecycleShare = lifecycleShare;
+    this.lifecycleShare = profile.lifecycleShare;
+    this.checkoutShare = profile.checkoutShare;
+    this.abandonedShare = profile.abandonedShare;
     this.random = random;
     // 64 random bits keep the keys of all workers, generators and runs distinct.
     keyPrefix = Long.toUnsignedString(random.nextLong(), 36) + "-";
@@ -42,27 +49,20 @@ final class OperationFactory {
 
   MerchantOperation createPayment(long submittedAtUs, boolean isProbe) {
     String currency = CURRENCIES[random.nextInt(CURRENCIES.length)];
-    boolean isManualCapture = random.nextDouble() < lifecycleShare / 2;
-    String parameters =
-        "&currency="
-            + currency
-            + (isManualCapture ? "&capture_method=manual" : "")
-            + "&confirm=true&payment_method_data[type]=card&payment_method_data[card][number]="
-            + drawCardNumber()
-            + "&payment_method_data[card][exp_month]="
-            + random.nextInt(1, 13)
-            + "&payment_method_data[card][exp_year]="
-            + (currentYear + random.nextInt(1, 6))
-            + "&payment_method_data[card][cvc]="
-            + random.nextInt(100, 1000);
+    boolean isCheckout = checkoutShare > 0 && !isProbe && random.nextDouble() < checkoutShare;
+    long amount = drawAmount(currency);
+    String parameters = "&currency=" + currency;
     OperationSpecification specification =
-        new OperationSpecification(
-            Operation.AUTHORIZE,
-            PAYMENT_INTENTS_PATH,
-            drawAmount(currency),
-            currency,
-            parameters,
-            isManualCapture ? REQUIRES_CAPTURE : SUCCEEDED);
+        isCheckout
+            ? new OperationSpecification(
+                Operation.CREATE,
+                PAYMENT_INTENTS_PATH,
+                amount,
+                currency,
+                parameters,
+                REQUIRES_PAYMENT_METHOD)
+            : planAttempt(
+                PAYMENT_INTENTS_PATH, amount, currency, parameters + "&confirm=true&", "");
     return new MerchantOperation(
         merchants.drawMerchant(random), createKey(), specification, null, submittedAtUs, isProbe);
   }
@@ -82,6 +82,75 @@ final class OperationFactory {
         .map(followUp ->
             new MerchantOperation(payment.merchant, createKey(), followUp, payment, dueAtUs, false))
         .toList();
+  }
+
+  /**
+   * Returns what the merchant does next after the outcome of {@code previous}, if that leaves its
+   * PaymentIntent unpaid. Two confirmations in the result are simultaneous.
+   */
+  List<MerchantOperation> continueCheckout(MerchantOperation previous, Result result, long nowUs) {
+    OperationSpecification specification = previous.specification;
+    boolean isUnpaid =
+        specification.isUnconfirmed()
+            ? result == Result.APPROVED
+            : specification.isConfirmation()
+                && (result == Result.DECLINED || result == Result.FAILED);
+    if (!isUnpaid || random.nextDouble() < abandonedShare) {
+      return List.of();
+    }
+    return planCheckoutSteps(specification, previous.getObjectId()).stream()
+        .map(
+            step -> new MerchantOperation(previous.merchant, createKey(), step, null, nowUs, false))
+        .toList();
+  }
+
+  private List<OperationSpecification> planCheckoutSteps(
+      OperationSpecification previous, String checkoutId) {
+    AsciiString path = PAYMENT_INTENTS_PATH.concat("/" + checkoutId);
+    String currency = previous.currency();
+    if (previous.type() == Operation.CREATE && random.nextDouble() < lifecycleShare / 2) {
+      return List.of(
+          new OperationSpecification(
+              Operation.UPDATE,
+              path,
+              drawAmount(currency),
+              currency,
+              "",
+              REQUIRES_PAYMENT_METHOD,
+              checkoutId));
+    }
+    boolean isDoubled = previous.isUnconfirmed() && random.nextDouble() < lifecycleShare / 2;
+    return Stream.generate(
+            () -> planAttempt(path.concat("/confirm"), previous.amount(), currency, "", checkoutId))
+        .limit(isDoubled ? 2 : 1)
+        .toList();
+  }
+
+  /** {@code prefix} is empty, or ends with an ampersand. */
+  private OperationSpecification planAttempt(
+      AsciiString path, long amount, String currency, String prefix, String checkoutId) {
+    boolean isManualCapture = random.nextDouble() < lifecycleShare / 2;
+    // Without a capture method, a confirmation would take that of the previous attempt.
+    String automaticCapture = checkoutId.isEmpty() ? "" : "capture_method=automatic&";
+    String parameters =
+        prefix
+            + (isManualCapture ? "capture_method=manual&" : automaticCapture)
+            + "payment_method_data[type]=card&payment_method_data[card][number]="
+            + drawCardNumber()
+            + "&payment_method_data[card][exp_month]="
+            + random.nextInt(1, 13)
+            + "&payment_method_data[card][exp_year]="
+            + (currentYear + random.nextInt(1, 6))
+            + "&payment_method_data[card][cvc]="
+            + random.nextInt(100, 1000);
+    return new OperationSpecification(
+        Operation.AUTHORIZE,
+        path,
+        amount,
+        currency,
+        parameters,
+        isManualCapture ? REQUIRES_CAPTURE : SUCCEEDED,
+        checkoutId);
   }
 
   private List<OperationSpecification> planFollowUps(

@@ -9,6 +9,7 @@ import io.netty.util.AsciiString;
  * @param amount of the payment, capture or refund; 0 for a cancellation
  * @param parameters the form-encoded parameters that follow the amount
  * @param approvedStatus the {@code status} of an approval
+ * @param checkoutId the PaymentIntent of an update or a confirmation, and otherwise empty
  */
 record OperationSpecification(
     Operation type,
@@ -16,11 +17,30 @@ record OperationSpecification(
     long amount,
     String currency,
     String parameters,
-    String approvedStatus) {
+    String approvedStatus,
+    String checkoutId) {
+  OperationSpecification(
+      Operation type,
+      AsciiString path,
+      long amount,
+      String currency,
+      String parameters,
+      String approvedStatus) {
+    this(type, path, amount, currency, parameters, approvedStatus, "");
+  }
+
+  boolean isConfirmation() {
+    return type == Operation.AUTHORIZE && !checkoutId.isEmpty();
+  }
+
+  boolean isUnconfirmed() {
+    return type == Operation.CREATE || type == Operation.UPDATE;
+  }
 
   String formatBody(long requestAmount) {
     return switch (type) {
-      case AUTHORIZE, REFUND -> "amount=" + requestAmount + parameters;
+      case AUTHORIZE, CREATE, UPDATE, REFUND ->
+          isConfirmation() ? parameters : "amount=" + requestAmount + parameters;
       case CAPTURE -> "amount_to_capture=" + requestAmount + parameters;
       case CANCEL, UNRECOGNIZED -> parameters;
     };

@@ -95,7 +95,13 @@ final class ResponseChecker {
       return Result.REJECTED;
     }
     OperationSpecification specification = request.operation.specification;
-    if (httpStatus == 400 && specification.type() != Operation.AUTHORIZE) {
+    if (httpStatus == 400 && specification.isConfirmation()) {
+      requireEqual("error.code", "payment_intent_unexpected_state", body.errorCode);
+      requireEqual("id", specification.checkoutId(), body.id);
+      exchange.setObjectId(body.id);
+      return Result.REJECTED;
+    }
+    if (httpStatus == 400 && request.operation.payment != null) {
       requireCondition(CONFLICT_CODES.contains(body.errorCode), "Unexpected error.code");
       return Result.REJECTED;
     }
@@ -129,10 +135,8 @@ final class ResponseChecker {
         result == Result.PENDING
             || specification.type() == Operation.AUTHORIZE
             || specification.type() == Operation.REFUND;
-    requireEqual(
-        "outcome",
-        OUTCOME_LABELS.get(hasOwnOutcome ? result.getNumber() : Result.APPROVED_VALUE),
-        body.outcome);
+    String outcome = OUTCOME_LABELS.get(hasOwnOutcome ? result.getNumber() : Result.APPROVED_VALUE);
+    requireEqual("outcome", specification.isUnconfirmed() ? "" : outcome, body.outcome);
     return result;
   }
 
@@ -143,6 +147,7 @@ final class ResponseChecker {
     boolean isPending = result == Result.PENDING;
     return switch (specification.type()) {
       case AUTHORIZE -> isPending ? "processing" : "requires_payment_method";
+      case CREATE, UPDATE -> "that of a 200";
       case REFUND -> isPending ? "pending" : "failed";
       case CAPTURE, CANCEL, UNRECOGNIZED -> isPending ? "processing" : "requires_capture";
     };
@@ -155,6 +160,8 @@ final class ResponseChecker {
     if (operation.payment == null || specification.type() == Operation.REFUND) {
       requireCondition(
           body.id.startsWith(operation.payment == null ? "pi_" : "re_"), "Unexpected id");
+      requireCondition(
+          body.id.startsWith(specification.checkoutId()), "Another PaymentIntent's id");
       requireEqual("amount", specification.amount(), body.amount);
     } else {
       requireEqual("id", operation.payment.getObjectId(), body.id);

@@ -30,6 +30,10 @@ public enum Check {
       "A retry never starts a second attempt",
       "requests to acquirers",
       "the acquirers received no authorization"),
+  ONE_CHARGE_PER_CHECKOUT(
+      "A PaymentIntent gets another attempt only after every earlier one has failed",
+      "PaymentIntents with several confirmations",
+      "no PaymentIntent was confirmed more than once"),
   FENCED_WITHIN_3_SECONDS(
       "A site cut off from the witness stops approving within 3 seconds",
       "requests after the deadline",

@@ -57,7 +57,7 @@ final class LifecycleChecker {
           case CAPTURE -> payment.getAmountCaptured() == (isApproved ? answer.getAmount() : 0);
           case CANCEL -> payment.getStatus().equals("canceled") == isApproved;
           case REFUND -> isRefundConsistent(payment, answer);
-          case AUTHORIZE, UNRECOGNIZED -> false;
+          case AUTHORIZE, CREATE, UPDATE, UNRECOGNIZED -> false;
         };
     if (!isConsistent) {
       findings.addViolation(

@@ -16,12 +16,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.agrona.IoUtil;
 
 /**
  * Checks the promises against the merchants' history, the acquirers' records and the ledger. It
- * uses no product code. Two on-disk hash joins bound the heap: history with ledger by idempotency
- * key, and acquirer records with ledger by reference.
+ * uses no product code. On-disk hash joins bound the heap: history with ledger by idempotency key
+ * and by PaymentIntent, and acquirer records with ledger by reference.
  */
 public final class Verifier {
   private static final int MAX_THREAD_COUNT = 8;
@@ -70,7 +71,15 @@ public final class Verifier {
     var acquirerRecords =
         new PartitionedSpool<>(
             directory.resolve("acquirers"), AcquirerRecord.parser(), AcquirerRecord::getReference);
+    var rejectedConfirmations =
+        new PartitionedSpool<>(
+            directory.resolve("confirmations"), Exchange.parser(), Exchange::getObjectId);
+    var attemptsById =
+        new PartitionedSpool<>(
+            directory.resolve("attempts"), LedgerPayment.parser(), LedgerPayment::getId);
     try (history;
+        rejectedConfirmations;
+        attemptsById;
         ledgerByKey;
         ledgerByReference;
         acquirerRecords) {
@@ -79,12 +88,18 @@ public final class Verifier {
           List.of(
               createReadTask(
                   inputs.history(),
-                  List.of(fencing::addExchange, outages::addExchange, history::addRecord)),
+                  List.of(
+                      fencing::addExchange,
+                      outages::addExchange,
+                      history::addRecord,
+                      filterRecords(
+                          CheckoutChecker::isRejectedConfirmation, rejectedConfirmations))),
               createReadTask(
                   inputs.ledger(),
                   List.of(
                       ledgerByKey::addRecord,
                       refunds::addPayment,
+                      filterRecords(payment -> payment.getRevision() > 0, attemptsById),
                       payment -> listEntries(payment).forEach(ledgerByReference::addRecord))),
               createReadTask(
                   inputs.acquirerRecords(),
@@ -97,6 +112,10 @@ public final class Verifier {
     runTasks(executor, createJoinTasks(history, ledgerByKey, keys::checkKey));
     runTasks(
         executor, createJoinTasks(acquirerRecords, ledgerByReference, references::checkReference));
+    runTasks(
+        executor,
+        createJoinTasks(
+            rejectedConfirmations, attemptsById, new CheckoutChecker(findings)::checkCheckout));
     fencing.finish();
     outages.finish();
     keys.finish();
@@ -132,6 +151,15 @@ public final class Verifier {
 
   private static String formatKey(String merchantId, String idempotencyKey) {
     return "key " + idempotencyKey + " of " + merchantId;
+  }
+
+  private static <M extends Message> Consumer<M> filterRecords(
+      Predicate<M> filter, PartitionedSpool<M> spool) {
+    return record -> {
+      if (filter.test(record)) {
+        spool.addRecord(record);
+      }
+    };
   }
 
   private static <M> Callable<Void> createReadTask(

@@ -56,6 +56,12 @@ final class RunRecords {
     addFollowUp("cancel", Operation.CANCEL, 0, Result.REJECTED);
     addRefund("refund", 400);
 
+    findLedgerPayment("declined").setId("pi_checkout").setRevision(1);
+    findExchange("declined").setObjectId("pi_checkout");
+    addApprovedPayment("second card", 9_200, "a", 1).setObjectId("pi_checkout");
+    findLedgerPayment("second card").setId("pi_checkout").setRevision(2);
+    addExchange("double click", 9_200, Result.REJECTED, "a", 1).setObjectId("pi_checkout");
+
     addLedgerPayment("unvoidable", Result.FAILED, 2);
     addAcquirerRecord("authorization", "unvoidable").setApproved(true);
     addAcquirerRecord("reversal", "unvoidable").setFault("rejected");

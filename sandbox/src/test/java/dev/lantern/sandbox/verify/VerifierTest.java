@@ -433,6 +433,25 @@ class VerifierTest {
     assertFailures(NO_SECOND_ATTEMPT, REFUND_SETTLED_ONCE);
   }
 
+  @Test
+  void detectsTwoApprovalsOfOnePaymentIntent() throws Exception {
+    records.addApprovedPayment("third card", 9_300, "a", 1).setObjectId("pi_checkout");
+    records.findLedgerPayment("third card").setId("pi_checkout").setRevision(3);
+    assertFailures(Check.ONE_CHARGE_PER_CHECKOUT);
+  }
+
+  @Test
+  void detectsAnAttemptThatBeganBeforeTheEarlierOneFailed() throws Exception {
+    records.findLedgerPayment("declined").setDecidedAtMs(1);
+    assertFailures(Check.ONE_CHARGE_PER_CHECKOUT);
+  }
+
+  @Test
+  void detectsARejectedConfirmationOfAnUnpaidPaymentIntent() throws Exception {
+    records.findExchange("double click").setObjectId("pi_unpaid");
+    assertFailures(RESPONSES_VALID);
+  }
+
   private void assertFailures(Check... expected) throws Exception {
     VerificationReport report = Verifier.verify(records.toInputs());
     assertThat(findChecks(report, Status.FAIL)).as(report.format()).containsExactly(expected);
