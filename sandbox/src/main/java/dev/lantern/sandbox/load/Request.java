@@ -54,6 +54,7 @@ final class Request {
         .setIdempotencyKey(operation.idempotencyKey)
         .setOperation(operation.specification.type())
         .setPaymentKey(operation.payment == null ? "" : operation.payment.idempotencyKey)
+        .setCheckoutId(operation.specification.checkoutId())
         .setAmount(getAmount())
         .setCurrency(operation.specification.currency())
         .setCause(cause)

@@ -98,7 +98,6 @@ final class ResponseChecker {
     if (httpStatus == 400 && specification.isConfirmation()) {
       requireEqual("error.code", "payment_intent_unexpected_state", body.errorCode);
       requireEqual("id", specification.checkoutId(), body.id);
-      exchange.setObjectId(body.id);
       return Result.REJECTED;
     }
     if (httpStatus == 400 && request.operation.payment != null) {

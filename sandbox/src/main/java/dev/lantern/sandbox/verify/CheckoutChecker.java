@@ -1,6 +1,5 @@
 package dev.lantern.sandbox.verify;
 
-import dev.lantern.sandbox.history.proto.Cause;
 import dev.lantern.sandbox.history.proto.Exchange;
 import dev.lantern.sandbox.history.proto.Operation;
 import dev.lantern.sandbox.history.proto.Result;
@@ -14,7 +13,7 @@ record CheckoutChecker(Findings findings) {
   static boolean isRejectedConfirmation(Exchange exchange) {
     return exchange.getOperation() == Operation.AUTHORIZE
         && exchange.getResult() == Result.REJECTED
-        && exchange.getCause() != Cause.CHANGED_REQUEST;
+        && !exchange.getCheckoutId().isEmpty();
   }
 
   void checkCheckout(String id, List<Exchange> rejections, List<LedgerPayment> unorderedAttempts) {

@@ -73,7 +73,7 @@ public final class Verifier {
             directory.resolve("acquirers"), AcquirerRecord.parser(), AcquirerRecord::getReference);
     var rejectedConfirmations =
         new PartitionedSpool<>(
-            directory.resolve("confirmations"), Exchange.parser(), Exchange::getObjectId);
+            directory.resolve("confirmations"), Exchange.parser(), Exchange::getCheckoutId);
     var attemptsById =
         new PartitionedSpool<>(
             directory.resolve("attempts"), LedgerPayment.parser(), LedgerPayment::getId);

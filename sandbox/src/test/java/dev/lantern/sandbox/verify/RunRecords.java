@@ -60,7 +60,7 @@ final class RunRecords {
     findExchange("declined").setObjectId("pi_checkout");
     addApprovedPayment("second card", 9_200, "a", 1).setObjectId("pi_checkout");
     findLedgerPayment("second card").setId("pi_checkout").setRevision(2);
-    addExchange("double click", 9_200, Result.REJECTED, "a", 1).setObjectId("pi_checkout");
+    addExchange("double click", 9_200, Result.REJECTED, "a", 1).setCheckoutId("pi_checkout");
 
     addLedgerPayment("unvoidable", Result.FAILED, 2);
     addAcquirerRecord("authorization", "unvoidable").setApproved(true);

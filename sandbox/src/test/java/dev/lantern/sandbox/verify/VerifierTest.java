@@ -448,7 +448,7 @@ class VerifierTest {
 
   @Test
   void detectsARejectedConfirmationOfAnUnpaidPaymentIntent() throws Exception {
-    records.findExchange("double click").setObjectId("pi_unpaid");
+    records.findExchange("double click").setCheckoutId("pi_unpaid");
     assertFailures(RESPONSES_VALID);
   }
 
