@@ -26,6 +26,7 @@ public final class SimulatedWorld {
   private static final long MAX_TICK_PERIOD_NANOS = 100_000_000;
 
   private final Map<String, SimulatedProcess> processesByNode = new HashMap<>();
+  private final long seed;
   private final SplittableRandom random;
   private LinkModel linkModel = (source, destination, message) -> new long[] {100_000};
   private UnaryOperator<Message> messageRewriter = UnaryOperator.identity();
@@ -34,7 +35,12 @@ public final class SimulatedWorld {
   private boolean hasCoarseTicks;
 
   public SimulatedWorld(long seed) {
+    this.seed = seed;
     this.random = new SplittableRandom(seed);
+  }
+
+  public long getSeed() {
+    return seed;
   }
 
   public long getNowNanos() {

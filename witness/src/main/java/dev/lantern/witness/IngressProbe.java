@@ -10,8 +10,8 @@ import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
- * Checks from the third location that a site's merchant address responds (E3). Any response counts,
- * because a standby site answers that it is not ready.
+ * Checks that a site's merchant address responds (E3). Any response counts, because a standby site
+ * answers that it is not ready.
  */
 final class IngressProbe implements Runnable {
   private static final Duration PERIOD = Duration.ofMillis(200);

@@ -1,5 +1,6 @@
 package dev.lantern.cli.load;
 
+import dev.lantern.common.config.WitnessLayout;
 import dev.lantern.sandbox.bench.BenchmarkResult;
 import dev.lantern.sandbox.bench.BenchmarkRun;
 import dev.lantern.sandbox.bench.Incident;
@@ -55,6 +56,9 @@ final class IncidentCommand extends BenchmarkCommand {
     options.validate(incident);
     if (incident == Incident.STALE_STANDBY) {
       changeDefault("--direct-links", false);
+    }
+    if (incident == Incident.KILL_THIRD) {
+      changeDefault("--witness-layout", WitnessLayout.SPREAD);
     }
     if (incident == Incident.HEAVY_MERCHANT) {
       changeDefault("--duration", HEAVY_MERCHANT_SECONDS);

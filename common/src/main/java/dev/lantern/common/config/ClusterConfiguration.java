@@ -55,6 +55,7 @@ public record ClusterConfiguration(
           "sites." + site.getLabel() + " is required, unless there are edges and no sites");
       requireNodes(nodes, Role.GATEWAY, site, 1);
       requireNodes(nodes, Role.STORE, site, replicasPerSite);
+      requireWitnessMinority(nodes, site);
     }
     requireNodes(nodes, Role.LOG_REPLICA, Location.THIRD, 1);
     long witnessCount = nodes.stream().filter(node -> node.role() == Role.WITNESS).count();
@@ -96,6 +97,20 @@ public record ClusterConfiguration(
   public Topology toTopology() {
     return new Topology(
         nodes.stream().map(NodeConfiguration::toTopologyNode).toList(), paymentShardCount);
+  }
+
+  private static void requireWitnessMinority(List<NodeConfiguration> nodes, Location site) {
+    List<String> witnesses =
+        nodes.stream()
+            .filter(node -> node.role() == Role.WITNESS && node.location() == site)
+            .map(NodeConfiguration::name)
+            .toList();
+    require(
+        witnesses.size() <= 1,
+        ("nodes must include at most one witness with location %s, got %s: a site with a majority of"
+                + " the witnesses would keep approving when it is cut off, and the other site could"
+                + " not take over from it")
+            .formatted(site.getLabel(), witnesses));
   }
 
   private static void requireNodes(

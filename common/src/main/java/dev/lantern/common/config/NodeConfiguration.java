@@ -39,7 +39,7 @@ public record NodeConfiguration(
     requireRange("worker_count", workerCount, role == Role.WITNESS ? 0 : 1, MAX_WORKER_COUNT);
     boolean belongsToSite = role == Role.GATEWAY || role == Role.STORE;
     require(
-        belongsToSite == (location != Location.THIRD),
+        role == Role.WITNESS || belongsToSite == (location != Location.THIRD),
         "location must be "
             + (belongsToSite ? "a or b" : "third")
             + (role == Role.EDGE ? " for an " : " for a ")

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.TestConfigurations;
 import dev.lantern.common.runtime.Location;
+import dev.lantern.common.runtime.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,6 +88,18 @@ class ConfigurationFileTest {
   }
 
   @Test
+  void acceptsOneWitnessInASiteAndRefusesASecond() throws IOException {
+    String oneInSite = moveWitness(VALID_TEXT, "w2", "a");
+
+    assertThat(readText(oneInSite).getNode("w2").location()).isEqualTo(Location.A);
+    assertThat(readText(moveWitness(oneInSite, "w3", "b")).getNodes(Role.WITNESS))
+        .extracting(NodeConfiguration::location)
+        .isEqualTo(WitnessLayout.SPREAD.getLocations());
+    assertThatThrownBy(() -> readText(moveWitness(oneInSite, "w3", "a")))
+        .hasMessageContaining("at most one witness with location a, got [w2, w3]");
+  }
+
+  @Test
   void readsWhatItWrites() throws IOException {
     Path file = directory.resolve("copy.yaml");
     for (ClusterConfiguration expected :
@@ -115,6 +128,7 @@ class ConfigurationFileTest {
           name: g2             | name: g1           | nodes: name 'g1' is used more than once
           w3, role: witness,   | w3, worker_count: 1, role: log-replica, | exactly 3 witnesses, got 2
           s2, role: store, location: b | s2, role: store, location: third | nodes[3]: location must be a or b for a store
+          witness, location: third | witness, location: b | at most one witness with location b, got [w1, w2, w3]: a site with a majority
           replicas_per_site: 1 | replicas_per_site: 2 | at least 2 with role store and location a, got 1
           replicas_per_site: 1 | payment_shard_count: 3 | payment_shard_count
           secrets_directory: secrets | # none       | secrets_directory is required
@@ -174,6 +188,11 @@ class ConfigurationFileTest {
     assertThatThrownBy(() -> readText(text))
         .hasMessageContaining(
             "acquirers[0]: " + setting + " requires report_kind transaction-list");
+  }
+
+  private static String moveWitness(String text, String name, String site) {
+    String prefix = name + ", role: witness, location: ";
+    return text.replace(prefix + "third", prefix + site);
   }
 
   private ClusterConfiguration readText(String text) throws IOException {

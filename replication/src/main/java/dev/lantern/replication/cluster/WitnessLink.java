@@ -32,6 +32,9 @@ public final class WitnessLink {
   /** The time in a slower response is too uncertain to judge the system clock by. */
   private static final long MAX_CLOCK_ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** Longer than any stall that counts as slowness (E5). */
+  private static final long DOWN_WITNESS_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final Scheduler scheduler;
   private final Network network;
   private final Topology topology;
@@ -127,14 +130,18 @@ public final class WitnessLink {
     return delaysByWitness.computeIfAbsent(witness, _ -> new ResponseDelay());
   }
 
-  /** One slow witness, or a bad link to it, says nothing about this node. */
+  /**
+   * One slow witness, or a bad link to it, says nothing about this node. While another one is down,
+   * both that remain must be late, or a slow site's witness would make the standby look slow (W3).
+   */
   private long getMajorityDelayNanos() {
     List<String> witnesses = topology.getWitnessNames();
     long nowNanos = scheduler.getMonotonicNanos();
     long[] delayNanos = new long[witnesses.size()];
     Arrays.setAll(delayNanos, index -> getDelay(witnesses.get(index)).getExcessNanos(nowNanos));
     Arrays.sort(delayNanos);
-    return delayNanos[getMajorityCount() - 1];
+    boolean isWitnessDown = delayNanos[delayNanos.length - 1] >= DOWN_WITNESS_DELAY_NANOS;
+    return delayNanos[isWitnessDown ? 0 : getMajorityCount() - 1];
   }
 
   private List<String> listSilentWitnesses() {

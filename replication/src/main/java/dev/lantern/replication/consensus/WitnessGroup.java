@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,8 @@ public final class WitnessGroup {
   // A leader that no follower answers steps down late: it is harmless, and they may just be slow.
   private static final int STEP_DOWN_TICKS = 20;
   private static final int PEER_COUNT = 2;
+  // For each peer that should lead in preference, so that its election usually ends first.
+  private static final int PRECEDENCE_TICKS = 4;
 
   private enum Phase {
     FOLLOWER,
@@ -48,6 +51,7 @@ public final class WitnessGroup {
   private final Scheduler scheduler;
   private final Network network;
   private final Supplier<List<Address>> peers;
+  private final Predicate<Address> hasPrecedence;
   private final Consumer<WitnessState> onCommit;
   private final Acceptor acceptor;
   private final GroupRecovery recovery;
@@ -66,12 +70,14 @@ public final class WitnessGroup {
 
   /**
    * {@code onCommit} receives committed states in increasing revision order, with gaps. A stopped
-   * member in {@code peers} may be replaced, which equals the loss of its disk.
+   * member in {@code peers} may be replaced, which equals the loss of its disk. A peer that {@code
+   * hasPrecedence} gets the first turn in an election.
    */
   public WitnessGroup(
       Scheduler scheduler,
       Network network,
       Supplier<List<Address>> peers,
+      Predicate<Address> hasPrecedence,
       WitnessDisk disk,
       Consumer<WitnessState> onCommit) {
     if (peers.get().size() != PEER_COUNT) {
@@ -80,6 +86,7 @@ public final class WitnessGroup {
     this.scheduler = scheduler;
     this.network = network;
     this.peers = peers;
+    this.hasPrecedence = hasPrecedence;
     this.onCommit = onCommit;
     this.acceptor = new Acceptor(disk, this::handleDurableWrite);
     this.recovery = new GroupRecovery(network, acceptor, peers, scheduler.getRandom().nextLong());
@@ -130,6 +137,19 @@ public final class WitnessGroup {
     replicateState(state);
   }
 
+  /** Asks {@code peer} to lead if it has fsynced the newest state, and returns whether it did. */
+  public boolean requestHandover(Address peer) {
+    GroupAppendResponse response = responsesByPeer.get(peer);
+    boolean isCurrent =
+        canPropose()
+            && response != null
+            && response.getDurableRevision() == committedRevisionInTerm;
+    if (isCurrent) {
+      network.send(peer, createHeartbeat().setIsHandover(true).build());
+    }
+    return isCurrent;
+  }
+
   private <M extends Message> void registerHandler(M prototype, BiConsumer<Address, M> handler) {
     network.register(
         prototype,
@@ -146,12 +166,25 @@ public final class WitnessGroup {
     } else if (deferredSend != null) {
       // A new term would need another write, and with a slow disk no election would ever end.
       silentTickCount = 0;
-    } else if (++silentTickCount >= (isLeader() ? STEP_DOWN_TICKS : electionTickCount)) {
+    } else if (++silentTickCount >= (isLeader() ? STEP_DOWN_TICKS : getElectionTimeoutTicks())) {
       enterPhase(Phase.PRE_CANDIDATE);
       requestVotes(acceptor.getTerm() + 1, true);
     } else if (isLeader()) {
       sendAppends();
     }
+  }
+
+  private long getElectionTimeoutTicks() {
+    long precedingCount =
+        peers.get().stream().filter(peer -> !peer.equals(leader)).filter(hasPrecedence).count();
+    return electionTickCount + PRECEDENCE_TICKS * precedingCount;
+  }
+
+  private void startElection() {
+    long term = acceptor.getTerm() + 1;
+    enterTerm(term, Phase.CANDIDATE);
+    candidateTerm = term;
+    deferredSend = () -> requestVotes(term, false);
   }
 
   private void requestVotes(long term, boolean isPreVote) {
@@ -185,9 +218,7 @@ public final class WitnessGroup {
     long term = vote.getTerm();
     if (vote.getIsPreVote()) {
       if (phase == Phase.PRE_CANDIDATE && term == acceptor.getTerm() + 1) {
-        enterTerm(term, Phase.CANDIDATE);
-        candidateTerm = term;
-        deferredSend = () -> requestVotes(term, false);
+        startElection();
       }
     } else if (term == candidateTerm && term == acceptor.getTerm() && acceptor.isTermDurable()) {
       candidateTerm = 0;
@@ -208,16 +239,19 @@ public final class WitnessGroup {
 
   private void sendAppends() {
     for (Address peer : peers.get()) {
-      GroupAppend.Builder append =
-          GroupAppend.newBuilder()
-              .setTerm(acceptor.getTerm())
-              .setCommittedRevision(committedRevisionInTerm);
+      GroupAppend.Builder append = createHeartbeat();
       GroupAppendResponse response = responsesByPeer.get(peer);
       if (response == null || response.getAcceptedRevision() < acceptor.getAcceptedRevision()) {
         append.setState(acceptor.getRecord().getAccepted().getState());
       }
       network.send(peer, append.build());
     }
+  }
+
+  private GroupAppend.Builder createHeartbeat() {
+    return GroupAppend.newBuilder()
+        .setTerm(acceptor.getTerm())
+        .setCommittedRevision(committedRevisionInTerm);
   }
 
   private void handleAppend(Address source, GroupAppend append) {
@@ -231,8 +265,14 @@ public final class WitnessGroup {
             Proposal.newBuilder().setTerm(append.getTerm()).setState(append.getState()).build());
         deliverState(append.getCommittedRevision());
       }
+      if (append.getIsHandover()) {
+        startElection();
+      }
     }
-    sendAppendResponse(source);
+    // Ahead of this witness's vote request, the new term would be promised without a vote.
+    if (phase != Phase.CANDIDATE || deferredSend == null) {
+      sendAppendResponse(source);
+    }
   }
 
   private void sendAppendResponse(Address destination) {

@@ -140,20 +140,35 @@ final class ClusterHealth {
   }
 
   /**
-   * Returns false if two witnesses' probes of {@code site} fail and merchant requests stay away.
+   * Returns false if the witnesses' probes of {@code site} fail and merchant requests stay away.
    * Arriving requests tell an overloaded site from one that is cut off, unless nearly all go to the
    * other site: a few clients may bypass a failed load balancer.
    */
   boolean isMerchantAddressReachable(Location site) {
+    return !doProbesFail(site)
+        || ((receivesRequests(site) || isOverloaded(site)) && !isTrafficDiverted(site));
+  }
+
+  /**
+   * Two probes must fail. A site's own witness does not take the merchants' path, and is left out
+   * (W3). If only one other witness remains, that one's probe decides.
+   */
+  private boolean doProbesFail(Location site) {
+    boolean hasOwnWitness = false;
+    int probeCount = 0;
     int failedProbeCount = 0;
-    for (Observation observation : observationsByWitness.values()) {
-      if (isFresh(observation)
-          && observation.message().getUnreachableSitesList().contains(site.getLabel())) {
-        failedProbeCount++;
+    for (String witness : topology.getWitnessNames()) {
+      Observation observation = observationsByWitness.get(witness);
+      if (topology.getNode(witness).location() == site) {
+        hasOwnWitness = true;
+      } else if (observation != null && isFresh(observation)) {
+        probeCount++;
+        if (observation.message().getUnreachableSitesList().contains(site.getLabel())) {
+          failedProbeCount++;
+        }
       }
     }
-    return failedProbeCount < 2
-        || ((receivesRequests(site) || isOverloaded(site)) && !isTrafficDiverted(site));
+    return failedProbeCount >= (hasOwnWitness && probeCount == 1 ? 1 : 2);
   }
 
   /**

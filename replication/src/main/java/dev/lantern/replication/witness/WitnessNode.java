@@ -57,6 +57,7 @@ public final class WitnessNode {
   private final ClockQuorum clocks;
   private final SettingsPolicy settings;
   private final ViewPublisher publisher;
+  private final WitnessLeaderPlacement placement;
   private final WitnessGroup group;
   private final Map<Integer, MembershipChange> queuedChangesByShard = new TreeMap<>();
   private final Queue<QueuedCommand> queuedCommands = new ArrayDeque<>();
@@ -87,7 +88,10 @@ public final class WitnessNode {
     this.clocks = new ClockQuorum(scheduler, topology, network.getLocalAddress().node());
     this.settings = new SettingsPolicy(topology, health);
     this.publisher = new ViewPublisher(scheduler, network, topology);
-    this.group = new WitnessGroup(scheduler, network, this::listPeers, disk, this::handleCommit);
+    this.placement = new WitnessLeaderPlacement(topology, health, network.getLocalAddress().node());
+    this.group =
+        new WitnessGroup(
+            scheduler, network, this::listPeers, this::hasPrecedence, disk, this::handleCommit);
     this.lastTickNanos = scheduler.getMonotonicNanos();
     network.register(NodeReport.getDefaultInstance(), this::handleReport);
     network.register(EdgeReport.getDefaultInstance(), this::handleEdgeReport);
@@ -164,6 +168,10 @@ public final class WitnessNode {
         && !address.equals(network.getLocalAddress());
   }
 
+  private boolean hasPrecedence(Address peer) {
+    return placement.hasPrecedence(peer.node(), state.getView());
+  }
+
   private void runTick() {
     long elapsedMillis =
         TimeUnit.NANOSECONDS.toMillis(scheduler.getMonotonicNanos() - lastTickNanos);
@@ -181,6 +189,14 @@ public final class WitnessNode {
               && health.getNowMillis() < FIRST_REPORT_TIMEOUT_MILLIS
               && !topology.getNodes().stream().allMatch(this::isHealthy);
       proposeDecisions(health.getNowMillis() >= warmUpEndMillis);
+      placement.updateSuccessor(state.getView(), group.isLeader()).ifPresent(this::handOverTo);
+    }
+  }
+
+  private void handOverTo(String successor) {
+    if (group.requestHandover(Address.ofControlLoop(successor))) {
+      placement.recordHandover();
+      eventLog.accept("Handing the group to " + successor + ", which is better placed to lead");
     }
   }
 
@@ -215,13 +231,14 @@ public final class WitnessNode {
   }
 
   private void shareObservation() {
-    WitnessObservation observation =
+    WitnessObservation.Builder builder =
         WitnessObservation.newBuilder()
             .setEndedEpoch(grantor.findEndedEpoch(state.getView()))
             .addAllUnreachableSites(unreachableSites)
             .setIsDiskFailing(isDiskFailing)
-            .setFormatVersion(ClusterFormat.CURRENT)
-            .build();
+            .setFormatVersion(ClusterFormat.CURRENT);
+    placement.describeLinks(builder);
+    WitnessObservation observation = builder.build();
     health.recordObservation(network.getLocalAddress().node(), observation);
     listPeers().forEach(peer -> network.send(peer, observation));
   }
@@ -229,6 +246,7 @@ public final class WitnessNode {
   private void handleObservation(Address source, WitnessObservation observation) {
     if (isPeer(source)) {
       health.recordObservation(source.node(), observation);
+      placement.recordObservation(source.node(), observation);
     }
   }
 

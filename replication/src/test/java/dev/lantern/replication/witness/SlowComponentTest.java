@@ -8,7 +8,6 @@ import dev.lantern.replication.proto.ShardConfiguration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,7 +37,7 @@ class SlowComponentTest {
   })
   void movesTheEpochOffASlowSite(long stallMillis, long periodMillis, long timeoutMillis) {
     cluster.getGateways("a").forEach(gateway -> gateway.inFlightCount = 100);
-    throttleNodes("a-", stallMillis, periodMillis, () -> true);
+    cluster.throttleNodes("a-", stallMillis, periodMillis, () -> true);
 
     cluster.waitUntilServing("b", timeoutMillis);
     cluster.runFor(20_000);
@@ -48,7 +47,7 @@ class SlowComponentTest {
 
   @Test
   void drainsASlowSiteBeforeItRevokesTheEpoch() {
-    throttleNodes("a-gateway", 75, 100, () -> true);
+    cluster.throttleNodes("a-gateway", 75, 100, () -> true);
 
     cluster.waitUntilServing("b", 2000);
 
@@ -62,23 +61,23 @@ class SlowComponentTest {
   void cutsShortAnOperatorsSwitchoverFromASlowSite() {
     cluster.getGateways("a").forEach(gateway -> gateway.inFlightCount = 100);
     cluster.executeCommand(OperatorAction.OPERATOR_ACTION_SWITCHOVER, "b");
-    throttleNodes("a-", 75, 100, () -> true);
+    cluster.throttleNodes("a-", 75, 100, () -> true);
 
     cluster.waitUntilServing("b", 2000);
   }
 
   @Test
   void keepsTheEpochWhileOneGatewayIsPrompt() {
-    throttleNodes("a-gateway-1", 75, 100, () -> true);
+    cluster.throttleNodes("a-gateway-1", 75, 100, () -> true);
 
     requireNoMoveFor(20_000);
   }
 
   @Test
   void keepsTheEpochWhileBothSitesAreSlow() {
-    throttleNodes("b-", 300, 400, () -> true);
+    cluster.throttleNodes("b-", 300, 400, () -> true);
     cluster.runFor(150);
-    throttleNodes("a-", 300, 400, () -> true);
+    cluster.throttleNodes("a-", 300, 400, () -> true);
 
     requireNoMoveFor(20_000);
   }
@@ -86,7 +85,7 @@ class SlowComponentTest {
   @Test
   void keepsTheEpochWhileTheStandbyReachesNoAcquirer() {
     cluster.getGateways("b").forEach(gateway -> gateway.reachableAcquirers = List.of());
-    throttleNodes("a-", 75, 100, () -> true);
+    cluster.throttleNodes("a-", 75, 100, () -> true);
 
     cluster.runFor(20_000);
 
@@ -96,14 +95,14 @@ class SlowComponentTest {
 
   @Test
   void ignoresStallsThatNoMerchantNotices() {
-    throttleNodes("a-", 50, 500, () -> true);
+    cluster.throttleNodes("a-", 50, 500, () -> true);
 
     requireNoMoveFor(20_000);
   }
 
   @Test
   void ignoresSlowWitnesses() {
-    throttleNodes("witness", 200, 250, () -> true);
+    cluster.throttleNodes("witness", 200, 250, () -> true);
 
     requireNoMoveFor(20_000);
     assertThat(cluster.getView().getSlowStoresList()).isEmpty();
@@ -111,9 +110,9 @@ class SlowComponentTest {
 
   @Test
   void movesOnceIfTheStallsFollowTheEpoch() {
-    throttleNodes("a-", 75, 100, () -> cluster.getView().getActiveSite().equals("a"));
+    cluster.throttleNodes("a-", 75, 100, () -> cluster.getView().getActiveSite().equals("a"));
     cluster.waitUntilServing("b", 2000);
-    throttleNodes("b-", 75, 100, () -> true);
+    cluster.throttleNodes("b-", 75, 100, () -> true);
 
     cluster.runFor(90_000);
 
@@ -124,7 +123,7 @@ class SlowComponentTest {
   void givesANewActiveSiteAMinuteBeforeItJudgesIt() {
     cluster.executeCommand(OperatorAction.OPERATOR_ACTION_SWITCHOVER, "b");
     cluster.waitUntilServing("b", 2000);
-    throttleNodes("b-gateway", 75, 100, () -> true);
+    cluster.throttleNodes("b-gateway", 75, 100, () -> true);
 
     requireNoMoveFor(58_000);
     cluster.waitUntilServing("a", 4000);
@@ -134,7 +133,7 @@ class SlowComponentTest {
   void handsOverTheShardsOfAStallingStoreAndReturnsThemOneAtATime() {
     long shardCount = countLedShards("a-store-1");
     long endNanos = cluster.world.getNowNanos() + TimeUnit.SECONDS.toNanos(30);
-    throttleNodes("a-store-1", 90, 100, () -> cluster.world.getNowNanos() < endNanos);
+    cluster.throttleNodes("a-store-1", 90, 100, () -> cluster.world.getNowNanos() < endNanos);
 
     cluster.waitUntil(() -> countLedShards("a-store-1") == 0, 1000);
     assertThat(cluster.getView().getSlowStoresList()).containsExactly("a-store-1");
@@ -192,7 +191,7 @@ class SlowComponentTest {
 
   @Test
   void namesASlowStandbyAndItsNodesInTheStatus() {
-    throttleNodes("b-gateway", 300, 400, () -> true);
+    cluster.throttleNodes("b-gateway", 300, 400, () -> true);
 
     cluster.runFor(10_000);
 
@@ -208,19 +207,6 @@ class SlowComponentTest {
           assertThat(percents.subList(0, 10)).containsOnly(0);
           assertThat(percents.subList(10, 12)).allMatch(percent -> percent >= 60 && percent <= 75);
         });
-  }
-
-  /** Stalls the nodes for {@code stallMillis} of each period, while {@code continues}. */
-  private void throttleNodes(
-      String prefix, long stallMillis, long periodMillis, BooleanSupplier continues) {
-    if (continues.getAsBoolean()) {
-      cluster.pauseNodes(prefix);
-      cluster.world.schedule(
-          TimeUnit.MILLISECONDS.toNanos(stallMillis), () -> cluster.resumeNodes(prefix));
-      cluster.world.schedule(
-          TimeUnit.MILLISECONDS.toNanos(periodMillis),
-          () -> throttleNodes(prefix, stallMillis, periodMillis, continues));
-    }
   }
 
   private void setIntentLatency(ToLongFunction<ShardConfiguration> latencyMillis) {

@@ -3,6 +3,7 @@ package dev.lantern.replication.witness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
+import dev.lantern.common.config.WitnessLayout;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
@@ -17,6 +18,7 @@ import dev.lantern.replication.proto.OperatorCommand;
 import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -71,7 +73,7 @@ final class WitnessCluster {
     this(seed, createTopology(storesPerSite, paymentShardCount));
   }
 
-  private WitnessCluster(long seed, Topology topology) {
+  WitnessCluster(long seed, Topology topology) {
     world = new SimulatedWorld(seed);
     world.setLinkModel(this::getDelaysNanos);
     this.topology = topology;
@@ -86,7 +88,11 @@ final class WitnessCluster {
   static WitnessCluster startCluster(long seed, int edgeCount) {
     List<Topology.Node> nodes = new ArrayList<>(createTopology(3, 12).getNodes());
     addNodes(nodes, Role.EDGE, Location.THIRD, edgeCount);
-    WitnessCluster cluster = new WitnessCluster(seed, new Topology(nodes, 12));
+    return startCluster(seed, new Topology(nodes, 12));
+  }
+
+  static WitnessCluster startCluster(long seed, Topology topology) {
+    WitnessCluster cluster = new WitnessCluster(seed, topology);
     cluster.startNodes("");
     cluster.waitUntilServing("a", 3000);
     cluster.runFor(4000);
@@ -94,12 +100,20 @@ final class WitnessCluster {
   }
 
   static Topology createTopology(int storesPerSite, int paymentShardCount) {
+    return createTopology(storesPerSite, paymentShardCount, WitnessLayout.THIRD);
+  }
+
+  /** Spread witnesses are {@code witness-1}, {@code a-witness-1} and {@code b-witness-1}. */
+  static Topology createTopology(int storesPerSite, int paymentShardCount, WitnessLayout layout) {
     List<Topology.Node> nodes = new ArrayList<>();
     for (Location site : List.of(Location.A, Location.B)) {
       addNodes(nodes, Role.GATEWAY, site, 2);
       addNodes(nodes, Role.STORE, site, storesPerSite);
     }
-    addNodes(nodes, Role.WITNESS, Location.THIRD, 3);
+    for (Location location : Location.values()) {
+      addNodes(
+          nodes, Role.WITNESS, location, Collections.frequency(layout.getLocations(), location));
+    }
     addNodes(nodes, Role.LOG_REPLICA, Location.THIRD, 2);
     return new Topology(nodes, paymentShardCount);
   }
@@ -135,6 +149,18 @@ final class WitnessCluster {
         stoppedNodes.remove(node);
         getProcess(node).resume();
       }
+    }
+  }
+
+  /** Stalls the nodes for {@code stallMillis} of each period, while {@code continues}. */
+  void throttleNodes(
+      String prefix, long stallMillis, long periodMillis, BooleanSupplier continues) {
+    if (continues.getAsBoolean()) {
+      pauseNodes(prefix);
+      world.schedule(TimeUnit.MILLISECONDS.toNanos(stallMillis), () -> resumeNodes(prefix));
+      world.schedule(
+          TimeUnit.MILLISECONDS.toNanos(periodMillis),
+          () -> throttleNodes(prefix, stallMillis, periodMillis, continues));
     }
   }
 

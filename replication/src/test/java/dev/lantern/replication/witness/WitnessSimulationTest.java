@@ -1,11 +1,13 @@
 package dev.lantern.replication.witness;
 
+import dev.lantern.common.config.WitnessLayout;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.replication.proto.OperatorCommand;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Runs random fault schedules against the witness group, under {@link SafetyChecker}. Set {@code
@@ -13,18 +15,18 @@ import org.junit.jupiter.api.Test;
  */
 class WitnessSimulationTest {
   private static final int FAULT_COUNT = 40;
-  private static final List<String> WITNESSES = List.of("witness-1", "witness-2", "witness-3");
   private static final List<String> TARGETS =
       List.of("a-", "b-", "a-gateway", "b-gateway", "a-gateway-1", "a-store", "b-store-1", "log");
 
-  @Test
-  void staysSafeAndRecoversUnderRandomFaults() {
+  @ParameterizedTest
+  @EnumSource(WitnessLayout.class)
+  void staysSafeAndRecoversUnderRandomFaults(WitnessLayout layout) {
     long firstSeed = Long.getLong("witness.firstSeed", 0);
     LongStream.range(firstSeed, firstSeed + Long.getLong("witness.seedCount", 300))
         .parallel()
         .forEach(seed -> {
           try {
-            new Schedule(seed).runSchedule();
+            new Schedule(seed, layout).runSchedule();
           } catch (AssertionError | RuntimeException e) {
             throw new AssertionError(
                 "Failed with witness.firstSeed=" + seed + ": " + e.getMessage(), e);
@@ -34,12 +36,14 @@ class WitnessSimulationTest {
 
   private static final class Schedule {
     private final WitnessCluster cluster;
+    private final List<String> witnesses;
     private final RandomGenerator random;
     // R6 tolerates one witness at a time whose disk has lost fsynced data.
     private String damagedWitness = "witness-1";
 
-    private Schedule(long seed) {
-      cluster = new WitnessCluster(seed, 2, 2);
+    private Schedule(long seed, WitnessLayout layout) {
+      cluster = new WitnessCluster(seed, WitnessCluster.createTopology(2, 2, layout));
+      witnesses = cluster.topology.getWitnessNames();
       random = cluster.world.getRandom();
     }
 
@@ -48,30 +52,31 @@ class WitnessSimulationTest {
       cluster.waitUntilServing("a", 3000);
       cluster.lossProbability = random.nextBoolean() ? 0 : random.nextDouble(0.2);
       cluster.delayProbability = random.nextBoolean() ? 0 : random.nextDouble(0.2);
-      WITNESSES.forEach(w -> cluster.getWitnessDisk(w).setMaxWriteMillis(1L << random.nextInt(9)));
+      witnesses.forEach(w -> cluster.getWitnessDisk(w).setMaxWriteMillis(1L << random.nextInt(9)));
       for (int count = 0; count < FAULT_COUNT; count++) {
         injectFault();
         cluster.runFor(random.nextLong(1L << random.nextInt(4, 13)));
       }
       cluster.lossProbability = 0;
       cluster.delayProbability = 0;
-      WITNESSES.forEach(witness -> cluster.getWitnessDisk(witness).setMaxWriteMillis(5));
+      witnesses.forEach(witness -> cluster.getWitnessDisk(witness).setMaxWriteMillis(5));
       healFaults();
       cluster.waitUntil(() -> cluster.isServing("a") || cluster.isServing("b"), 30_000);
     }
 
     private void injectFault() {
-      String witness = selectElement(WITNESSES);
+      String witness = selectElement(witnesses);
       String target = selectElement(TARGETS);
       switch (random.nextInt(16)) {
         case 0 -> cluster.killNodes(witness);
-        case 1 -> cluster.startNodes(random.nextInt(4) == 0 ? "witness" : witness);
+        case 1 ->
+            (random.nextInt(4) == 0 ? witnesses : List.of(witness)).forEach(cluster::startNodes);
         case 2 -> damageDisk(witness);
         case 3 -> cluster.pauseNodes(random.nextBoolean() ? witness : target);
         case 4 ->
             cluster.cutBothWays(
-                witness, random.nextBoolean() ? "witness" : selectElement(WITNESSES));
-        case 5 -> cluster.cutOneWay(witness, selectElement(WITNESSES));
+                witness, random.nextBoolean() ? "witness" : selectElement(witnesses));
+        case 5 -> cluster.cutOneWay(witness, selectElement(witnesses));
         case 6 -> cluster.cutBothWays(random.nextBoolean() ? witness : "witness", target);
         case 7 -> cluster.cutOneWay(random.nextBoolean() ? witness : "witness", target);
         case 8 ->
@@ -85,8 +90,8 @@ class WitnessSimulationTest {
 
     /** Leaves the gateways with one witness that has no peers, and so may have a stale view. */
     private void splitActiveSite(String witness) {
-      cluster.cutBothWays(witness, "witness");
-      WITNESSES.stream()
+      witnesses.forEach(other -> cluster.cutBothWays(witness, other));
+      witnesses.stream()
           .filter(other -> !other.equals(witness))
           .forEach(
               other -> cluster.cutBothWays(other, cluster.getView().getActiveSite() + "-gateway"));
@@ -118,7 +123,7 @@ class WitnessSimulationTest {
     private void healFaults() {
       cluster.cuts.clear();
       cluster.resumeNodes("");
-      WITNESSES.stream().filter(w -> !cluster.isRunning(w)).forEach(cluster::startNodes);
+      witnesses.stream().filter(w -> !cluster.isRunning(w)).forEach(cluster::startNodes);
     }
 
     private String selectElement(List<String> elements) {

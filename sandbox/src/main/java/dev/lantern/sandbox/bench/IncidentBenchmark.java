@@ -159,7 +159,7 @@ public final class IncidentBenchmark {
     figures.put("rate", run.profile().getRate());
     figures.put("incident_seconds", duration.toSeconds());
     figures.put("faults", String.join("; ", injectedFaults));
-    figures.put("witness_layout", "third");
+    figures.put("witness_layout", cluster.getSettings().witnessLayout().toString());
     figures.put("acquirer_time_source", hasRecords ? "acquirer_records" : "server_timing");
     ClusterMoves moves = ClusterMoves.count(health.values());
     figures.put("epoch_moves", moves.epochMoveCount());

@@ -217,7 +217,10 @@ final class ClusterLayout {
           new NodeConfiguration(
               name,
               role,
-              location,
+              // A witness keeps its name, address and data in either layout.
+              role == Role.WITNESS
+                  ? settings.witnessLayout().getLocations().get(number - 1)
+                  : location,
               workerCount,
               directory.getDataDirectory(name),
               new ServiceAddress(

@@ -7,7 +7,9 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.sun.management.OperatingSystemMXBean;
 import dev.lantern.common.config.ClusterConfiguration;
+import dev.lantern.common.config.WitnessLayout;
 import java.lang.management.ManagementFactory;
+import java.util.Objects;
 import java.util.Set;
 
 /** The shape of a sandbox cluster. {@link ClusterSettingsOptions} describes each component. */
@@ -34,7 +36,8 @@ public record ClusterSettings(
     boolean directLinks,
     // A directory of release 0.1.0 has neither of these settings, and gets 0.
     @JsonSetter(nulls = Nulls.AS_EMPTY) int edgeCount,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) int rsaKeyBits) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int rsaKeyBits,
+    WitnessLayout witnessLayout) {
   static final int MAX_EDGE_COUNT = 8;
 
   private static final int MAX_NODES_PER_GROUP = 100;
@@ -43,6 +46,8 @@ public record ClusterSettings(
   private static final int MIN_CORE_COUNT_FOR_FULL_JVM = 16;
 
   public ClusterSettings {
+    // A directory of release 0.3.0 or earlier has no layout.
+    witnessLayout = Objects.requireNonNullElse(witnessLayout, WitnessLayout.THIRD);
     requireRange("--base-port", basePort, 1024, 65_535 - SandboxCluster.PORT_COUNT);
     requireRange("--merchants", merchantCount, 1, 1_000_000);
     require(siteLatencyMs >= 0 && siteLatencyMs <= 250, "--site-latency-ms must be from 0 to 250");
@@ -98,6 +103,7 @@ public record ClusterSettings(
         // product without that hop; journal/stand-in-cost.md has the gain.
         /* directLinks= */ false,
         /* edgeCount= */ 2,
-        /* rsaKeyBits= */ 0);
+        /* rsaKeyBits= */ 0,
+        WitnessLayout.THIRD);
   }
 }

@@ -3,6 +3,7 @@ package dev.lantern.sandbox.cluster;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lantern.common.OperationException;
+import dev.lantern.common.config.WitnessLayout;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
@@ -35,6 +36,13 @@ public final class ClusterSettingsOptions {
       paramLabel = "N",
       description = "With 0, merchants' connections end at the gateways. Default: 2.")
   private @Nullable Integer edgeCount;
+
+  @Option(
+      names = "--witness-layout",
+      paramLabel = "LAYOUT",
+      description =
+          "third, or spread: one witness at each location, so that any one can be lost. Default: third, except in bench incident kill-third.")
+  private @Nullable WitnessLayout witnessLayout;
 
   @Option(
       names = "--rsa-key-bits",
@@ -208,7 +216,8 @@ public final class ClusterSettingsOptions {
           requireNonNullElse(machineFaults, base.machineFaults()),
           requireNonNullElse(directLinks, base.directLinks()),
           requireNonNullElse(edgeCount, base.edgeCount()),
-          requireNonNullElse(rsaKeyBits, base.rsaKeyBits()));
+          requireNonNullElse(rsaKeyBits, base.rsaKeyBits()),
+          requireNonNullElse(witnessLayout, base.witnessLayout()));
     } catch (IllegalArgumentException e) {
       throw new OperationException(String.valueOf(e.getMessage()));
     }

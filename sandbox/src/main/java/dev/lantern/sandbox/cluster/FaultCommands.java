@@ -183,7 +183,8 @@ public final class FaultCommands {
 
   @Command(
       name = "cut-witness",
-      description = "Cut the site from the witnesses; --inbound drops only their replies.")
+      description =
+          "Cut the site from the witnesses outside it; --inbound drops only their replies.")
   void cutWitness(
       @Parameters(paramLabel = "SITE") String site,
       @Option(names = "--inbound") boolean isInbound) {

@@ -66,7 +66,9 @@ public record Cut(Type type, String target, String peer, Direction direction, Re
   private boolean isSeparating(Host inside, Host outside) {
     return switch (type) {
       case DATABASE -> inside.isInSite(target) && inside.kind() == Kind.STORE;
-      case WITNESS -> inside.isInSite(target) && outside.kind() == Kind.WITNESS;
+      // A site keeps its own witness, which alone grants no lease.
+      case WITNESS ->
+          inside.isInSite(target) && outside.kind() == Kind.WITNESS && !outside.isInSite(target);
       case SITES -> inside.location() == Location.A && outside.location() == Location.B;
       case ACQUIRERS -> inside.isInSite(target) && outside.kind() == Kind.ACQUIRER;
       case INGRESS ->

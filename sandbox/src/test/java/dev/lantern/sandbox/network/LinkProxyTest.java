@@ -132,6 +132,16 @@ final class LinkProxyTest {
   }
 
   @Test
+  void cutsASiteAndItsOwnWitnessFromTheOtherWitnesses() {
+    Host ownWitness = new Host("witness-2", Host.Kind.WITNESS, Location.A);
+    Cut cut = new Cut(Cut.Type.WITNESS, "a", Direction.BOTH, Retention.RETRANSMIT);
+
+    assertThat(cut.isBlocking(GATEWAY_A, ownWitness)).isFalse();
+    assertThat(cut.isBlocking(GATEWAY_A, WITNESS)).isTrue();
+    assertThat(cut.isBlocking(WITNESS, ownWitness)).isTrue();
+  }
+
+  @Test
   void leavesTheGatewaysLinksWhenTheDatabaseIsCut() throws IOException {
     Socket databaseClient = network.connect(GATEWAY_A, STORE_A);
     Socket database = network.accept(STORE_A);
