@@ -1,0 +1,50 @@
+package dev.lantern.common.health;
+
+import dev.lantern.common.runtime.Scheduler;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * An event loop's own queue delay: how late a timer runs that was set while the loop had work. The
+ * timer waits behind the same input, and for the same CPU, as a new request. It includes no network
+ * and no other process. An idle loop sets no timer.
+ */
+public final class LoopDelay {
+  private static final long SAMPLE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  private final Scheduler scheduler;
+  private final Runnable listener;
+  private final Runnable sampleTask = this::finishSample;
+  private boolean isSampling;
+  private long dueNanos;
+  private long delayNanos;
+
+  public LoopDelay(Scheduler scheduler) {
+    this(scheduler, () -> {});
+  }
+
+  /** {@code listener} runs after each sample. */
+  public LoopDelay(Scheduler scheduler, Runnable listener) {
+    this.scheduler = scheduler;
+    this.listener = listener;
+  }
+
+  /** Starts a sample unless one is in progress. Call it for each request or batch. */
+  public void recordWork() {
+    if (!isSampling) {
+      isSampling = true;
+      dueNanos = scheduler.getMonotonicNanos() + SAMPLE_PERIOD_NANOS;
+      scheduler.schedule(SAMPLE_PERIOD_NANOS, sampleTask);
+    }
+  }
+
+  /** Returns the latest sample. */
+  public long getDelayNanos() {
+    return delayNanos;
+  }
+
+  private void finishSample() {
+    isSampling = false;
+    delayNanos = Math.max(0, scheduler.getMonotonicNanos() - dueNanos);
+    listener.run();
+  }
+}
