@@ -115,7 +115,7 @@ public final class GatewayWorker {
                 loop,
                 shardClient,
                 lease,
-                new HttpWebhookSender(runtime, loop, signer))
+                new HttpWebhookSender(runtime, loop, signer, process.getApiSettings().cardKeys()))
             : null;
     connections =
         process

@@ -18,10 +18,10 @@ final class EventEndpoints {
   private final ApiFormat format;
   private final EventWriter writer;
 
-  EventEndpoints(OperationStore store, ApiFormat format, boolean isLiveMode) {
+  EventEndpoints(OperationStore store, ApiFormat format, EventWriter writer) {
     this.format = format;
     this.store = store;
-    this.writer = new EventWriter(isLiveMode);
+    this.writer = writer;
   }
 
   void addRoutes(Router router) {

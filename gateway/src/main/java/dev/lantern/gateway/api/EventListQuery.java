@@ -72,6 +72,7 @@ final class EventListQuery {
         types.stream()
             .map(hasSubsetListings ? EventType::getSmallestListings : EventType::getListings)
             .flatMap(List::stream)
+            .filter(listing -> hasSubsetListings || listing != Listing.CUSTOMER_EVENTS)
             .distinct()
             .toList();
     if (listings.isEmpty()) {

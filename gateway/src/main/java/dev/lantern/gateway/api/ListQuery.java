@@ -4,6 +4,7 @@ import dev.lantern.gateway.api.OperationStore.ObjectId;
 import dev.lantern.gateway.objects.ListWriter;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.proto.CustomerIndex;
 import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
@@ -35,6 +36,7 @@ final class ListQuery {
     this.order =
         switch (type) {
           case PAYMENT_INTENT, CHARGE, PAYMENT_METHOD -> Listing.PAYMENTS;
+          case CUSTOMER, SETUP_INTENT -> Listing.CUSTOMER_INDEX;
           case REFUND -> Listing.REFUNDS;
           case BALANCE_TRANSACTION, EVENT -> Listing.PAYMENT_SUCCEEDED;
         };
@@ -49,6 +51,12 @@ final class ListQuery {
             call,
             query.addAllListings(listings),
             page -> respondWithPage(page.getViewsList(), page.getHasMore())));
+  }
+
+  /** Answers with a page of the customers or SetupIntents in {@code index}. */
+  void respondWithIndex(CustomerIndex.Builder index) {
+    query.setCustomerIndex(index);
+    respondWithListings(List.of(Listing.CUSTOMER_INDEX));
   }
 
   /** Answers with a page of {@code operations}, which are the whole list. */

@@ -3,7 +3,7 @@ package dev.lantern.gateway.api;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.admission.AdmissionRequest;
-import dev.lantern.gateway.card.CardCipher;
+import dev.lantern.gateway.objects.EventWriter;
 import dev.lantern.gateway.parameters.RequestDecoder;
 import dev.lantern.gateway.parameters.RequestFingerprinter;
 import dev.lantern.gateway.request.ApiException;
@@ -18,7 +18,6 @@ import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.replication.proto.ClusterView;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * The merchant API on one event loop: authentication, admission, decoding and routing, in that
@@ -53,16 +52,24 @@ public final class MerchantApi {
             store,
             new RequestFingerprinter(settings.fingerprintKey()),
             admission);
-    StoredCards cards = new StoredCards(submissions, store, new CardCipher(settings.cardKeys()));
-    LongSupplier wallClock = scheduler::getWallClockMillis;
-    new NewPaymentEndpoint(submissions, cards, format, wallClock, isLiveMode).addRoutes(router);
-    new PaymentMethodEndpoints(submissions, store, cards, format, wallClock, isLiveMode)
+    CustomerServices customers =
+        CustomerServices.create(
+            scheduler,
+            settings,
+            format,
+            submissions,
+            new CustomerStore(scheduler, submitter, queries));
+    customers.addRoutes(router, store);
+    CardSelector cardSelector = new CardSelector(customers);
+    new NewPaymentEndpoint(submissions, customers.cards(), cardSelector, format, isLiveMode)
         .addRoutes(router);
+    new NewCardEndpoint(submissions, customers).addRoutes(router);
     new PaymentIntentEndpoints(submissions, store, format, isLiveMode).addRoutes(router);
     new ChargeEndpoints(store, isLiveMode).addRoutes(router);
     new RefundEndpoints(submissions, store, format, isLiveMode).addRoutes(router);
     new BalanceEndpoints(store, isLiveMode).addRoutes(router);
-    new EventEndpoints(store, format, isLiveMode).addRoutes(router);
+    new EventEndpoints(store, format, new EventWriter(isLiveMode, customers.personalData()))
+        .addRoutes(router);
   }
 
   public void updateView(ClusterView view) {

@@ -1,7 +1,5 @@
 package dev.lantern.gateway.api;
 
-import dev.lantern.gateway.card.Card;
-import dev.lantern.gateway.card.TestCards;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.parameters.Parameters;
@@ -14,7 +12,6 @@ import dev.lantern.gateway.validation.StatementDescriptors;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /** {@code POST /v1/payment_intents}, which creates and confirms a PaymentIntent. */
 final class NewPaymentEndpoint {
@@ -23,22 +20,20 @@ final class NewPaymentEndpoint {
 
   private final SubmissionService submissions;
   private final StoredCards cards;
+  private final CardSelector cardSelector;
   private final ApiFormat format;
-  private final LongSupplier wallClockMillis;
-  private final boolean isLiveMode;
   private final PaymentWriter writer;
 
   NewPaymentEndpoint(
       SubmissionService submissions,
       StoredCards cards,
+      CardSelector cardSelector,
       ApiFormat format,
-      LongSupplier wallClockMillis,
       boolean isLiveMode) {
     this.submissions = submissions;
     this.cards = cards;
     this.format = format;
-    this.wallClockMillis = wallClockMillis;
-    this.isLiveMode = isLiveMode;
+    this.cardSelector = cardSelector;
     this.writer = new PaymentWriter(isLiveMode);
   }
 
@@ -60,26 +55,12 @@ final class NewPaymentEndpoint {
     submission.call().requireKeyOrOption();
     PaymentParameters payment = PaymentParameters.parsePayment(parameters);
     addFormat4Details(submission.call(), parameters, payment.details());
-    Parameters methodData = parameters.findObject("payment_method_data");
-    if (methodData != null) {
-      if (parameters.findText(StoredCards.ID_PARAMETER) != null) {
-        throw parameters.createError(
-            StoredCards.ID_PARAMETER, "it cannot be combined with payment_method_data");
-      }
-      submitPayment(
-          submission,
-          payment,
-          CardParameters.parsePaymentMethod(methodData, wallClockMillis.getAsLong()));
-      return;
-    }
-    String methodId = parameters.requireText(StoredCards.ID_PARAMETER);
-    Card testCard = isLiveMode ? null : TestCards.findCard(methodId);
-    if (testCard == null) {
-      cards.loadCard(submission, methodId, method -> submitPayment(submission, payment, method));
-    } else {
-      submitPayment(
-          submission, payment, new CardParameters(testCard, testCard.createSummary().build()));
-    }
+    cardSelector.selectCard(
+        submission,
+        parameters,
+        "",
+        payment.details(),
+        card -> submitPayment(submission, payment, card));
   }
 
   private void addFormat4Details(
@@ -95,7 +76,8 @@ final class NewPaymentEndpoint {
   }
 
   private void submitPayment(
-      OperationRequest submission, PaymentParameters payment, CardParameters method) {
+      OperationRequest submission, PaymentParameters payment, SelectedCard card) {
+    CardParameters method = card.method();
     Amounts.checkBrandLimit(payment.amount(), method.details().getBrand());
     Operation.Builder operation =
         cards
@@ -104,8 +86,6 @@ final class NewPaymentEndpoint {
             .setAmount(payment.currency().toMinorUnits(payment.amount()))
             .setCurrency(payment.currency().code());
     submissions.submitOperation(
-        submission,
-        operation,
-        method.card().toAuthorizeCall(payment.details().getCalculatedStatementDescriptor()));
+        submission, operation, card.toAuthorizeCall(payment.details()), card.sendCondition());
   }
 }

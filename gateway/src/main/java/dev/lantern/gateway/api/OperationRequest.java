@@ -145,11 +145,11 @@ record OperationRequest(
               "payment_intent_unexpected_state",
               "A data recovery may have lost changes of this PaymentIntent, so it can only be"
                   + " canceled. Before you create another, look for a recovered payment.");
-      case NOT_REJECTED, UNRECOGNIZED -> ApiError.INTERNAL;
+      case NOT_REJECTED, STALE_CHANGE, UNRECOGNIZED -> ApiError.INTERNAL;
     };
   }
 
-  private static RefusalReason describeReason(SubmissionResult.Reason reason) {
+  static RefusalReason describeReason(SubmissionResult.Reason reason) {
     return switch (reason) {
       case NO_LEASE -> RefusalReason.NOT_ACTIVE;
       case NO_ACQUIRER -> RefusalReason.NO_ACQUIRER;

@@ -43,6 +43,11 @@ final class OperationStore {
       return new ObjectId(type, call.getPathId(), null);
     }
 
+    /** Returns the reference in the id, whose shard need not exist. */
+    long getReference() {
+      return type.parseId(text).orElseThrow(this::createMissingError);
+    }
+
     /** Returns the same error whether the object does not exist or is another merchant's. */
     ApiException createMissingError() {
       return parameterName == null

@@ -4,31 +4,55 @@ import com.google.protobuf.ByteString;
 import dev.lantern.gateway.api.OperationStore.ObjectId;
 import dev.lantern.gateway.card.Card;
 import dev.lantern.gateway.card.CardCipher;
+import dev.lantern.gateway.card.LookupHasher;
 import dev.lantern.gateway.objects.ObjectFields;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PaymentMethodIds;
+import dev.lantern.gateway.proto.CardUsage;
+import dev.lantern.gateway.proto.FutureUsage;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
-import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.validation.CardParameters;
+import dev.lantern.payments.merchants.Merchant;
+import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
-import dev.lantern.payments.proto.OperationView;
 import java.security.GeneralSecurityException;
-import java.util.function.Consumer;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
 
 /** Converts cards to the operations that store them, and finds a stored card by its id. */
 final class StoredCards {
   static final String ID_PARAMETER = "payment_method";
 
-  private final SubmissionService submissions;
-  private final OperationStore store;
-  private final CardCipher cipher;
+  /**
+   * A card as its own shard knows it.
+   *
+   * @param holder the operation that stored the card, or the payment that brought it
+   * @param method with {@code stored_reference}
+   * @param ownerReference the only customer that can use the card, or 0
+   * @param term that of the leader which answered
+   */
+  record StoredCard(Operation holder, PaymentMethodDetails method, long ownerReference, long term) {
+    long getReference() {
+      return holder.getReference();
+    }
 
-  StoredCards(SubmissionService submissions, OperationStore store, CardCipher cipher) {
-    this.submissions = submissions;
+    /** Returns whether the card came with a payment, so that it pays again only once attached. */
+    boolean isFromPayment() {
+      return holder.getKind() != OperationKind.PAYMENT_METHOD;
+    }
+  }
+
+  private final CustomerStore store;
+  private final CardCipher cipher;
+  private final LookupHasher hasher;
+  private final SecureRandom random = new SecureRandom();
+
+  StoredCards(CustomerStore store, CardCipher cipher, LookupHasher hasher) {
     this.store = store;
     this.cipher = cipher;
+    this.hasher = hasher;
   }
 
   /** Returns the stored form of a card: the encrypted number and the summary, never the CVC. */
@@ -36,60 +60,101 @@ final class StoredCards {
     ByteString encodedDetails = details.setPaymentMethod(method.details()).build().toByteString();
     return Operation.newBuilder()
         .setEncryptedCard(cipher.encryptNumber(method.card().number()))
+        .setSavesCard(savesCard(details.getCardUsage(), method.details()))
         .setDetails(encodedDetails);
   }
 
-  /**
-   * Loads the card with {@code methodId}. If that fails, {@code submission} may still be a replay:
-   * a restore can lose the card of a payment that the ledger has, and a short id can be refused.
-   */
-  void loadCard(OperationRequest submission, String methodId, Consumer<CardParameters> onLoaded) {
-    ApiCall call = submission.call();
-    ObjectId id = new ObjectId(ObjectType.PAYMENT_METHOD, methodId, ID_PARAMETER);
-    store.findOriginalLazily(
-        call,
-        id,
-        found ->
-            submissions.runOrReplay(
-                submission, () -> onLoaded.accept(decryptCard(call, id, found.get()))));
+  /** Returns whether a payment is the one in which the cardholder agrees to later ones. */
+  static boolean savesCard(CardUsage usage, PaymentMethodDetails method) {
+    return usage.getFutureUsage() != FutureUsage.NO_FUTURE_USAGE
+        && method.getCustomerReference() == 0;
+  }
+
+  /** Returns the PAYMENT_METHOD that stores a new card. */
+  Operation.Builder createHolder(CardParameters method) {
+    return createOperation(method, ObjectDetails.newBuilder())
+        .setKind(OperationKind.PAYMENT_METHOD);
+  }
+
+  /** Gives a new card what a reusable one has from format 4: a secret id and a fingerprint. */
+  CardParameters addIdentity(Merchant merchant, CardParameters method) {
+    PaymentMethodDetails details =
+        method.details().toBuilder()
+            .clearStoredReference()
+            .clearStoredAtMs()
+            .setIdSecret(PaymentMethodIds.generateSecret(random))
+            .build();
+    return addFingerprint(merchant, new CardParameters(method.card(), details));
+  }
+
+  CardParameters addFingerprint(Merchant merchant, CardParameters method) {
+    if (!method.details().getFingerprint().isEmpty()) {
+      return method;
+    }
+    String fingerprint = hasher.computeCardFingerprint(merchant.number(), method.card().number());
+    return new CardParameters(
+        method.card(), method.details().toBuilder().setFingerprint(fingerprint).build());
   }
 
   /**
-   * Returns the details of the payment method in {@code view}, if {@code id} is its whole id. A
-   * payment's reference is no id of the stored card that it used, or it would reveal the secret.
+   * Finds the card whose whole id is {@code id}. A payment's reference is no id of the stored card
+   * that it used, or it would reveal the secret.
+   *
+   * @param isConfirmed false skips the replication round, so the owner can be outdated
    */
-  static PaymentMethodDetails verifyId(ApiCall call, ObjectId id, OperationView view) {
-    Operation holder = view.getOperation();
-    PaymentMethodDetails method = ObjectFields.parseDetails(holder.getDetails()).getPaymentMethod();
+  CompletableFuture<StoredCard> findCard(Merchant merchant, ObjectId id, boolean isConfirmed) {
+    return store
+        .findOperation(
+            merchant,
+            FindOperation.newBuilder().setReference(id.getReference()).setAsEvent(!isConfirmed))
+        .thenApply(found -> {
+          Operation holder = found.getView().getOperation();
+          if (!found.hasView() || !id.type().existsFor(holder)) {
+            throw id.createMissingError();
+          }
+          StoredCard card = describeCard(holder, found.getCardOwnerReference(), found.getTerm());
+          verifyId(merchant, id, card.method(), !card.isFromPayment());
+          return card;
+        });
+  }
+
+  static StoredCard describeCard(Operation holder, long boundReference, long term) {
+    ObjectDetails details = ObjectFields.parseDetails(holder.getDetails());
+    // A payment with a customer binds the card that it brings by its own record.
+    long ownerReference =
+        boundReference == 0 && holder.getSavesCard()
+            ? details.getCardUsage().getCustomerReference()
+            : boundReference;
+    return new StoredCard(
+        holder,
+        PaymentMethodIds.locateMethod(holder, details.getPaymentMethod()).build(),
+        ownerReference,
+        term);
+  }
+
+  /** Refuses {@code id} unless it is that of {@code method}, which has its stored reference. */
+  static void verifyId(
+      Merchant merchant, ObjectId id, PaymentMethodDetails method, boolean isReusable) {
     boolean isRetiredId =
-        holder.getKind() == OperationKind.PAYMENT_METHOD
+        isReusable
             && method.getIdSecret().isEmpty()
-            && call.getMerchant().details().getOptions().getRefusesShortCardIds();
-    if (isRetiredId || !PaymentMethodIds.matchesId(holder, method, id.text())) {
+            && merchant.details().getOptions().getRefusesShortCardIds();
+    if (isRetiredId || !PaymentMethodIds.matchesId(method, id.text())) {
       throw id.createMissingError();
     }
-    return method;
   }
 
-  private CardParameters decryptCard(ApiCall call, ObjectId id, OperationView view) {
-    Operation holder = view.getOperation();
-    PaymentMethodDetails details =
-        verifyId(call, id, view).toBuilder()
-            .setStoredReference(holder.getReference())
-            .setStoredAtMs(holder.getCreatedAtMs())
-            .build();
-    if (holder.getKind() != OperationKind.PAYMENT_METHOD) {
-      throw ApiException.ofInvalidParameter(
-          ID_PARAMETER,
-          "it belongs to one PaymentIntent; POST /v1/payment_methods creates a reusable one");
-    }
+  CardParameters decryptCard(StoredCard card) {
     try {
-      String number = cipher.decryptNumber(holder.getEncryptedCard());
-      return new CardParameters(
-          new Card(number, details.getExpiryMonth(), details.getExpiryYear(), ""), details);
+      return toParameters(cipher.decryptNumber(card.holder().getEncryptedCard()), card.method());
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(
-          "Cannot decrypt " + ObjectType.PAYMENT_METHOD.formatId(holder.getReference()), e);
+          "Cannot decrypt " + ObjectType.PAYMENT_METHOD.formatId(card.getReference()), e);
     }
+  }
+
+  static CardParameters toParameters(String number, PaymentMethodDetails method) {
+    return new CardParameters(
+        new Card(number, method.getExpiryMonth(), method.getExpiryYear(), ""), method);
   }
 }

@@ -13,6 +13,7 @@ import dev.lantern.gateway.request.RefusalReason;
 import dev.lantern.gateway.validation.Amounts;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.OperationSubmitter;
+import dev.lantern.payments.client.SendCondition;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;
@@ -48,11 +49,14 @@ final class SubmissionService {
 
   /** Submits an operation that sends no card to an acquirer, and answers its call. */
   void submitOperation(OperationRequest submission, Operation.Builder operation) {
-    submitOperation(submission, operation, AuthorizeCall.getDefaultInstance());
+    submitOperation(submission, operation, AuthorizeCall.getDefaultInstance(), SendCondition.NONE);
   }
 
   void submitOperation(
-      OperationRequest submission, Operation.Builder operation, AuthorizeCall card) {
+      OperationRequest submission,
+      Operation.Builder operation,
+      AuthorizeCall card,
+      SendCondition condition) {
     ApiCall call = submission.call();
     // It is final when it commits, so only the tag tells a retransmission that it is the creator.
     if (!Operations.isExternal(operation.getKind())) {
@@ -74,6 +78,7 @@ final class SubmissionService {
     submitter.submitOperation(
         operation.build(),
         card,
+        condition,
         scheduler.getMonotonicNanos() - call.getEarliestArrivalNanos(),
         call.getPermit()::recordIntent,
         new ResultHandler(
@@ -197,7 +202,7 @@ final class SubmissionService {
         });
   }
 
-  private static ApiException createReuseError(Operation holder) {
+  static ApiException createReuseError(Operation holder) {
     return new ApiException(
         Operations.hasAdoptedKey(holder) ? ApiError.KEY_ADOPTED : ApiError.KEY_REUSED);
   }
@@ -230,7 +235,7 @@ final class SubmissionService {
     }
   }
 
-  private ByteString computeFingerprint(ApiCall call, String key) {
+  ByteString computeFingerprint(ApiCall call, String key) {
     return fingerprinter.computeFingerprint(
         call.getMerchant().id(), key, call.getHead().getPath(), call.getParameterTree());
   }

@@ -2,7 +2,6 @@ package dev.lantern.gateway.card;
 
 import dev.lantern.gateway.proto.CardBrand;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
-import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 
 /**
  * A card in the clear, which exists only in the memory of the gateway that received it.
@@ -31,14 +30,8 @@ public record Card(String number, int expiryMonth, int expiryYear, String cvc) {
         .setExpiryYear(expiryYear);
   }
 
-  public AuthorizeCall toAuthorizeCall(String statementDescriptor) {
-    return AuthorizeCall.newBuilder()
-        .setCardNumber(number)
-        .setExpiryMonth(expiryMonth)
-        .setExpiryYear(expiryYear)
-        .setCvc(cvc)
-        .setStatementDescriptor(statementDescriptor)
-        .build();
+  public Card withCvc(String newCvc) {
+    return new Card(number, expiryMonth, expiryYear, newCvc);
   }
 
   @Override

@@ -6,8 +6,9 @@ import dev.lantern.common.security.CardKeyRing;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.function.Supplier;
 import javax.crypto.Cipher;
 import javax.crypto.KDF;
@@ -41,6 +42,9 @@ public final class CardCipher {
   private static final int MAX_KEY_ID = 0xffff;
   private static final int MESSAGES_PER_SUBKEY = 1 << 24;
 
+  /** Each loop of each gateway process has encrypted under a subkey of its own. */
+  private static final int MAX_CACHED_SUBKEY_COUNT = 4_096;
+
   /** The prefix is the header up to the counter. */
   private record Subkey(int keyId, ByteString headerPrefix, SecretKey key) {}
 
@@ -48,6 +52,7 @@ public final class CardCipher {
   private final SecureRandom random = new SecureRandom();
   private final Cipher encryptor = createCipher();
   private final Cipher decryptor = createCipher();
+  private final Map<ByteString, SecretKey> subkeysByPrefix = new HashMap<>();
   private @Nullable Subkey subkey;
   private int messageCount;
 
@@ -98,7 +103,15 @@ public final class CardCipher {
             .findKey(keyId)
             .orElseThrow(
                 () -> new GeneralSecurityException("keyId=" + keyId + " is not in the key ring"));
-    SecretKey key = deriveSubkey(cardKey, Arrays.copyOf(message, COUNTER_OFFSET));
+    ByteString headerPrefix = ByteString.copyFrom(message, 0, COUNTER_OFFSET);
+    SecretKey key = subkeysByPrefix.get(headerPrefix);
+    if (key == null) {
+      if (subkeysByPrefix.size() == MAX_CACHED_SUBKEY_COUNT) {
+        subkeysByPrefix.clear();
+      }
+      key = deriveSubkey(cardKey, headerPrefix.toByteArray());
+      subkeysByPrefix.put(headerPrefix, key);
+    }
     initializeCipher(decryptor, Cipher.DECRYPT_MODE, key, message);
     return decryptor.doFinal(message, HEADER_BYTES, message.length - HEADER_BYTES);
   }

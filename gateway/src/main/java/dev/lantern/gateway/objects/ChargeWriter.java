@@ -70,7 +70,7 @@ public final class ChargeWriter {
     ChargeOutcomes.writeOutcome(json, error);
     writeAmounts(json, snapshot);
     writeTransaction(json, snapshot, expansions);
-    writeMethod(json, payment, details.getPaymentMethod());
+    writeMethod(json, payment, details);
     PaymentWriter.writeMerchantFields(json, details);
     writeNullableString(
         json, "calculated_statement_descriptor", details.getCalculatedStatementDescriptor());
@@ -118,25 +118,14 @@ public final class ChargeWriter {
     }
   }
 
-  private static void writeMethod(
-      JsonGenerator json, Operation payment, PaymentMethodDetails method) {
+  private static void writeMethod(JsonGenerator json, Operation payment, ObjectDetails details) {
+    PaymentMethodDetails method = details.getPaymentMethod();
     json.writeStringProperty("payment_method", PaymentMethodIds.formatId(payment, method));
+    if (details.hasCardUsage()) {
+      PaymentMethodWriter.writeCustomer(json, details.getCardUsage().getCustomerReference());
+    }
     ObjectFields.writeContact(
         json, "billing_details", method.getBillingDetails(), ContactFields.BILLING);
-    json.writeObjectPropertyStart("payment_method_details").writeStringProperty("type", "card");
-    PaymentWriter.startCard(json, method);
-    json.writeNullProperty("three_d_secure").writeObjectPropertyStart("checks");
-    writeAddressCheck(json, method, "line1");
-    writeAddressCheck(json, method, "postal_code");
-    json.writeNullProperty("cvc_check").writeEndObject().writeEndObject().writeEndObject();
-  }
-
-  /** The billing address is stored, and no acquirer verifies it. */
-  private static void writeAddressCheck(
-      JsonGenerator json, PaymentMethodDetails method, String field) {
-    writeNullableString(
-        json,
-        "address_" + field + "_check",
-        method.getBillingDetails().containsAddress(field) ? "unchecked" : "");
+    PaymentMethodWriter.writeChargeDetails(json, payment, details);
   }
 }

@@ -1,6 +1,7 @@
 package dev.lantern.gateway.objects;
 
 import dev.lantern.gateway.validation.Expansions;
+import dev.lantern.payments.operation.CustomerChanges;
 import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.Operations;
@@ -14,11 +15,13 @@ public final class EventWriter {
   private final boolean isLiveMode;
   private final PaymentWriter paymentWriter;
   private final ChargeWriter chargeWriter;
+  private final CustomerWriter customerWriter;
 
-  public EventWriter(boolean isLiveMode) {
+  public EventWriter(boolean isLiveMode, PersonalData personalData) {
     this.isLiveMode = isLiveMode;
     this.paymentWriter = new PaymentWriter(isLiveMode);
     this.chargeWriter = new ChargeWriter(isLiveMode);
+    this.customerWriter = new CustomerWriter(isLiveMode, personalData);
   }
 
   public void writeEvent(JsonGenerator json, Event event, String apiVersion) {
@@ -32,7 +35,11 @@ public final class EventWriter {
         .writeObjectPropertyStart("request")
         .writeNullProperty("id");
     ObjectFields.writeNullableString(
-        json, "idempotency_key", KeyEncodings.decodeKey(operation.getIdempotencyKey()));
+        json,
+        "idempotency_key",
+        CustomerChanges.hasStepKey(operation)
+            ? ""
+            : KeyEncodings.decodeKey(operation.getIdempotencyKey()));
     json.writeEndObject().writeObjectPropertyStart("data").writeName("object");
     writeObject(json, event, Expansions.includesLists(apiVersion));
     json.writeEndObject().writeEndObject();
@@ -46,6 +53,17 @@ public final class EventWriter {
               json, view, Expansions.NONE.addField(Expansions.CHARGES, includesLists));
       case REFUND_CREATED, REFUND_FAILED, REFUND_UPDATED, CHARGE_REFUND_UPDATED ->
           RefundWriter.writeRefund(json, view, Expansions.NONE, null);
+      case CUSTOMER_CREATED,
+          CUSTOMER_UPDATED,
+          CUSTOMER_DELETED,
+          CARD_ATTACHED,
+          CARD_UPDATED,
+          CARD_DETACHED,
+          SETUP_CREATED,
+          SETUP_SUCCEEDED,
+          SETUP_FAILED,
+          SETUP_CANCELED ->
+          customerWriter.writeObject(json, event.getOperation(), Expansions.NONE);
       case CHARGE_REFUNDED -> chargeWriter.writeRefundedCharge(json, view, includesLists);
       case CHARGE_SUCCEEDED, CHARGE_FAILED, CHARGE_CAPTURED, CHARGE_EXPIRED ->
           chargeWriter.writeCharge(

@@ -53,13 +53,17 @@ public final class ObjectFields {
 
   static void writeContact(
       JsonGenerator json, String name, Contact contact, List<String> fieldNames) {
-    json.writeObjectPropertyStart(name).writeObjectPropertyStart("address");
-    for (String field : ContactFields.ADDRESS) {
-      writeNullableString(json, field, contact.getAddressOrDefault(field, ""));
-    }
-    json.writeEndObject();
+    writeAddress(json.writeObjectPropertyStart(name), contact);
     for (String field : fieldNames) {
       writeNullableString(json, field, contact.getFieldsOrDefault(field, ""));
+    }
+    json.writeEndObject();
+  }
+
+  static void writeAddress(JsonGenerator json, Contact contact) {
+    json.writeObjectPropertyStart("address");
+    for (String field : ContactFields.ADDRESS) {
+      writeNullableString(json, field, contact.getAddressOrDefault(field, ""));
     }
     json.writeEndObject();
   }

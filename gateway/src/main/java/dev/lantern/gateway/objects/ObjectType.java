@@ -1,7 +1,10 @@
 package dev.lantern.gateway.objects;
 
+import dev.lantern.gateway.validation.CardUsageParameters;
+import dev.lantern.payments.operation.CustomerChanges;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.CustomerChange;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -16,7 +19,9 @@ public enum ObjectType {
   PAYMENT_METHOD("pm_"),
   REFUND("re_"),
   BALANCE_TRANSACTION("txn_"),
-  EVENT("evt_");
+  EVENT("evt_"),
+  CUSTOMER(CardUsageParameters.CUSTOMER_ID_PREFIX),
+  SETUP_INTENT("seti_");
 
   private final String idPrefix;
   private final String label = name().toLowerCase(Locale.ROOT);
@@ -56,6 +61,8 @@ public enum ObjectType {
               && (operation.getOutcome() == Outcome.APPROVED
                   || operation.getOutcome() == Outcome.DECLINED);
       case PAYMENT_METHOD -> kind == OperationKind.PAYMENT_METHOD || Operations.isPayment(kind);
+      case CUSTOMER -> CustomerChanges.hasType(operation, CustomerChange.Type.CUSTOMER_CREATED);
+      case SETUP_INTENT -> CustomerChanges.hasType(operation, CustomerChange.Type.SETUP_CREATED);
       case REFUND -> kind == OperationKind.REFUND;
       case BALANCE_TRANSACTION -> {
         Listing event = Operations.findEventListing(operation);

@@ -3,6 +3,7 @@ package dev.lantern.gateway.objects;
 import dev.lantern.gateway.proto.CardBrand;
 import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.request.DeclineAdvice;
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.NetworkDecline;
 import dev.lantern.payments.proto.Decision;
 import dev.lantern.payments.proto.Operation;
@@ -18,10 +19,29 @@ public final class OperationErrors {
   /** Returns the error of {@code operation}, or null if it is approved or pending. */
   public static @Nullable ApiError findError(Operation operation) {
     return switch (operation.getOutcome()) {
-      case PENDING, APPROVED -> null;
-      case DECLINED -> describeDecline(operation);
+      case PENDING -> null;
+      case APPROVED ->
+          operation.getCustomerChange().hasDecline()
+              ? describeVerification(
+                  operation.getCustomerChange().getDecline(), getBrand(operation))
+              : null;
+      case DECLINED -> describeDecline(operation.getDecision(), getBrand(operation));
       case NOT_SENT, VOIDED, UNRECOGNIZED -> describeFailure(operation.getKind());
     };
+  }
+
+  /** Returns the error of a card whose verification the issuer has declined. */
+  public static ApiError describeVerification(AcquirerResult decline, CardBrand brand) {
+    return describeDecline(
+        Decision.newBuilder()
+            .setDeclineReason(decline.getDeclineReason())
+            .setNetworkDecline(decline.getNetworkDecline())
+            .build(),
+        brand);
+  }
+
+  private static CardBrand getBrand(Operation operation) {
+    return ObjectFields.parseDetails(operation.getDetails()).getPaymentMethod().getBrand();
   }
 
   private static ApiError describeFailure(OperationKind kind) {
@@ -41,14 +61,11 @@ public final class OperationErrors {
     };
   }
 
-  private static ApiError describeDecline(Operation operation) {
-    Decision decision = operation.getDecision();
+  private static ApiError describeDecline(Decision decision, CardBrand brand) {
     DeclineCode code = DeclineCode.ofReason(decision.getDeclineReason());
     DeclineAdvice advice = DeclineAdvice.NONE;
     if (decision.hasNetworkDecline()) {
       NetworkDecline decline = decision.getNetworkDecline();
-      CardBrand brand =
-          ObjectFields.parseDetails(operation.getDetails()).getPaymentMethod().getBrand();
       code =
           Objects.requireNonNullElse(
               DeclineCode.findByResponseCode(decline.getResponseCode(), brand), code);

@@ -25,9 +25,24 @@ public final class PaymentMethodIds {
     return "0".repeat(SECRET_LENGTH - digits.length()) + digits;
   }
 
-  /** Compares in constant time {@code id} and that of the method which {@code operation} holds. */
-  public static boolean matchesId(Operation operation, PaymentMethodDetails method, String id) {
-    return MessageDigest.isEqual(id.getBytes(UTF_8), formatId(operation, method).getBytes(UTF_8));
+  /** Compares in constant time {@code id} and that of the located {@code method}. */
+  public static boolean matchesId(PaymentMethodDetails method, String id) {
+    return MessageDigest.isEqual(id.getBytes(UTF_8), formatId(method).getBytes(UTF_8));
+  }
+
+  /** Gives the {@code method} that {@code operation} stored or paid with its reference and time. */
+  public static PaymentMethodDetails.Builder locateMethod(
+      Operation operation, PaymentMethodDetails method) {
+    return method.getStoredReference() != 0
+        ? method.toBuilder()
+        : method.toBuilder()
+            .setStoredReference(operation.getReference())
+            .setStoredAtMs(operation.getCreatedAtMs());
+  }
+
+  /** Returns the id of a located {@code method}. */
+  public static String formatId(PaymentMethodDetails method) {
+    return formatId(Operation.getDefaultInstance(), method);
   }
 
   /** Returns the id of the {@code method} that {@code operation} stored or paid with. */

@@ -19,14 +19,13 @@ import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.PaymentState;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.BiConsumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.SerializableString;
 
 /**
- * Writes PaymentIntents and PaymentMethods. The output depends only on the stored records, which
- * makes a replay identical to the first response, byte for byte and on every gateway.
+ * Writes PaymentIntents. The output depends only on the stored records, which makes a replay
+ * identical to the first response, byte for byte and on every gateway.
  */
 public final class PaymentWriter {
   // The constant runs of a PaymentIntent, which every payment's response has.
@@ -40,14 +39,14 @@ public final class PaymentWriter {
           ,"shipping":null,"metadata":{}\
           """);
 
-  private final boolean isLiveMode;
   private final SerializableString fixedProperties;
   private final ChargeWriter chargeWriter;
+  private final PaymentMethodWriter methodWriter;
   private final BiConsumer<JsonGenerator, OperationView> plainResultWriter =
       (json, view) -> writeResult(json, view, Expansions.NONE);
 
   public PaymentWriter(boolean isLiveMode) {
-    this.isLiveMode = isLiveMode;
+    this.methodWriter = new PaymentMethodWriter(isLiveMode);
     this.chargeWriter = new ChargeWriter(isLiveMode);
     this.fixedProperties =
         createTemplate(
@@ -116,41 +115,8 @@ public final class PaymentWriter {
     writeAttempt(json, snapshot, expansions);
     writeCancellation(json, view.getState());
     writeMerchantFields(json, details);
+    PaymentMethodWriter.writeCardUsage(json, details);
     json.writeEndObject();
-  }
-
-  /** Writes the PaymentMethod that {@code operation} stored or paid with. */
-  public void writePaymentMethod(JsonGenerator json, Operation operation) {
-    writePaymentMethod(json, operation, parseDetails(operation.getDetails()).getPaymentMethod());
-  }
-
-  private void writePaymentMethod(
-      JsonGenerator json, Operation operation, PaymentMethodDetails method) {
-    ObjectFields.startObject(
-        json,
-        ObjectType.PAYMENT_METHOD,
-        PaymentMethodIds.formatId(operation, method),
-        method.getStoredReference() == 0 ? operation.getCreatedAtMs() : method.getStoredAtMs());
-    json.writeStringProperty("type", "card")
-        .writeBooleanProperty("livemode", isLiveMode)
-        .writeNullProperty("customer");
-    startCard(json, method);
-    json.writeEndObject();
-    ObjectFields.writeContact(
-        json, "billing_details", method.getBillingDetails(), ContactFields.BILLING);
-    ObjectFields.writeMetadata(json, method.getMetadataList());
-    json.writeEndObject();
-  }
-
-  /** Starts the property {@code card}, and writes the card's summary. */
-  static void startCard(JsonGenerator json, PaymentMethodDetails method) {
-    json.writeObjectPropertyStart("card")
-        .writeStringProperty("brand", method.getBrand().name().toLowerCase(Locale.ROOT))
-        .writeStringProperty(
-            "last4", Integer.toString(10_000 + method.getLastFourDigits()).substring(1))
-        .writeNumberProperty("exp_month", method.getExpiryMonth())
-        .writeNumberProperty("exp_year", method.getExpiryYear())
-        .writeStringProperty("funding", "unknown");
   }
 
   private void writeCharges(JsonGenerator json, PaymentSnapshot snapshot, Expansions expansions) {
@@ -190,13 +156,13 @@ public final class PaymentWriter {
       if (expansions.containsField(Expansions.CHARGES) && ObjectType.CHARGE.existsFor(payment)) {
         json.writeStringProperty("charge", ObjectType.CHARGE.formatId(payment.getReference()));
       }
-      writePaymentMethod(json.writeName("payment_method"), payment, method);
+      methodWriter.writePaymentMethod(json.writeName("payment_method"), payment);
       json.writeEndObject();
       return;
     }
     json.writeName("payment_method");
     if (expansions.containsField(Expansions.PAYMENT_METHOD)) {
-      writePaymentMethod(json, payment, method);
+      methodWriter.writePaymentMethod(json, payment);
     } else {
       json.writeString(PaymentMethodIds.formatId(payment, method));
     }

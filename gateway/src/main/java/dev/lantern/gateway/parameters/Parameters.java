@@ -145,6 +145,11 @@ public final class Parameters {
     return keys;
   }
 
+  /** Returns whether the request names {@code key}, also with an empty value. */
+  public boolean containsKey(String key) {
+    return tree.findValue(key) != null;
+  }
+
   /** Returns whether {@code key} holds an object or an array. */
   public boolean isObject(String key) {
     return tree.findValue(key) instanceof ParameterTree;

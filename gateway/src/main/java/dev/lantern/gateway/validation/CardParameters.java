@@ -2,14 +2,19 @@ package dev.lantern.gateway.validation;
 
 import dev.lantern.gateway.card.Card;
 import dev.lantern.gateway.parameters.Parameters;
+import dev.lantern.gateway.proto.CardBrand;
+import dev.lantern.gateway.proto.Contact;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
 import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.request.ApiException;
+import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import java.time.LocalDate;
 import java.time.YearMonth;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** A validated card with its billing details, from the parameters of a payment method. */
 public record CardParameters(Card card, PaymentMethodDetails details) {
@@ -17,6 +22,8 @@ public record CardParameters(Card card, PaymentMethodDetails details) {
       Set.of("type", "card", "billing_details", "metadata", "allow_redisplay");
   private static final Set<String> CARD_KEYS = Set.of("number", "exp_month", "exp_year", "cvc");
   private static final List<String> TYPES = List.of("card");
+  private static final List<String> BRAND_LABELS =
+      Stream.of(CardBrand.values()).map(brand -> brand.name().toLowerCase(Locale.ROOT)).toList();
   private static final int MIN_NUMBER_LENGTH = 12;
   private static final int MAX_NUMBER_LENGTH = 19;
   private static final int CENTURY = 2000;
@@ -39,6 +46,19 @@ public record CardParameters(Card card, PaymentMethodDetails details) {
     return new CardParameters(card, details.build());
   }
 
+  /** Returns the card's part of an acquirer call. */
+  public AuthorizeCall.Builder createCall() {
+    Contact billing = details.getBillingDetails();
+    return AuthorizeCall.newBuilder()
+        .setCardNumber(card.number())
+        .setExpiryMonth(card.expiryMonth())
+        .setExpiryYear(card.expiryYear())
+        .setCvc(card.cvc())
+        .setCardBrand(BRAND_LABELS.get(details.getBrandValue()))
+        .setAddressLine(billing.getAddressOrDefault("line1", ""))
+        .setPostalCode(billing.getAddressOrDefault("postal_code", ""));
+  }
+
   private static Card parseCard(Parameters parameters, long nowMillis) {
     String number = parameters.requireText("number").replace(" ", "").replace("-", "");
     if (!Parameters.isDigits(number)
@@ -53,11 +73,20 @@ public record CardParameters(Card card, PaymentMethodDetails details) {
       throw ApiException.ofInvalidCard(
           "invalid_cvc", parameters.getName("cvc"), "Your card's security code is invalid.");
     }
-    long month = parameters.requireInteger("exp_month");
-    long givenYear = parameters.requireInteger("exp_year");
+    YearMonth expiry =
+        parseExpiry(
+            parameters,
+            parameters.requireInteger("exp_month"),
+            parameters.requireInteger("exp_year"),
+            nowMillis);
+    return new Card(number, expiry.getMonthValue(), expiry.getYear(), cvc == null ? "" : cvc);
+  }
+
+  /** Validates an expiry date, whose year can have two digits. */
+  static YearMonth parseExpiry(Parameters parameters, long month, long givenYear, long nowMillis) {
     long year = givenYear >= 0 && givenYear < 100 ? CENTURY + givenYear : givenYear;
     validateExpiry(parameters, month, year, nowMillis);
-    return new Card(number, (int) month, (int) year, cvc == null ? "" : cvc);
+    return YearMonth.of((int) year, (int) month);
   }
 
   private static void validateExpiry(Parameters parameters, long month, long year, long nowMillis) {

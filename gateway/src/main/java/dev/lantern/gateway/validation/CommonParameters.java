@@ -4,10 +4,12 @@ import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.Contact;
 import dev.lantern.gateway.proto.MetadataEntry;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /** Validates the parameters that several endpoints share. */
 public final class CommonParameters {
@@ -37,6 +39,30 @@ public final class CommonParameters {
         entries.add(MetadataEntry.newBuilder().setKey(key).setValue(value).build());
       }
     }
+    return requireKeyLimit(parameters, entries);
+  }
+
+  /**
+   * Returns {@code previous} with the entries of {@code metadata}, in key order. An empty value
+   * removes its key, and an empty {@code metadata} removes all.
+   */
+  public static List<MetadataEntry> mergeMetadata(
+      Parameters parameters, List<MetadataEntry> previous) {
+    Parameters metadata = parameters.findObject("metadata");
+    if (metadata == null) {
+      return parameters.containsKey("metadata") ? List.of() : previous;
+    }
+    return requireKeyLimit(
+        parameters,
+        Stream.concat(
+                previous.stream().filter(entry -> !metadata.containsKey(entry.getKey())),
+                parseMetadata(parameters).stream())
+            .sorted(Comparator.comparing(MetadataEntry::getKey))
+            .toList());
+  }
+
+  private static List<MetadataEntry> requireKeyLimit(
+      Parameters parameters, List<MetadataEntry> entries) {
     if (entries.size() > MAX_METADATA_KEY_COUNT) {
       throw parameters.createError(
           "metadata", "it can have at most " + MAX_METADATA_KEY_COUNT + " keys");
@@ -49,12 +75,16 @@ public final class CommonParameters {
     knownKeys.add("address");
     Contact.Builder contact = Contact.newBuilder();
     copyFields(parameters.requireKnownKeys(knownKeys), fieldNames, contact::putFields);
+    parseAddress(parameters, contact);
+    return contact.build();
+  }
+
+  static void parseAddress(Parameters parameters, Contact.Builder contact) {
     Parameters address = parameters.findObject("address");
     if (address != null) {
       address.requireKnownKeys(Set.copyOf(ContactFields.ADDRESS));
       copyFields(address, ContactFields.ADDRESS, contact::putAddress);
     }
-    return contact.build();
   }
 
   private static void copyFields(

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters of a payment that ask for a check or a treatment at the card network. A value that
@@ -27,38 +28,50 @@ final class PaymentOptions {
                   "moto",
                   "request_three_d_secure",
                   "require_cvc_recollection",
-                  "setup_future_usage"))
+                  CardUsageParameters.FUTURE_USAGE,
+                  CardUsageParameters.THREE_D_SECURE))
           .collect(Collectors.toUnmodifiableSet());
 
   private PaymentOptions() {}
 
   /** Validates the top-level {@code parameters}, and returns whether a card is only authorized. */
   static boolean parseManualCardCapture(Parameters parameters) {
-    Parameters options = parameters.findObject("payment_method_options");
-    Parameters card =
-        options == null ? null : options.requireKnownKeys(Set.of("card")).findObject("card");
+    Parameters card = findCardOptions(parameters);
     if (card == null) {
       return false;
     }
     card.requireKnownKeys(CARD_KEYS);
-    requireDefault(card, "request_three_d_secure", "automatic", "Lantern has no 3-D Secure");
+    validateCommonOptions(card);
     requireDefault(card, "require_cvc_recollection", "false", "a stored card is sent without CVC");
-    requireDefault(card, "moto", "false", "Lantern cannot mark a mail or telephone order");
-    requireDefault(card, "setup_future_usage", "none", "POST /v1/payment_methods stores a card");
     OPTIONAL_FEATURE_KEYS.forEach(key -> card.findChoice(key, List.of("if_available", "never")));
     return card.findChoice("capture_method", List.of("manual")) != null;
   }
 
-  /** Refuses the top-level {@code parameters} that would have to reach the acquirer. */
-  static void refuseNetworkParameters(Parameters parameters) {
-    requireDefault(
-        parameters,
-        "off_session",
-        "false",
-        "Lantern cannot mark a payment as merchant-initiated for the issuer");
+  /** Validates the options among the top-level {@code parameters} of a SetupIntent. */
+  static void validateSetupOptions(Parameters parameters) {
+    if (findCardOptions(parameters) instanceof Parameters card) {
+      validateCommonOptions(
+          card.requireKnownKeys(
+              Set.of("moto", "request_three_d_secure", CardUsageParameters.THREE_D_SECURE)));
+    }
   }
 
-  private static void requireDefault(
+  /** Returns {@code payment_method_options[card]}, or null if it is absent. */
+  static @Nullable Parameters findCardOptions(Parameters parameters) {
+    Parameters options = parameters.findObject("payment_method_options");
+    return options == null ? null : options.requireKnownKeys(Set.of("card")).findObject("card");
+  }
+
+  private static void validateCommonOptions(Parameters card) {
+    requireDefault(
+        card,
+        "request_three_d_secure",
+        "automatic",
+        "Lantern runs no 3-D Secure; send a provider's result as three_d_secure");
+    requireDefault(card, "moto", "false", "Lantern cannot mark a mail or telephone order");
+  }
+
+  static void requireDefault(
       Parameters parameters, String key, String defaultValue, String reason) {
     String value = parameters.findText(key);
     if (value != null && !value.equalsIgnoreCase(defaultValue)) {

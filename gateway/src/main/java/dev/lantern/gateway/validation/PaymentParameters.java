@@ -26,17 +26,19 @@ public record PaymentParameters(
           "confirm",
           "confirmation_method",
           "currency",
+          CardUsageParameters.CUSTOMER,
           "description",
           "error_on_requires_action",
           "expand",
           "metadata",
-          "off_session",
+          CardUsageParameters.OFF_SESSION,
           "payment_method",
           "payment_method_data",
           "payment_method_options",
           "payment_method_types",
           "receipt_email",
           "return_url",
+          CardUsageParameters.FUTURE_USAGE,
           "shipping",
           StatementDescriptors.DESCRIPTOR,
           StatementDescriptors.SUFFIX,
@@ -57,7 +59,6 @@ public record PaymentParameters(
     long amount = parameters.requireInteger("amount");
     CurrencyDefinition currency = Amounts.parseCurrency(parameters);
     Amounts.checkPaymentAmount(amount, currency);
-    PaymentOptions.refuseNetworkParameters(parameters);
     boolean isManualCardCapture = PaymentOptions.parseManualCardCapture(parameters);
     if (!parameters.getFlag("confirm")) {
       throw parameters.createError(
@@ -76,12 +77,13 @@ public record PaymentParameters(
     if (shipping != null) {
       details.setShipping(CommonParameters.parseContact(shipping, ContactFields.SHIPPING));
     }
+    CardUsageParameters.mergeUsage(parameters, details);
     boolean isManualCapture = "manual".equals(captureMethod) || isManualCardCapture;
     return new PaymentParameters(amount, currency, isManualCapture, details);
   }
 
   /** Checks what existing integrations send, and what has no effect on a card payment here. */
-  private static void validateIgnoredParameters(Parameters parameters) {
+  static void validateIgnoredParameters(Parameters parameters) {
     for (String key : TYPE_LIST_KEYS) {
       List<String> types = parameters.getTextList(key);
       if (!types.isEmpty() && !types.contains("card")) {

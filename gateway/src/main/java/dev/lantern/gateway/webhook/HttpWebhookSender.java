@@ -4,7 +4,10 @@ import dev.lantern.common.JsonDocuments;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.common.security.CardKeyRing;
+import dev.lantern.gateway.card.CardCipher;
 import dev.lantern.gateway.objects.EventWriter;
+import dev.lantern.gateway.objects.PersonalData;
 import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.webhook.WebhookSender;
 import dev.lantern.payments.webhook.proto.WebhookEndpoint;
@@ -18,6 +21,7 @@ import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 
 /** Renders, signs and posts events. Each try is signed anew, because signatures expire. */
@@ -29,11 +33,12 @@ public final class HttpWebhookSender implements WebhookSender {
   private final Counter requestCounter;
 
   /** Creates the gateway's only sender, whose results run on {@code loop}. */
-  public HttpWebhookSender(NodeRuntime runtime, Scheduler loop, WebhookSigner signer) {
+  public HttpWebhookSender(
+      NodeRuntime runtime, Scheduler loop, WebhookSigner signer, Supplier<CardKeyRing> cardKeys) {
     boolean isLiveMode = !runtime.getConfiguration().sandbox();
     this.loop = loop;
     this.signer = signer;
-    this.writer = new EventWriter(isLiveMode);
+    this.writer = new EventWriter(isLiveMode, new PersonalData(new CardCipher(cardKeys)));
     this.client =
         new WebhookClient(
             AddressPolicy.ofMode(isLiveMode), createTlsContext(), Duration.ofMillis(TIMEOUT_MS));

@@ -13,8 +13,10 @@ import dev.lantern.gateway.api.ApiSettings;
 import dev.lantern.gateway.api.MerchantApi;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.OperationSubmitter;
+import dev.lantern.payments.client.SendCondition;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.merchants.ApiKeys;
 import dev.lantern.payments.merchants.MerchantDirectory;
@@ -193,6 +195,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   public void submitOperation(
       Operation request,
       AuthorizeCall card,
+      SendCondition condition,
       long ageNanos,
       Runnable onIntent,
       Consumer<SubmissionResult> onAnswer) {
@@ -219,6 +222,11 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
         () ->
             onAnswer.accept(
                 new SubmissionResult.Completed(Operations.createView(approval), false, 0)));
+  }
+
+  @Override
+  public void verifyCard(int merchant, AuthorizeCall card, Consumer<AcquirerResult> onResult) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -8,12 +8,13 @@ import dev.lantern.replication.storage.ShardStorage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
- * The listings of captures and of expiries. Each entry is a table key of its own, so that the
- * cached accounts, which every sale updates, do not grow.
+ * The listings of captures, expiries and customers' events. Each entry is a table key of its own,
+ * so that the cached accounts, which every sale updates, do not grow.
  */
-final class SubsetListings {
+public final class SubsetListings {
   private static final ListCursor LAST_CURSOR =
       ListCursor.newBuilder().setTimeMs(Long.MAX_VALUE).build();
 
@@ -24,7 +25,9 @@ final class SubsetListings {
   }
 
   static boolean isSubset(Listing listing) {
-    return listing == Listing.CHARGE_CAPTURED || listing == Listing.CHARGE_EXPIRED;
+    return listing == Listing.CHARGE_CAPTURED
+        || listing == Listing.CHARGE_EXPIRED
+        || listing == Listing.CUSTOMER_EVENTS;
   }
 
   void appendEntry(int merchant, Listing listing, long timeMs, long reference) {
@@ -34,6 +37,19 @@ final class SubsetListings {
 
   /** Returns up to {@code count} entries within the bounds of {@code query}, in its order. */
   List<ListCursor> findEntries(ListOperations query, Listing listing, int count) {
+    return scanCursors(
+        storage,
+        query,
+        count,
+        cursor -> TableKeys.createSubsetKey(query.getMerchant(), listing, cursor));
+  }
+
+  /** The same for any keys that end with the two numbers of a cursor. */
+  public static List<ListCursor> scanCursors(
+      ShardStorage storage,
+      ListOperations query,
+      int count,
+      Function<ListCursor, byte[]> keyFactory) {
     ListCursor start = query.getNewerThan();
     ListCursor end = query.hasOlderThan() ? query.getOlderThan() : LAST_CURSOR;
     List<ListCursor> entries = new ArrayList<>();
@@ -41,8 +57,8 @@ final class SubsetListings {
       return entries;
     }
     storage.scanEntries(
-        TableKeys.createSubsetKey(query.getMerchant(), listing, start),
-        TableKeys.createSubsetKey(query.getMerchant(), listing, end),
+        keyFactory.apply(start),
+        keyFactory.apply(end),
         !query.getOldestFirst(),
         (key, _) -> {
           ByteBuffer numbers = ByteBuffer.wrap(key).position(key.length - 2 * Long.BYTES);

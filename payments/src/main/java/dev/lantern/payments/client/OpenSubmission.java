@@ -5,6 +5,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.SubmissionResult.Reason;
+import dev.lantern.payments.operation.CustomerChanges;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
@@ -70,6 +71,7 @@ final class OpenSubmission
   private record ReplacedAttempt(long id, long startNanos) {}
 
   private final PaymentClient client;
+  private final SendCondition condition;
   private final Runnable onIntent;
   private final Consumer<SubmissionResult> onResult;
   private final long keyHash;
@@ -104,19 +106,21 @@ final class OpenSubmission
       PaymentClient client,
       Operation request,
       AuthorizeCall card,
+      SendCondition condition,
       long ageNanos,
       Runnable onIntent,
       Consumer<SubmissionResult> onResult) {
     this.client = client;
     this.operation = request.toBuilder();
     this.card = card;
+    this.condition = condition;
     this.onIntent = onIntent;
     this.onResult = onResult;
     this.submittedNanos = client.scheduler.getMonotonicNanos();
     this.arrivalNanos = submittedNanos - ageNanos;
     this.keyHash = client.keyHash.hashKey(request.getMerchant(), request.getIdempotencyKey());
     this.shard =
-        Operations.isFollowUp(request.getKind())
+        Operations.isFollowUp(request.getKind()) || CustomerChanges.hasTarget(request)
             ? References.getShard(request.getPaymentReference())
             : KeyHash.getShard(keyHash, client.paymentShardCount);
   }
@@ -299,7 +303,13 @@ final class OpenSubmission
     retainPayment(response.getView());
     AcquirerCall call = Operations.createCall(operation, card);
     card = AuthorizeCall.getDefaultInstance();
-    client.acquirerPort.send(call, this, this);
+    condition.awaitDecision(isMet -> {
+      if (isMet) {
+        client.acquirerPort.send(call, this, this);
+      } else {
+        accept(NOT_SENT);
+      }
+    });
   }
 
   private void handleExistingOperation(OperationView view) {
@@ -443,6 +453,7 @@ final class OpenSubmission
     state = State.ANSWERED;
     releaseAcquirer();
     client.recordAnswer();
+    condition.handleResult(result);
     boolean hasLease = client.lease.getValidEpoch() != Lease.NO_EPOCH;
     onResult.accept(hasLease ? result : new SubmissionResult.Unavailable(Reason.NO_LEASE));
   }

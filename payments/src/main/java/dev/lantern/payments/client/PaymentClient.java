@@ -4,6 +4,7 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.AcquirerPort;
 import dev.lantern.payments.acquirer.AcquirerRouter;
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.proto.BeginIntent;
@@ -67,6 +68,7 @@ public final class PaymentClient implements OperationSubmitter {
   public void submitOperation(
       Operation request,
       AuthorizeCall card,
+      SendCondition condition,
       long ageNanos,
       Runnable onIntent,
       Consumer<SubmissionResult> onResult) {
@@ -74,7 +76,12 @@ public final class PaymentClient implements OperationSubmitter {
       throw new IllegalArgumentException("kind=" + request.getKind() + " has no idempotency_key");
     }
     openSubmissionCount++;
-    new OpenSubmission(this, request, card, ageNanos, onIntent, onResult).beginAttempt();
+    new OpenSubmission(this, request, card, condition, ageNanos, onIntent, onResult).beginAttempt();
+  }
+
+  @Override
+  public void verifyCard(int merchant, AuthorizeCall card, Consumer<AcquirerResult> onResult) {
+    new CardVerification(this, merchant, card, onResult).sendCall();
   }
 
   @Override
@@ -91,6 +98,11 @@ public final class PaymentClient implements OperationSubmitter {
   @Nullable String reserveAcquirer(int shard) {
     return router.reserveAcquirer(
         overduePayments.containsShard(shard) ? isDraining.or(this::lacksStreams) : isDraining);
+  }
+
+  /** A verification belongs to no batch, so a draining acquirer can take it. */
+  @Nullable String reserveVerifier(Predicate<String> isExcluded) {
+    return router.reserveAcquirer(isExcluded);
   }
 
   void releaseAcquirer(String acquirer) {

@@ -6,6 +6,7 @@ import dev.lantern.payments.ledger.BalanceSum;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Balance;
+import dev.lantern.payments.proto.CustomerRecords;
 import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.GetBalance;
@@ -15,6 +16,7 @@ import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
+import dev.lantern.payments.proto.ReadCustomer;
 import dev.lantern.payments.proto.ReadOperations;
 import dev.lantern.payments.proto.WatchOperation;
 import dev.lantern.payments.proto.WatchOperationResponse;
@@ -27,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -39,12 +42,14 @@ public final class PaymentQueries {
 
   private final ShardClient shardClient;
   private final PageQueue pages;
+  private final TermConfirmer terms;
   private final int paymentShardCount;
   private final KeyHash keyHash = new KeyHash();
 
   public PaymentQueries(ShardClient shardClient, Topology topology) {
     this.shardClient = shardClient;
     this.pages = new PageQueue(shardClient.getScheduler());
+    this.terms = new TermConfirmer(shardClient);
     this.paymentShardCount = topology.getPaymentShardCount();
   }
 
@@ -147,6 +152,23 @@ public final class PaymentQueries {
                   onTimeout.run();
                 }),
         onTimeout);
+  }
+
+  public void readCustomer(
+      ReadCustomer query, Consumer<CustomerRecords> onRecords, Runnable onTimeout) {
+    int shard = References.getShard(query.getReference());
+    CustomerRecords notFound = CustomerRecords.getDefaultInstance();
+    if (shard < 1 || shard > paymentShardCount) {
+      onRecords.accept(notFound);
+    } else {
+      shardClient.callForMerchant(
+          query.getMerchant(), shard, query, notFound, TIMEOUT_NANOS, onRecords, onTimeout);
+    }
+  }
+
+  /** Passes the term that leads {@code shard} after this call to {@code onTerm}; 0 on a timeout. */
+  public void confirmTerm(int shard, LongConsumer onTerm) {
+    terms.confirmTerm(shard, onTerm);
   }
 
   public void getBalance(int merchant, Consumer<Balance> onBalance, Runnable onTimeout) {

@@ -1,5 +1,6 @@
 package dev.lantern.payments.client;
 
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.proto.Operation;
 import java.util.concurrent.Executor;
@@ -17,6 +18,7 @@ public record StoppableSubmitter(
   public void submitOperation(
       Operation request,
       AuthorizeCall card,
+      SendCondition condition,
       long ageNanos,
       Runnable onIntent,
       Consumer<SubmissionResult> onResult) {
@@ -24,8 +26,13 @@ public record StoppableSubmitter(
       loop.execute(() ->
           onResult.accept(new SubmissionResult.Unavailable(SubmissionResult.Reason.NO_ACQUIRER)));
     } else {
-      delegate.submitOperation(request, card, ageNanos, onIntent, onResult);
+      delegate.submitOperation(request, card, condition, ageNanos, onIntent, onResult);
     }
+  }
+
+  @Override
+  public void verifyCard(int merchant, AuthorizeCall card, Consumer<AcquirerResult> onResult) {
+    delegate.verifyCard(merchant, card, onResult);
   }
 
   @Override

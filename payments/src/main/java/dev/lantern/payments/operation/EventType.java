@@ -25,7 +25,17 @@ public enum EventType {
   CHARGE_SUCCEEDED("charge.succeeded", 2),
   CHARGE_FAILED("charge.failed", 2),
   CHARGE_CAPTURED("charge.captured", 3),
-  CHARGE_REFUND_UPDATED("charge.refund.updated", 3);
+  CHARGE_REFUND_UPDATED("charge.refund.updated", 3),
+  CUSTOMER_CREATED("customer.created", 0),
+  CUSTOMER_UPDATED("customer.updated", 0),
+  CUSTOMER_DELETED("customer.deleted", 0),
+  CARD_ATTACHED("payment_method.attached", 0),
+  CARD_UPDATED("payment_method.updated", 0),
+  CARD_DETACHED("payment_method.detached", 0),
+  SETUP_CREATED("setup_intent.created", 0),
+  SETUP_SUCCEEDED("setup_intent.succeeded", 0),
+  SETUP_FAILED("setup_intent.setup_failed", 0),
+  SETUP_CANCELED("setup_intent.canceled", 0);
 
   private static final List<EventType> TYPES = List.of(values());
 
@@ -71,6 +81,17 @@ public enum EventType {
       case REFUND_UPDATED, CHARGE_REFUND_UPDATED ->
           List.of(Listing.REFUND_SUCCEEDED, Listing.REFUND_FAILED);
       case CHARGE_SUCCEEDED -> List.of(Listing.PAYMENT_SUCCEEDED, Listing.PAYMENT_AUTHORIZED);
+      case CUSTOMER_CREATED,
+          CUSTOMER_UPDATED,
+          CUSTOMER_DELETED,
+          CARD_ATTACHED,
+          CARD_UPDATED,
+          CARD_DETACHED,
+          SETUP_CREATED,
+          SETUP_SUCCEEDED,
+          SETUP_FAILED,
+          SETUP_CANCELED ->
+          List.of(Listing.CUSTOMER_EVENTS);
     };
   }
 
@@ -105,7 +126,9 @@ public enum EventType {
       case CHARGE_FAILED ->
           Operations.isPayment(operation.getKind()) && operation.getOutcome() == Outcome.DECLINED;
       case CHARGE_CAPTURED, CHARGE_EXPIRED -> Operations.findSubsetListing(operation) != null;
-      default -> true;
+      default ->
+          operation.getKind() != OperationKind.CUSTOMER_CHANGE
+              || CustomerChanges.findEventType(operation) == this;
     };
   }
 }

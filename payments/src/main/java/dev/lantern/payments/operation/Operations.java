@@ -137,7 +137,13 @@ public final class Operations {
                   .setCancelDetails(operation.getDetails())
                   .setIsExpired(operation.getIdempotencyKey().isEmpty()));
       case CHECKOUT, CHECKOUT_UPDATE -> view.setState(state);
-      case REFUND, PAYMENT_METHOD, KEY_CLAIM, STRAY_REFUND, TOMBSTONE, UNRECOGNIZED -> {}
+      case REFUND,
+          CUSTOMER_CHANGE,
+          PAYMENT_METHOD,
+          KEY_CLAIM,
+          STRAY_REFUND,
+          TOMBSTONE,
+          UNRECOGNIZED -> {}
     }
     return view.build();
   }
@@ -158,6 +164,8 @@ public final class Operations {
       case CANCEL -> Listing.PAYMENT_CANCELED;
       case REFUND -> isApproved ? Listing.REFUND_SUCCEEDED : Listing.REFUND_FAILED;
       case CHECKOUT -> Listing.PAYMENT_CREATED;
+      case CUSTOMER_CHANGE ->
+          CustomerChanges.findEventType(operation) == null ? null : Listing.CUSTOMER_EVENTS;
       case CHECKOUT_UPDATE, PAYMENT_METHOD, KEY_CLAIM, STRAY_REFUND, TOMBSTONE, UNRECOGNIZED ->
           null;
     };
@@ -178,7 +186,9 @@ public final class Operations {
   }
 
   public static boolean isEventListing(Listing listing) {
-    return listing != Listing.PAYMENTS && listing != Listing.REFUNDS;
+    return listing != Listing.PAYMENTS
+        && listing != Listing.REFUNDS
+        && listing != Listing.CUSTOMER_INDEX;
   }
 
   /** Returns the position of {@code operation} in the order of {@code listing}. */
@@ -219,7 +229,14 @@ public final class Operations {
               RefundCall.newBuilder()
                   .setOperation(fixedFields)
                   .setChargeTransactionId(operation.getOriginalTransactionId()));
-      case CANCEL, CHECKOUT, CHECKOUT_UPDATE, PAYMENT_METHOD, KEY_CLAIM, TOMBSTONE, UNRECOGNIZED ->
+      case CANCEL,
+          CHECKOUT,
+          CHECKOUT_UPDATE,
+          CUSTOMER_CHANGE,
+          PAYMENT_METHOD,
+          KEY_CLAIM,
+          TOMBSTONE,
+          UNRECOGNIZED ->
           throw new IllegalArgumentException("kind=" + operation.getKind() + " is never sent");
     }
     return call.build();

@@ -1,5 +1,6 @@
 package dev.lantern.payments.operation;
 
+import dev.lantern.payments.proto.CustomerIndex;
 import dev.lantern.payments.proto.ListCursor;
 import dev.lantern.payments.proto.Listing;
 import java.nio.ByteBuffer;
@@ -37,7 +38,17 @@ public enum TableKeys {
   /** That hash, by the mark's slot in the ring buffer. */
   INVALID_KEY_SLOT(22),
   /** The number of the next mark, under 0. */
-  INVALID_KEY_COUNT(23);
+  INVALID_KEY_COUNT(23),
+  /** The latest change, by the reference of a customer or a SetupIntent. */
+  CUSTOMER_OBJECT(40),
+  /** By the customer's reference. */
+  CUSTOMER_CARDS(41),
+  /** The latest change, by the references of a customer and a card. */
+  SAVED_CARD(42),
+  /** The customer's reference, by that of a card of this shard. */
+  CARD_OWNER(43),
+  /** Empty, by merchant number, index, time and reference. */
+  CUSTOMER_INDEX(44);
 
   private final byte prefix;
 
@@ -68,6 +79,18 @@ public enum TableKeys {
         .put(SUBSET_ENTRY.prefix)
         .putInt(merchant)
         .put((byte) listing.getNumber())
+        .putLong(cursor.getTimeMs())
+        .putLong(cursor.getReference())
+        .array();
+  }
+
+  /** Returns a key that ends with the two numbers of {@code cursor}. */
+  public static byte[] createIndexKey(int merchant, CustomerIndex index, ListCursor cursor) {
+    return ByteBuffer.allocate(2 + Integer.BYTES + 3 * Long.BYTES)
+        .put(CUSTOMER_INDEX.prefix)
+        .putInt(merchant)
+        .put((byte) (index.getHasSetupIntents() ? 1 : 0))
+        .putLong(index.getFilter())
         .putLong(cursor.getTimeMs())
         .putLong(cursor.getReference())
         .array();

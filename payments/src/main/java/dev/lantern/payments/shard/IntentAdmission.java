@@ -1,6 +1,7 @@
 package dev.lantern.payments.shard;
 
 import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.CustomerChanges;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.BeginIntent;
@@ -118,7 +119,10 @@ final class IntentAdmission {
     }
     boolean isKeyLocal =
         KeyHash.getShard(begin.getKeyHash(), paymentShardCount) == state.getShard();
-    return isKeyLocal || begin.getIsKeyClaimed() || Attempts.hasParent(admitted)
+    return isKeyLocal
+            || begin.getIsKeyClaimed()
+            || Attempts.hasParent(admitted)
+            || CustomerChanges.hasStepKey(admitted)
         ? null
         : Status.CLAIM_KEY_FIRST;
   }

@@ -61,8 +61,10 @@ final class ListingService {
   }
 
   private ListEntries findEntries(ListOperations query) {
-    return state.getListings().findEntries(query).toBuilder()
-        .setJournalTimeMs(state.getJournalTimeMs())
-        .build();
+    ListEntries entries =
+        query.hasCustomerIndex()
+            ? state.getLifecycle().getCustomers().getIndexes().findEntries(query)
+            : state.getListings().findEntries(query);
+    return entries.toBuilder().setJournalTimeMs(state.getJournalTimeMs()).build();
   }
 }

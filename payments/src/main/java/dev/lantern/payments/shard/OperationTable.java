@@ -95,12 +95,17 @@ final class OperationTable {
 
   @Nullable Operation findOperation(long reference) {
     Operation operation = readOperation(reference);
-    readCount++;
-    if (operation != null) {
-      excessReadBytes +=
-          Math.max(0, operation.getDetails().size() - MerchantReadQueue.MIN_READ_BYTES);
-    }
+    countRead(
+        operation == null
+            ? 0
+            : operation.getDetails().size() + operation.getEncryptedCard().size());
     return operation;
+  }
+
+  /** Adds a read of {@code byteCount} bytes to {@link #getReadBytes}. */
+  void countRead(int byteCount) {
+    readCount++;
+    excessReadBytes += Math.max(0, byteCount - MerchantReadQueue.MIN_READ_BYTES);
   }
 
   private @Nullable Operation readOperation(long reference) {

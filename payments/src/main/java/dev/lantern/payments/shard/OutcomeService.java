@@ -111,6 +111,7 @@ final class OutcomeService {
       command.getDecisionBuilder().setNetworkDecline(result.getNetworkDecline());
     }
     OpenOperation open = operations.findOpenOperation(reference);
+    addCardResults(command.getDecisionBuilder(), result, open);
     if (result.getStatus() == AcquirerResult.Status.REJECTED
         && open != null
         && Attempts.isDeferrable(open.getIntent().getKind())) {
@@ -141,6 +142,16 @@ final class OutcomeService {
       }
     }
     proposer.proposeCommand(ShardCommand.newBuilder().setResult(command), callback);
+  }
+
+  private void addCardResults(
+      Decision.Builder decision, AcquirerResult result, @Nullable OpenOperation open) {
+    if (result.hasCardChecks() && ClusterFormat.hasFormat4(leadership.getClusterView())) {
+      decision.setCardChecks(result.getCardChecks());
+    }
+    if (open != null && open.getIntent().getSavesCard()) {
+      decision.setNetworkTransactionId(result.getNetworkTransactionId());
+    }
   }
 
   /** Turns an approval of less than the amount into a decline that lists it, so it is voided. */

@@ -1,6 +1,7 @@
 package dev.lantern.payments.shard;
 
 import dev.lantern.common.runtime.FormatVersions;
+import dev.lantern.payments.customer.CustomerTable;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
@@ -44,6 +45,7 @@ final class PaymentLifecycle {
 
   private final ShardStorage storage;
   private final OperationTable operations;
+  private final CustomerTable customers;
   private final Function<Operation, LostCapture> lostCaptureFinder;
 
   PaymentLifecycle(
@@ -53,10 +55,18 @@ final class PaymentLifecycle {
     this.lostCaptureFinder = lostCaptureFinder;
     this.storage = storage;
     this.operations = operations;
+    this.customers = new CustomerTable(storage);
+  }
+
+  CustomerTable getCustomers() {
+    return customers;
   }
 
   /** {@code formatVersion} is that of the command which holds, or would hold, {@code request}. */
   Admission checkAdmission(Operation request, int formatVersion) {
+    if (request.getKind() == OperationKind.CUSTOMER_CHANGE && !customers.permitsChange(request)) {
+      return new Admission.Rejected(Rejection.STALE_CHANGE);
+    }
     if (!Operations.isFollowUp(request.getKind())) {
       return new Admission.Admitted(request);
     }
@@ -291,6 +301,7 @@ final class PaymentLifecycle {
         }
         storeState(operation, state);
       }
+      case CUSTOMER_CHANGE -> customers.applyChange(operation);
       case SALE,
           CHECKOUT,
           CHECKOUT_UPDATE,
@@ -345,6 +356,14 @@ final class PaymentLifecycle {
   /** Returns the view with the payment's current state. */
   OperationView createCurrentView(Operation operation) {
     OperationView view = createResultView(operation);
+    if (operation.getKind() == OperationKind.CUSTOMER_CHANGE
+        && customers.findObject(operation.getMerchant(), operation.getReference())
+            instanceof Operation latest) {
+      return view.toBuilder()
+          .setOperation(operation.toBuilder().clearEncryptedCard())
+          .setLatestChange(latest)
+          .build();
+    }
     if (!view.hasState()) {
       return view;
     }

@@ -16,6 +16,7 @@ import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ReadEvents;
 import dev.lantern.payments.proto.ReadOperations;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ final class QueryService {
     this.state = state;
     this.leadership = leadership;
     this.inDoubtTracker = inDoubtTracker;
+    new CustomerService(state, leadership, reads).registerHandlers();
   }
 
   void handleFindOperation(FindOperation query, Consumer<Message> responder) {
@@ -174,6 +176,13 @@ final class QueryService {
         FindOperationResponse.newBuilder()
             .setView(view)
             .setIsInDoubt(inDoubtTracker.isInDoubt(operation.getReference()));
+    if ((operation.getKind() == OperationKind.PAYMENT_METHOD || operation.getSavesCard())
+        && ClusterFormat.hasFormat4(leadership.getClusterView())) {
+      response
+          .setCardOwnerReference(
+              state.getLifecycle().getCustomers().getCardOwner(operation.getReference()))
+          .setTerm(leadership.getTerm());
+    }
     if (query.getWithFollowUps()) {
       response.addAllFollowUps(state.getLifecycle().getFollowUps(view.getState()));
     }

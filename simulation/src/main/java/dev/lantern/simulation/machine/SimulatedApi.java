@@ -6,9 +6,11 @@ import dev.lantern.gateway.api.ApiSettings;
 import dev.lantern.gateway.dispatch.RequestDispatcher;
 import dev.lantern.gateway.dispatch.RequestPipeline;
 import dev.lantern.gateway.request.MerchantResponse;
+import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.OperationSubmitter;
 import dev.lantern.payments.client.PaymentClient;
+import dev.lantern.payments.client.SendCondition;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.merchants.ApiKeys;
 import dev.lantern.payments.merchants.MerchantDirectory;
@@ -110,11 +112,17 @@ public final class SimulatedApi {
     public void submitOperation(
         Operation request,
         AuthorizeCall card,
+        SendCondition condition,
         long ageNanos,
         Runnable onIntent,
         Consumer<SubmissionResult> onResult) {
       payments.submitOperation(
-          request, card, ageNanos, onIntent, observer.apply(request).andThen(onResult));
+          request, card, condition, ageNanos, onIntent, observer.apply(request).andThen(onResult));
+    }
+
+    @Override
+    public void verifyCard(int merchant, AuthorizeCall card, Consumer<AcquirerResult> onResult) {
+      payments.verifyCard(merchant, card, onResult);
     }
 
     @Override

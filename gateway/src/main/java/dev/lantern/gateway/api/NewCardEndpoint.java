@@ -1,0 +1,67 @@
+package dev.lantern.gateway.api;
+
+import dev.lantern.gateway.api.OperationStore.ObjectId;
+import dev.lantern.gateway.objects.ObjectType;
+import dev.lantern.gateway.objects.PaymentMethodWriter;
+import dev.lantern.gateway.parameters.Parameters;
+import dev.lantern.gateway.validation.CardParameters;
+import java.util.Set;
+
+/** {@code POST /v1/payment_methods}, which stores a card that belongs to no customer yet. */
+final class NewCardEndpoint {
+  private final SubmissionService submissions;
+  private final CustomerServices services;
+  private final PaymentMethodWriter writer;
+
+  NewCardEndpoint(SubmissionService submissions, CustomerServices services) {
+    this.submissions = submissions;
+    this.services = services;
+    this.writer = new PaymentMethodWriter(services.isLiveMode());
+  }
+
+  void addRoutes(Router router) {
+    router.addOperationRoute("/v1/payment_methods", this::createPaymentMethod);
+  }
+
+  private void createPaymentMethod(ApiCall call) {
+    OperationRequest submission =
+        new OperationRequest(
+            call,
+            call.assignIdempotencyKey(),
+            ObjectType.PAYMENT_METHOD,
+            (json, view) -> writer.writePaymentMethod(json, view.getOperation()),
+            null);
+    submissions.runOrReplay(submission, () -> selectCard(submission, call.getParameters()));
+  }
+
+  /** A copy of a stored card is how a merchant replaces an id that has no secret. */
+  private void selectCard(OperationRequest submission, Parameters parameters) {
+    String originalId = parameters.findText(StoredCards.ID_PARAMETER);
+    if (originalId == null) {
+      long nowMillis = services.scheduler().getWallClockMillis();
+      storeCard(submission, CardParameters.parsePaymentMethod(parameters, nowMillis));
+      return;
+    }
+    parameters.requireKnownKeys(Set.of(StoredCards.ID_PARAMETER));
+    services.format().requireFormat4("the copy of a payment method");
+    ObjectId id = new ObjectId(ObjectType.PAYMENT_METHOD, originalId, StoredCards.ID_PARAMETER);
+    services
+        .calls()
+        .continueRequest(
+            submission,
+            services
+                .resolver()
+                .resolveCard(submission.call().getMerchant(), id, 0, /* isConfirmed= */ true),
+            original -> storeCard(submission, original.method()));
+  }
+
+  private void storeCard(OperationRequest submission, CardParameters method) {
+    StoredCards cards = services.cards();
+    submissions.submitOperation(
+        submission,
+        cards.createHolder(
+            services.format().hasFormat4()
+                ? cards.addIdentity(submission.call().getMerchant(), method)
+                : method));
+  }
+}

@@ -1,0 +1,54 @@
+package dev.lantern.gateway.objects;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
+import dev.lantern.gateway.card.CardCipher;
+import dev.lantern.gateway.proto.CustomerDetails;
+import dev.lantern.gateway.proto.SavedCard;
+import dev.lantern.gateway.proto.SetupDetails;
+import dev.lantern.payments.operation.Records;
+import dev.lantern.payments.proto.Operation;
+import java.security.GeneralSecurityException;
+
+/**
+ * Converts the content of a CUSTOMER_CHANGE to and from the ciphertext that shards store. Content
+ * that was erased reads as empty. Belongs to one thread.
+ */
+public final class PersonalData {
+  private final CardCipher cipher;
+
+  public PersonalData(CardCipher cipher) {
+    this.cipher = cipher;
+  }
+
+  public ByteString encryptContent(Message content) {
+    return cipher.encryptBytes(content.toByteArray());
+  }
+
+  /** Leaves out a default card that has been detached since. */
+  public CustomerDetails readCustomer(Operation change) {
+    CustomerDetails customer = decryptContent(change, CustomerDetails.getDefaultInstance());
+    return change.getCustomerChange().getCardReference() == 0
+        ? customer.toBuilder().clearDefaultPaymentMethodId().build()
+        : customer;
+  }
+
+  public SavedCard readCard(Operation change) {
+    return decryptContent(change, SavedCard.getDefaultInstance());
+  }
+
+  public SetupDetails readSetup(Operation change) {
+    return decryptContent(change, SetupDetails.getDefaultInstance());
+  }
+
+  private <M extends Message> M decryptContent(Operation change, M prototype) {
+    if (change.getEncryptedCard().isEmpty()) {
+      return prototype;
+    }
+    try {
+      return Records.parseValue(prototype, cipher.decryptBytes(change.getEncryptedCard()));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("Cannot decrypt reference=" + change.getReference(), e);
+    }
+  }
+}
