@@ -15,6 +15,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.lantern</groupId>
       <artifactId>lantern-common</artifactId>
       <version>${project.version}</version>

@@ -51,6 +51,9 @@ public final class Schedule {
   private Schedule(long seed, Consumer<String> trace) {
     this.world = new SimulatedWorld(seed);
     this.cluster = new SimulatedCluster(world, trace, drawShardCount(world.getRandom()));
+    if (seed % 2 == 0) {
+      cluster.useSmallSegments();
+    }
     if (world.getRandom().nextBoolean()) {
       cluster
           .getMachines()

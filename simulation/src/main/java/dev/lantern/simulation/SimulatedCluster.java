@@ -154,6 +154,11 @@ final class SimulatedCluster {
     machines.forEach(Machine::start);
   }
 
+  /** Makes the stores seal segments of 32 records, so that a short run has many. */
+  void useSmallSegments() {
+    getMachines(ReplicaMachine.class).forEach(ReplicaMachine::useSmallSegments);
+  }
+
   SimulatedWorld getWorld() {
     return world;
   }

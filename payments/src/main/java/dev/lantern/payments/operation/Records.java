@@ -9,6 +9,7 @@ import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.proto.Operation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 
 /** Decodes values from a shard's storage. */
 public final class Records {
@@ -36,5 +37,31 @@ public final class Records {
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot decode an operation's record", e);
     }
+  }
+
+  /** Appends an operation's record without the fields that can be erased: its card and details. */
+  public static void appendRetainedBytes(byte[] record, ByteBuffer target) {
+    CodedInputStream input = CodedInputStream.newInstance(record);
+    int retainedOffset = 0;
+    try {
+      while (!input.isAtEnd()) {
+        int fieldOffset = input.getTotalBytesRead();
+        int tag = input.readTag();
+        int fieldNumber = WireFormat.getTagFieldNumber(tag);
+        // Fields are written in the order of their numbers.
+        if (fieldNumber > Operation.DETAILS_FIELD_NUMBER) {
+          break;
+        }
+        input.skipField(tag);
+        if (fieldNumber == Operation.ENCRYPTED_CARD_FIELD_NUMBER
+            || fieldNumber == Operation.DETAILS_FIELD_NUMBER) {
+          target.put(record, retainedOffset, fieldOffset - retainedOffset);
+          retainedOffset = input.getTotalBytesRead();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot decode an operation's record", e);
+    }
+    target.put(record, retainedOffset, record.length - retainedOffset);
   }
 }

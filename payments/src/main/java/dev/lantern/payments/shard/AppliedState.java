@@ -17,7 +17,7 @@ import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.proto.ShardImage;
 import dev.lantern.payments.webhook.WebhookOutbox;
-import dev.lantern.replication.storage.ShardStorage;
+import dev.lantern.replication.segment.SegmentedStorage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** What every replica derives from a payment shard's journal, and each command's entry point. */
 final class AppliedState implements ShardState {
   private final int shard;
-  private final ShardStorage storage;
+  private final SegmentedStorage storage;
   private final OperationTable operations;
   private final PaymentLifecycle lifecycle;
   private final AttemptOutcomes attemptOutcomes = new AttemptOutcomes(this);
@@ -49,7 +49,7 @@ final class AppliedState implements ShardState {
       int shard,
       Scheduler scheduler,
       BulkReadQueue bulkReads,
-      ShardStorage storage,
+      SegmentedStorage storage,
       ShardImage image,
       SettlementState.Loader settlementLoader) {
     this.shard = shard;
@@ -98,6 +98,7 @@ final class AppliedState implements ShardState {
       case REJECTED_KEY_HASH -> RejectionFences.markRejected(storage, command.getRejectedKeyHash());
       case INVALID_KEY_HASH -> new InvalidKeyMarks(storage).addMark(command.getInvalidKeyHash());
       case RENEWED_REFERENCE -> transitions.applyRenewal(command.getRenewedReference());
+      case SEALED_SEGMENT -> storage.applySeal(command.getSealedSegment());
       case KIND_NOT_SET ->
           throw new IllegalStateException(
               "shard=" + shard + " index=" + journalIndex + " has a command of a newer format");
@@ -166,7 +167,7 @@ final class AppliedState implements ShardState {
   }
 
   @Override
-  public ShardStorage getStorage() {
+  public SegmentedStorage getStorage() {
     return storage;
   }
 

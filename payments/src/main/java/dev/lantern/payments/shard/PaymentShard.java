@@ -7,11 +7,13 @@ import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.proto.GetAuditReport;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.proto.ShardImage;
 import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.segment.SegmentedStorage;
 import dev.lantern.replication.shard.Leadership;
 import dev.lantern.replication.shard.StateMachine;
 import dev.lantern.replication.storage.CheckpointedStateMachine;
@@ -78,7 +80,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
             shard,
             environment.scheduler(),
             environment.bulkReads(),
-            storage,
+            new SegmentedStorage(environment.scheduler(), storage, Records::appendRetainedBytes),
             MessageTypes.parseMessage(ShardImage.getDefaultInstance(), image),
             environment.settlementLoader());
     this.prefetcher = new IntentPrefetcher(state.getOperations());
@@ -171,5 +173,6 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
     stopLeading();
     auditHandler.cancel();
     state.getAuditor().cancelAudit();
+    state.getStorage().stop();
   }
 }

@@ -57,6 +57,7 @@ final class PaymentShardLeader implements ShardLeader {
   private final AuthorizationExpirer expirer;
   private final LostCancellationSearch cancellationSearch;
   private final AcquirerUsageTracker usageTracker;
+  private final SegmentSealer sealer;
   private Cancellable sweepTimer;
   private boolean isStopped;
 
@@ -95,6 +96,7 @@ final class PaymentShardLeader implements ShardLeader {
     this.cancellationSearch =
         new LostCancellationSearch(scheduler, state, leadership, settlement, expirer);
     this.usageTracker = new AcquirerUsageTracker(state, environment, proposer);
+    this.sealer = new SegmentSealer(scheduler, state, leadership, proposer);
     this.sweepTimer = scheduler.schedule(0, this::sweepOperations);
     leadership.registerHandler(BeginIntent.getDefaultInstance(), intents::handleBeginIntent);
     leadership.registerHandler(RecordOutcome.getDefaultInstance(), outcomes::handleRecordOutcome);
@@ -152,6 +154,7 @@ final class PaymentShardLeader implements ShardLeader {
     expirer.stop();
     cancellationSearch.stop();
     usageTracker.stop();
+    sealer.stop();
     settlement.stop();
   }
 

@@ -33,6 +33,7 @@ public final class MemoryDisk {
   private MemoryCheckpoint checkpoint = MemoryCheckpoint.getDefaultInstance();
   private Times times = Times.FAST;
   private long capacityBytes = Long.MAX_VALUE;
+  private int segmentSequenceCount = 1 << 14;
 
   public MemoryCheckpoint getCheckpoint() {
     return checkpoint;
@@ -47,6 +48,11 @@ public final class MemoryDisk {
     this.capacityBytes = capacityBytes;
   }
 
+  /** Sets {@link SegmentFiles#getMaxSequenceCount}. */
+  public void setSegmentSequenceCount(int sequenceCount) {
+    segmentSequenceCount = sequenceCount;
+  }
+
   /** Returns a disk with the same content. */
   public MemoryDisk createCopy() {
     MemoryDisk copy = new MemoryDisk();
@@ -58,6 +64,10 @@ public final class MemoryDisk {
 
   void setCheckpoint(MemoryCheckpoint checkpoint) {
     this.checkpoint = checkpoint;
+  }
+
+  int getSegmentSequenceCount() {
+    return segmentSequenceCount;
   }
 
   Times getTimes() {

@@ -71,6 +71,16 @@ public final class MemoryShardStorage implements ShardStorage {
   }
 
   @Override
+  public void deleteRecordsBefore(long sequence) {
+    records.headMap(sequence).clear();
+  }
+
+  @Override
+  public SegmentFiles getSegmentFiles() {
+    return new MemorySegmentFiles(this, disk);
+  }
+
+  @Override
   public void putIndexEntry(long hash, long sequence) {
     if (index.putIfAbsent(hash, sequence) != null) {
       throw new IllegalStateException("hash=" + hash + " already has an index entry");
@@ -138,6 +148,7 @@ public final class MemoryShardStorage implements ShardStorage {
         WRITE_DELAY_NANOS,
         () -> {
           if (generation == startGeneration) {
+            checkpoint.putAllSegments(getCheckpoint().getSegmentsMap());
             disk.setCheckpoint(checkpoint.setImage(image.get()).build());
             onDurable.run();
           }

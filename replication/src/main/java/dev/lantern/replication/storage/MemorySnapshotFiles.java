@@ -86,7 +86,11 @@ final class MemorySnapshotFiles implements SnapshotFiles {
                   .computeIfAbsent(sequence / RECORDS_PER_FILE, _ -> MemoryCheckpoint.newBuilder())
                   .putRecords(sequence, record));
       partsByNumber.forEach((number, part) -> addFile("records-" + number, part));
-      addFile("state", checkpoint.toBuilder().clearRecords());
+      checkpoint
+          .getSegmentsMap()
+          .forEach(
+              (name, file) -> addFile(name, MemoryCheckpoint.newBuilder().putSegments(name, file)));
+      addFile("state", checkpoint.toBuilder().clearRecords().clearSegments());
       manifest.setPosition(checkpoint.getPosition());
     }
 

@@ -45,6 +45,13 @@ public interface ShardStorage {
   /** Visits the records from {@code firstSequence} on, in ascending order. */
   void scanRecords(long firstSequence, RecordVisitor visitor);
 
+  /**
+   * Deletes the records below {@code sequence}, a multiple of 32. None is stored there afterwards.
+   */
+  void deleteRecordsBefore(long sequence);
+
+  SegmentFiles getSegmentFiles();
+
   /** Maps {@code hash}, which is uniformly distributed and not yet mapped, to {@code sequence}. */
   void putIndexEntry(long hash, long sequence);
 

@@ -1,6 +1,7 @@
 package dev.lantern.store.storage;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.replication.storage.SegmentFiles;
 import dev.lantern.store.storage.index.FileReads;
 import dev.lantern.store.storage.index.RunFile;
 import java.io.IOException;
@@ -27,13 +28,18 @@ final class DataFiles {
   private DataFiles() {}
 
   /**
-   * Returns whether a file of this name is a table or a run: immutable, with checksummed blocks.
+   * Returns whether a file of this name is a table, a run or a segment: immutable, with checksummed
+   * blocks.
    */
   static boolean isImmutable(String name) {
-    return name.endsWith(TABLE_SUFFIX) || name.endsWith(RUN_SUFFIX);
+    return name.endsWith(TABLE_SUFFIX)
+        || name.endsWith(RUN_SUFFIX)
+        || name.endsWith(SegmentFiles.NAME_SUFFIX);
   }
 
-  /** Hashes the end of a table or run, and the whole of any other file, all of which are small. */
+  /**
+   * Hashes the end of an immutable file, and the whole of any other file, all of which are small.
+   */
   static ByteString computeFingerprint(Path file) throws IOException {
     long size = Files.size(file);
     long byteCount = isImmutable(file.toString()) ? Math.min(size, IDENTIFYING_TAIL_BYTES) : size;
@@ -55,10 +61,14 @@ final class DataFiles {
     return bytes.array();
   }
 
-  /** Verifies every block of a table or run, and reports to {@code onRead} each byte count read. */
+  /**
+   * Verifies every block of an immutable file, and reports to {@code onRead} each byte count read.
+   */
   static void verifyBlocks(Path file, LongConsumer onRead) throws IOException, RocksDBException {
     if (file.toString().endsWith(RUN_SUFFIX)) {
       RunFile.verifyFile(file, onRead);
+    } else if (file.toString().endsWith(SegmentFiles.NAME_SUFFIX)) {
+      onRead.accept(SegmentDirectory.readVerifiedFile(file).length);
     } else if (file.toString().endsWith(TABLE_SUFFIX)) {
       long size = Files.size(file);
       try (Options options = new Options();

@@ -32,8 +32,8 @@ import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 
 /**
- * An open RocksDB database and its key index. The shard's loop reads it; the storage thread does
- * the rest.
+ * An open RocksDB database, its key index and its segments. The shard's loop reads it; the storage
+ * thread does the rest.
  */
 final class Database implements AutoCloseable {
   /** A file that makes the next start treat the database as corrupt. */
@@ -56,6 +56,7 @@ final class Database implements AutoCloseable {
   private final RocksDB rocks;
   private final ReadOptions latest = new ReadOptions();
   private final KeyIndex index;
+  private final SegmentDirectory segments;
 
   private Database(Path directory, DatabaseOptions options, DBOptions openOptions)
       throws IOException, RocksDBException {
@@ -72,6 +73,7 @@ final class Database implements AutoCloseable {
       CheckpointHeader header =
           parseHeader(rocks.get(getFamily(Table.CHECKPOINT), latest, Numbers.encodeKey(0)));
       CommitMarker.checkHeader(directory, header);
+      this.segments = new SegmentDirectory(directory);
       this.index =
           KeyIndex.openIndex(
               directory, header.getIndexBatchCount(), DatabaseOptions.drawMergeRatio());
@@ -103,6 +105,10 @@ final class Database implements AutoCloseable {
 
   Path getDirectory() {
     return directory;
+  }
+
+  SegmentDirectory getSegments() {
+    return segments;
   }
 
   RocksDB getRocks() {
@@ -243,14 +249,15 @@ final class Database implements AutoCloseable {
   }
 
   /**
-   * Creates {@code target} as a database at the last checkpoint, whose position it returns. Tables
-   * and runs are hard links. No checkpoint may be in progress.
+   * Creates {@code target} as a database at the last checkpoint, whose position it returns. Tables,
+   * runs and segments are hard links. No checkpoint may be in progress.
    */
   LogPosition linkCheckpoint(Path target) throws IOException, RocksDBException {
     try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
       checkpoint.createCheckpoint(target.toString());
     }
     index.linkFiles(target);
+    segments.linkFiles(target);
     CheckpointHeader header = readHeader();
     CommitMarker.writeMarker(target, header);
     return header.getPosition();
@@ -266,20 +273,25 @@ final class Database implements AutoCloseable {
     for (Path file : index.listFiles()) {
       RunFile.verifyFile(file, _ -> {});
     }
+    for (Path file : segments.listFiles()) {
+      DataFiles.verifyBlocks(file, _ -> {});
+    }
   }
 
-  /** Returns the live table files and index runs. */
+  /** Returns the live table files, index runs and segments. */
   List<Path> listDataFiles() {
     List<Path> files = new ArrayList<>(index.listFiles());
+    files.addAll(segments.listFiles());
     rocks.getLiveFilesMetaData().forEach(file -> files.add(Path.of(file.path(), file.fileName())));
     return files;
   }
 
-  /** Returns the size of the table files and the key index. */
+  /** Returns the size of the table files, the key index and the segments. */
   long getStoredBytes() {
     try {
       return rocks.getAggregatedLongProperty("rocksdb.live-sst-files-size")
-          + index.getStoredBytes();
+          + index.getStoredBytes()
+          + segments.getStoredBytes();
     } catch (RocksDBException e) {
       throw recordFailure(e);
     }
@@ -289,6 +301,7 @@ final class Database implements AutoCloseable {
   public void close() throws IOException {
     closeRocks();
     index.close();
+    segments.close();
   }
 
   private void closeRocks() {

@@ -6,6 +6,7 @@ import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.shard.SnapshotFiles;
 import dev.lantern.replication.shard.SnapshotReader;
 import dev.lantern.replication.shard.SnapshotWriter;
+import dev.lantern.replication.storage.SegmentFiles;
 import dev.lantern.replication.storage.ShardStorage;
 import dev.lantern.store.proto.TableChunk;
 import java.io.IOException;
@@ -50,6 +51,9 @@ final class RocksShardStorage implements ShardStorage {
   private Database database;
   private LogPosition checkpointPosition;
   private @Nullable StoredBlock lastRead;
+
+  /** The records below this are deleted, although perhaps only by the next checkpoint. */
+  private long firstRecordSequence;
 
   /** Incremented to cancel the callbacks of work on the storage thread. */
   private long generation;
@@ -144,6 +148,9 @@ final class RocksShardStorage implements ShardStorage {
 
   @Override
   public byte @Nullable [] findRecord(long sequence) {
+    if (sequence < firstRecordSequence) {
+      return null;
+    }
     for (WriteBuffer buffer : buffers) {
       byte[] record = buffer.records.findRecord(sequence);
       if (record != null) {
@@ -175,7 +182,21 @@ final class RocksShardStorage implements ShardStorage {
 
   @Override
   public void scanRecords(long firstSequence, RecordVisitor visitor) {
-    Scans.scanRecords(getDatabase(), buffers, firstSequence, visitor);
+    Scans.scanRecords(
+        getDatabase(), buffers, Math.max(firstSequence, firstRecordSequence), visitor);
+  }
+
+  @Override
+  public void deleteRecordsBefore(long sequence) {
+    if (sequence > firstRecordSequence) {
+      buffers.getFirst().deleteRecords(firstRecordSequence, sequence);
+      firstRecordSequence = sequence;
+    }
+  }
+
+  @Override
+  public SegmentFiles getSegmentFiles() {
+    return new RocksSegmentFiles(this);
   }
 
   @Override
@@ -310,7 +331,7 @@ final class RocksShardStorage implements ShardStorage {
   }
 
   /** Guards the native handle, whose use after closing would crash the JVM. */
-  private Database getDatabase() {
+  Database getDatabase() {
     if (isClosed) {
       throw new IllegalStateException("The storage in " + database.getDirectory() + " is closed");
     }
@@ -338,6 +359,7 @@ final class RocksShardStorage implements ShardStorage {
     readers.forEach(DatabaseSnapshotReader::close);
     database = installed;
     installed.startIndexMerges();
+    firstRecordSequence = 0;
     buffers = List.of(new WriteBuffer());
     spareBuffer = new WriteBuffer();
     checkpointPosition = position;

@@ -2,6 +2,7 @@ package dev.lantern.store.storage;
 
 import dev.lantern.store.proto.TableChunk;
 import dev.lantern.store.storage.index.IndexBatch;
+import java.io.IOException;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -42,7 +43,13 @@ final class RowImporter {
     return database;
   }
 
-  void importChunk(TableChunk chunk) throws RocksDBException {
+  void importChunk(TableChunk chunk) throws IOException, RocksDBException {
+    if (chunk.getTable().equals(DatabaseSnapshotReader.SEGMENT_TABLE)) {
+      database
+          .getSegments()
+          .appendBytes(chunk.getKeys(0).toStringUtf8(), chunk.getValues(0).toByteArray());
+      return;
+    }
     Table table = Table.parseFamilyName(chunk.getTable());
     try (WriteBatch batch = new WriteBatch()) {
       for (int index = 0; index < chunk.getKeysCount(); index++) {
@@ -59,7 +66,8 @@ final class RowImporter {
   }
 
   /** Makes the imported rows durable. */
-  void finishImport() throws RocksDBException {
+  void finishImport() throws IOException, RocksDBException {
+    database.getSegments().syncFiles();
     try (WriteBatch batch = new WriteBatch()) {
       commitRows(batch);
     }

@@ -23,6 +23,8 @@ final class WriteBuffer {
   final NavigableMap<byte[], Optional<byte[]>> entries = new TreeMap<>(Arrays::compareUnsigned);
 
   private long byteCount;
+  private long firstDeletedBlock;
+  private long endDeletedBlock;
 
   WriteBuffer() {
     this(new IndexBatch());
@@ -41,6 +43,14 @@ final class WriteBuffer {
     byteCount += record.length;
   }
 
+  /** Each range starts at the end of the previous one. */
+  void deleteRecords(long firstSequence, long endSequence) {
+    if (endDeletedBlock == 0) {
+      firstDeletedBlock = RecordBlock.getBlockNumber(firstSequence);
+    }
+    endDeletedBlock = RecordBlock.getBlockNumber(endSequence);
+  }
+
   void putIndexEntry(long hash, long sequence) {
     indexBatch.addEntry(hash, sequence);
     byteCount += INDEX_ENTRY_BYTES;
@@ -53,7 +63,13 @@ final class WriteBuffer {
 
   /** Adds the records and entries in key order, in which RocksDB inserts them fastest. */
   void addRowsTo(WriteBatch batch, Database database) throws RocksDBException {
-    for (long blockNumber : records.getBlockNumbers()) {
+    if (endDeletedBlock > 0) {
+      batch.deleteRange(
+          database.getFamily(Table.RECORDS),
+          Numbers.encodeKey(firstDeletedBlock),
+          Numbers.encodeKey(endDeletedBlock));
+    }
+    for (long blockNumber : records.getBlockNumbers().tailSet(endDeletedBlock)) {
       batch.merge(
           database.getFamily(Table.RECORDS),
           Numbers.encodeKey(blockNumber),

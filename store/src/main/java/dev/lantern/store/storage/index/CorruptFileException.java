@@ -6,11 +6,11 @@ import java.io.IOException;
 public final class CorruptFileException extends IOException {
   private static final long serialVersionUID = 1;
 
-  CorruptFileException(String message) {
+  public CorruptFileException(String message) {
     super(message);
   }
 
-  CorruptFileException(String message, IOException cause) {
+  public CorruptFileException(String message, Exception cause) {
     super(message, cause);
   }
 }

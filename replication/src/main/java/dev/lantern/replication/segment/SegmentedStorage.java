@@ -1,0 +1,260 @@
+package dev.lantern.replication.segment;
+
+import static dev.lantern.replication.segment.SegmentFormat.BLOCK_SLOT_COUNT;
+
+import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.replication.proto.SealedSegment;
+import dev.lantern.replication.storage.ForwardingShardStorage;
+import dev.lantern.replication.storage.SegmentFiles;
+import dev.lantern.replication.storage.ShardStorage;
+import java.nio.ByteBuffer;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Adds sealed segments to the hot storage, for one loaded state. Each record is in exactly one of
+ * three locations, which is the same on every replica:
+ *
+ * <ul>
+ *   <li>from the sealed end on, in the hot table;
+ *   <li>below it, in a segment;
+ *   <li>in the general table, if it was not final when its range was sealed.
+ * </ul>
+ *
+ * <p>Until a segment has a local file, the hot table has either all of its records or none. The
+ * segment is then unbuilt or missing.
+ */
+public final class SegmentedStorage extends ForwardingShardStorage {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentedStorage.class);
+  private static final byte LATE_RECORD_PREFIX = 0x3F;
+
+  private final ShardStorage storage;
+  private final SegmentFiles files;
+  private final SegmentCatalog catalog;
+  private final SegmentBuilder builder;
+
+  /** Both are by end sequence. */
+  private final NavigableMap<Long, SealedSegment> unbuiltSegments = new TreeMap<>();
+
+  private final NavigableMap<Long, SealedSegment> missingSegments = new TreeMap<>();
+
+  /** The newest segment that this replica has planned, which it need not build again. */
+  private SegmentBuilder.@Nullable Result plannedSegment;
+
+  private long lastBuildEnd;
+  private boolean isBuilding;
+  private boolean isClosed;
+
+  /** Scans and reconciliation read neighbouring records, so the last block is kept. */
+  private byte[] @Nullable [] lastBlock = new byte[0][];
+
+  private long lastBlockSequence = -1;
+
+  public SegmentedStorage(Scheduler scheduler, ShardStorage storage, RetainedBytes retainedBytes) {
+    super(storage);
+    this.storage = storage;
+    this.files = storage.getSegmentFiles();
+    this.builder = new SegmentBuilder(scheduler, storage, retainedBytes);
+    Set<String> names = files.listNames();
+    NavigableMap<Long, SealedSegment> absentSegments = new TreeMap<>();
+    this.catalog =
+        new SegmentCatalog(
+            storage,
+            segment -> {
+              if (!names.contains(SegmentFormat.getFileName(segment))) {
+                absentSegments.put(segment.getEndSequence(), segment);
+              }
+            });
+    absentSegments.forEach((endSequence, segment) ->
+        (isInHotTable(segment) ? unbuiltSegments : missingSegments).put(endSequence, segment));
+    buildNextSegment();
+  }
+
+  @Override
+  public void putRecord(long sequence, byte[] record) {
+    if (sequence >= catalog.getSealedEnd()) {
+      storage.putRecord(sequence, record);
+    } else if (SegmentCatalog.hasRecord(catalog.getSegment(sequence), sequence)
+        || storage.findEntry(createLateKey(sequence)) != null) {
+      throw new IllegalStateException("sequence=" + sequence + " already has a record");
+    } else {
+      storage.putEntry(createLateKey(sequence), record);
+    }
+  }
+
+  @Override
+  public byte @Nullable [] findRecord(long sequence) {
+    if (sequence >= catalog.getSealedEnd()) {
+      return storage.findRecord(sequence);
+    }
+    SealedSegment segment = catalog.getSegment(sequence);
+    if (!SegmentCatalog.hasRecord(segment, sequence)) {
+      return storage.findEntry(createLateKey(sequence));
+    }
+    int slot = (int) (sequence % BLOCK_SLOT_COUNT);
+    if (sequence - slot != lastBlockSequence) {
+      if (unbuiltSegments.containsKey(segment.getEndSequence())) {
+        return storage.findRecord(sequence);
+      }
+      if (missingSegments.containsKey(segment.getEndSequence())) {
+        throw new MissingSegmentException(sequence, segment.getEndSequence());
+      }
+      readBlock(segment, sequence - slot);
+    }
+    return lastBlock[slot];
+  }
+
+  @Override
+  public void scanRecords(long firstSequence, RecordVisitor visitor) {
+    long sequence = Math.max(0, firstSequence);
+    while (sequence < catalog.getSealedEnd()) {
+      SealedSegment segment = catalog.getSegment(sequence);
+      if (!scanLateRecords(sequence, segment.getFirstSequence(), visitor)) {
+        return;
+      }
+      sequence = Math.max(sequence, segment.getFirstSequence());
+      for (; sequence < segment.getEndSequence(); sequence++) {
+        byte[] record = findRecord(sequence);
+        if (record != null && !visitor.visitRecord(sequence, record)) {
+          return;
+        }
+      }
+    }
+    storage.scanRecords(sequence, visitor);
+  }
+
+  /**
+   * Builds the next segment, if a whole one lies below {@code limitSequence}, for a leader to
+   * propose. Returns whether {@code onPlanned} will run.
+   */
+  public boolean planSegment(long limitSequence, Consumer<SealedSegment> onPlanned) {
+    return builder.planSegment(
+        catalog.getSealedEnd(),
+        limitSequence,
+        result -> {
+          plannedSegment = result;
+          onPlanned.accept(result.segment());
+        });
+  }
+
+  /** Commits a planned segment. Its file is built later. */
+  public void applySeal(SealedSegment segment) {
+    if (segment.getPreviousEndSequence() != catalog.getSealedEnd()) {
+      return;
+    }
+    // These became final after the leader had read the range.
+    NavigableMap<Long, byte[]> lateRecords = new TreeMap<>();
+    if (segment.getPreviousEndSequence() < segment.getFirstSequence()) {
+      storage.scanRecords(
+          segment.getPreviousEndSequence(),
+          (sequence, record) ->
+              sequence < segment.getFirstSequence() && lateRecords.put(sequence, record) == null);
+    }
+    long endSequence = segment.getEndSequence();
+    for (long sequence = segment.getFirstSequence(); sequence < endSequence; sequence++) {
+      if (!SegmentCatalog.hasRecord(segment, sequence)
+          && storage.findRecord(sequence) instanceof byte[] record) {
+        lateRecords.put(sequence, record);
+      }
+    }
+    lateRecords.forEach((sequence, record) -> storage.putEntry(createLateKey(sequence), record));
+    catalog.addSegment(segment);
+    unbuiltSegments.put(endSequence, segment);
+    buildNextSegment();
+  }
+
+  /** Ends the background work, before the state is replaced or closed. */
+  public void stop() {
+    isClosed = true;
+    builder.close();
+  }
+
+  private boolean isInHotTable(SealedSegment segment) {
+    long sequence = segment.getFirstSequence();
+    while (sequence < segment.getEndSequence() && !SegmentCatalog.hasRecord(segment, sequence)) {
+      sequence++;
+    }
+    return storage.findRecord(sequence) != null;
+  }
+
+  private void readBlock(SealedSegment segment, long blockSequence) {
+    String name = SegmentFormat.getFileName(segment);
+    try {
+      lastBlock =
+          SegmentFormat.readBlock(
+              (offset, byteCount) -> files.readRange(name, offset, byteCount),
+              segment.getFirstSequence(),
+              (int) (blockSequence - segment.getFirstSequence()) / BLOCK_SLOT_COUNT);
+      lastBlockSequence = blockSequence;
+    } catch (CorruptSegmentException e) {
+      throw files.recordDamage(name, e);
+    }
+  }
+
+  /** Returns false if {@code visitor} ended the scan. */
+  private boolean scanLateRecords(long firstSequence, long endSequence, RecordVisitor visitor) {
+    boolean[] isContinuing = {true};
+    if (firstSequence < endSequence) {
+      storage.scanEntries(
+          createLateKey(firstSequence),
+          createLateKey(endSequence),
+          false,
+          (key, record) -> {
+            isContinuing[0] = visitor.visitRecord(ByteBuffer.wrap(key).getLong(1), record);
+            return isContinuing[0];
+          });
+    }
+    return isContinuing[0];
+  }
+
+  /** Also frees the hot table of the records that files hold. */
+  private void buildNextSegment() {
+    storage.deleteRecordsBefore(
+        unbuiltSegments.isEmpty()
+            ? catalog.getSealedEnd()
+            : unbuiltSegments.firstEntry().getValue().getPreviousEndSequence());
+    var next = unbuiltSegments.higherEntry(lastBuildEnd);
+    if (isBuilding || next == null) {
+      return;
+    }
+    isBuilding = true;
+    SealedSegment segment = next.getValue();
+    lastBuildEnd = segment.getEndSequence();
+    SegmentBuilder.Result planned = plannedSegment;
+    if (planned != null && planned.segment().equals(segment)) {
+      plannedSegment = null;
+      finishBuild(segment, planned);
+    } else {
+      builder.rebuildSegment(segment, result -> finishBuild(segment, result));
+    }
+  }
+
+  private void finishBuild(SealedSegment segment, SegmentBuilder.Result result) {
+    String name = SegmentFormat.getFileName(segment);
+    if (!result.segment().equals(segment)) {
+      LOG.error("This replica's records differ from the leader's, and stay unsealed: {}", name);
+      isBuilding = false;
+      buildNextSegment();
+      return;
+    }
+    files.writeFile(
+        name,
+        result.file(),
+        () -> {
+          if (!isClosed) {
+            unbuiltSegments.remove(segment.getEndSequence());
+            isBuilding = false;
+            buildNextSegment();
+          }
+        });
+  }
+
+  private static byte[] createLateKey(long sequence) {
+    return ByteBuffer.allocate(1 + Long.BYTES).put(LATE_RECORD_PREFIX).putLong(sequence).array();
+  }
+}

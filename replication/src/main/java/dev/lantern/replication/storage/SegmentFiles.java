@@ -1,0 +1,35 @@
+package dev.lantern.replication.storage;
+
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * The immutable files of a {@link ShardStorage}. A snapshot includes every file that was durable
+ * when it was taken, and its installation replaces all files. Callbacks run on the shard's loop.
+ */
+public interface SegmentFiles {
+  /** Ends the name of every file. */
+  String NAME_SUFFIX = ".segment";
+
+  /** Returns the most sequence numbers that a new segment should cover: a multiple of 32. */
+  int getMaxSequenceCount();
+
+  /** Returns the names of the durable files. */
+  Set<String> listNames();
+
+  /** Reads within a durable file, and waits for the disk if the range is not cached. */
+  byte[] readRange(String name, int offset, int byteCount);
+
+  /** Reads a durable file off the loop. */
+  void readFile(String name, Consumer<byte[]> onRead);
+
+  /** Creates a file atomically, off the loop. */
+  void writeFile(String name, byte[] content, Runnable onDurable);
+
+  /** Runs a computation off the loop. */
+  <T> void computeInBackground(Supplier<T> task, Consumer<T> onResult);
+
+  /** Marks the replica as damaged, and returns the exception that stops the process. */
+  RuntimeException recordDamage(String name, RuntimeException cause);
+}
