@@ -17,7 +17,6 @@ import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.Map;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -114,7 +114,8 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
 
   private void closeConnection(Channel channel, Throwable cause) {
     long nowNanos = System.nanoTime();
-    if (cause instanceof DecoderException && nowNanos - nextLogNanos.get() >= 0) {
+    if ((cause instanceof DecoderException || cause instanceof SSLException)
+        && nowNanos - nextLogNanos.get() >= 0) {
       nextLogNanos.set(nowNanos + LOG_INTERVAL_NANOS);
       LOG.warn(
           "Rejected a peer connection: client={} cause={}",
@@ -179,25 +180,27 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
       if (!channel.isActive()) {
         return;
       }
-      SslHandler tls = tlsContext.newHandler(channel.alloc());
+      DirectSslHandler tls = DirectSslHandler.create(tlsContext, channel.alloc());
       tls.setHandshakeTimeoutMillis(Dialer.HANDSHAKE_TIMEOUT_MILLIS);
       ChannelPipeline pipeline = channel.pipeline();
-      pipeline.remove(this).addLast(tls, new FrameHandler(preamble, network, tls));
+      pipeline.remove(this).addLast(tls, new FrameHandler(channel, preamble, network, tls));
       channel.config().setAutoRead(true);
       pipeline.fireChannelRead(received).fireChannelReadComplete();
     }
   }
 
   /** Runs on the destination loop, behind TLS. */
-  private final class FrameHandler extends Frames.Decoder {
+  private final class FrameHandler extends Frames.Decoder implements DirectSslHandler.Reader {
+    private final Channel channel;
     private final Preamble preamble;
     private final LoopNetwork network;
-    private final SslHandler tls;
+    private final DirectSslHandler tls;
     private final FrameRelay relay;
     private @Nullable Address source;
     private @Nullable PeerTraffic traffic;
 
-    FrameHandler(Preamble preamble, LoopNetwork network, SslHandler tls) {
+    FrameHandler(Channel channel, Preamble preamble, LoopNetwork network, DirectSslHandler tls) {
+      this.channel = channel;
       this.preamble = preamble;
       this.network = network;
       this.tls = tls;
@@ -205,19 +208,26 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
     }
 
     @Override
-    void handleFrame(ChannelHandlerContext context, int loopIndex, int typeId, byte[] payload)
+    public boolean tryRead(byte[] bytes, int length) {
+      decodeFrames(bytes, length);
+      return true;
+    }
+
+    @Override
+    void handleFrame(int loopIndex, int typeId, byte[] bytes, int offset, int length)
         throws IOException {
       if (source == null) {
-        source = authenticateSource(typeId, payload);
+        source = authenticateSource(typeId, Unpooled.wrappedBuffer(bytes, offset, length));
         traffic = transport.getTraffic(source.node());
-        unauthenticated.remove(context.channel());
+        unauthenticated.remove(channel);
         // Responses take the link in the other direction, so open it before the first request.
         network.getLink(source);
-        limitReadsFromClient(context.channel(), source.node());
+        limitReadsFromClient(channel, source.node());
+        tls.enableDirectAccess(this);
       } else if (typeId != Frames.PING_TYPE_ID) {
-        relay.receiveFrame(source, loopIndex, typeId, payload);
-      } else if (context.channel().isWritable()) {
-        context.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
+        relay.receiveFrame(source, loopIndex, typeId, bytes, offset, length);
+      } else if (channel.isWritable()) {
+        channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
       }
     }
 
@@ -235,14 +245,13 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
       closeConnection(context.channel(), cause);
     }
 
-    private Address authenticateSource(int typeId, byte[] payload)
+    private Address authenticateSource(int typeId, ByteBuf payload)
         throws SSLPeerUnverifiedException {
       String node = NodeNames.getPeerName(tls.engine().getSession());
       if (!peers.containsNode(node)) {
         throw new SSLPeerUnverifiedException("node=" + node + " is not in the configuration");
       }
-      if (typeId != Frames.HELLO_TYPE_ID
-          || !Preamble.decodePreamble(Unpooled.wrappedBuffer(payload)).equals(preamble)) {
+      if (typeId != Frames.HELLO_TYPE_ID || !Preamble.decodePreamble(payload).equals(preamble)) {
         throw new CorruptedFrameException("The first frame does not repeat the preamble");
       }
       checkShardCount(node, preamble);

@@ -166,6 +166,7 @@ public final class EdgeService {
     private double releaseCredit;
     private int sessionRequestCount;
     private boolean canResume;
+    private boolean acceptsHeaderLines;
     private boolean isBroken;
 
     private Session(Address edge, long id) {
@@ -235,6 +236,7 @@ public final class EdgeService {
     private void startAttempt(EdgeMessage message) {
       long attemptNumber = message.getAttemptNumber();
       if (message.hasRequest()) {
+        acceptsHeaderLines = message.getRequest().getAcceptsHeaderLines();
         sessionRequestCount++;
         openRequestCount++;
         host.serveRequest(
@@ -266,7 +268,7 @@ public final class EdgeService {
       sendMessage(
           GatewayMessage.newBuilder()
               .setAttemptNumber(attemptNumber)
-              .setResponse(ForwardingCodec.encodeResponse(response)));
+              .setResponse(ForwardingCodec.encodeResponse(response, acceptsHeaderLines)));
     }
 
     private void sendStatus(boolean needsConfirmation) {

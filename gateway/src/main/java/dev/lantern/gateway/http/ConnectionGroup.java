@@ -72,6 +72,7 @@ public final class ConnectionGroup {
   private final AtomicInteger channelCount = new AtomicInteger();
   private final AdaptiveRecvByteBufAllocator readAllocator =
       new AdaptiveRecvByteBufAllocator(MAX_READ_BYTES / 16, MAX_READ_BYTES / 4, MAX_READ_BYTES);
+  private final Http1Responses http1Responses = new Http1Responses();
   private final ReadScheduler readScheduler;
   private final IdleConnections idleConnections;
   private final AtomicLong retiredRequestCount = new AtomicLong();
@@ -220,6 +221,10 @@ public final class ConnectionGroup {
     }
   }
 
+  Http1Responses getHttp1Responses() {
+    return http1Responses;
+  }
+
   HttpLimits getLimits() {
     return limits;
   }
@@ -246,8 +251,7 @@ public final class ConnectionGroup {
       http2Connections.add(codec);
     } else {
       long handshakeNanos = System.nanoTime() - channel.attr(ACCEPTED_NANOS).getAndSet(null);
-      connection =
-          Http1MerchantConnection.install(this, channel, meter.getBudget(), handshakeNanos);
+      connection = Http1MerchantConnection.install(this, channel, meter, handshakeNanos);
     }
     channel.pipeline().addLast(new ErrorHandler());
     meter.attachCodec(connection::getRetainedBytes);

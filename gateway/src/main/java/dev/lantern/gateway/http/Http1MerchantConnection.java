@@ -1,9 +1,11 @@
 package dev.lantern.gateway.http;
 
+import dev.lantern.common.transport.DirectSslHandler;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
@@ -14,13 +16,15 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 connection. Pipelined requests are served one at a time, in order. */
 final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
-    implements MerchantConnection {
+    implements MerchantConnection, DirectSslHandler.Reader {
   private static final MerchantRequest.Head UNKNOWN_HEAD =
       new MerchantRequest.Head("", "", null, null, null, null);
 
@@ -29,6 +33,8 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
 
   private final ConnectionGroup group;
   private final Channel channel;
+  private final ConnectionMeter meter;
+  private final DirectSslHandler tls;
   private final BufferBudget budget;
   private final Http1RequestDecoder decoder = new Http1RequestDecoder(this::getInputMode);
   private @Nullable Exchange exchange;
@@ -36,6 +42,11 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   private boolean isRetired;
   private boolean isReceivingHead;
   private boolean isDiscardingInput;
+  private boolean isAuthenticated;
+
+  /** If true, the decoder holds no input and need not be asked, which would miss the cache. */
+  private boolean isDecoderEmpty;
+
   private long stateStartNanos;
 
   /** From the connection's acceptance to the end of its handshake; 0 after the first request. */
@@ -43,25 +54,40 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
 
   /** Adds the codec and a new connection handler to the pipeline of {@code channel}. */
   static Http1MerchantConnection install(
-      ConnectionGroup group, Channel channel, BufferBudget budget, long handshakeNanos) {
-    Http1MerchantConnection connection = new Http1MerchantConnection(group, channel, budget);
+      ConnectionGroup group, Channel channel, ConnectionMeter meter, long handshakeNanos) {
+    Http1MerchantConnection connection = new Http1MerchantConnection(group, channel, meter);
     connection.handshakeNanos = handshakeNanos;
     channel.pipeline().addLast(connection.decoder, connection);
+    connection.tls.enableDirectAccess(connection);
     return connection;
   }
 
-  private Http1MerchantConnection(ConnectionGroup group, Channel channel, BufferBudget budget) {
+  private Http1MerchantConnection(ConnectionGroup group, Channel channel, ConnectionMeter meter) {
     this.group = group;
     this.channel = channel;
-    this.budget = budget;
+    this.meter = meter;
+    this.tls = channel.pipeline().get(DirectSslHandler.class);
+    this.budget = meter.getBudget();
     this.stateStartNanos = System.nanoTime();
+  }
+
+  @Override
+  public boolean tryRead(byte[] bytes, int length) {
+    isDecoderEmpty =
+        exchange == null && !isDiscardingInput && (isDecoderEmpty || decoder.isEmpty());
+    if (isDecoderEmpty && PlainRequest.tryParse(bytes, length) instanceof PlainRequest request) {
+      meter.settleRead();
+      servePlainRequest(request, /* isPipelined= */ false);
+      return true;
+    }
+    return false;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (!isDiscardingInput) {
       if (message instanceof PlainRequest request) {
-        receiveBody(startExchange(request.createHead()), request.getBody(), /* isLast= */ true);
+        servePlainRequest(request, decoder.wasLastRequestPipelined());
       } else {
         processMessage((HttpObject) message);
       }
@@ -141,7 +167,9 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     return stateNanos > (isReceivingHead ? limits.receiveTimeout().toNanos() : idleTimeoutNanos);
   }
 
+  /** Called before the decoder reads any input. */
   private Http1RequestDecoder.InputMode getInputMode() {
+    isDecoderEmpty = false;
     if (isDiscardingInput) {
       return Http1RequestDecoder.InputMode.DISCARD;
     }
@@ -169,7 +197,8 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
             request.uri(),
             keys.isEmpty() ? null : keys.getFirst(),
             request.headers()::get);
-    startExchange(head);
+    isReceivingHead = false;
+    exchange = new Exchange(head, budget, System.nanoTime());
     isKeepAlive &=
         HttpUtil.isKeepAlive(request) && request.protocolVersion().equals(HttpVersion.HTTP_1_1);
     HttpRefusal refusal =
@@ -184,10 +213,11 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  private Exchange startExchange(MerchantRequest.Head head) {
+  private void servePlainRequest(PlainRequest request, boolean isPipelined) {
+    MerchantRequest.Head head = request.createHead();
     isReceivingHead = false;
-    exchange = new Exchange(head, budget, System.nanoTime());
-    return exchange;
+    exchange = new Exchange(head, budget);
+    dispatchRequest(exchange, exchange.startProcessing(head, request.getBody()), isPipelined);
   }
 
   private void receiveBody(Exchange current, ByteBuf content, boolean isLast) {
@@ -195,12 +225,15 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     if (refusal != null) {
       refuseRequest(refusal);
     } else if (isLast) {
-      MerchantRequest request = current.startProcessing();
-      request.setPipelined(decoder.wasLastRequestPipelined());
-      request.setHandshakeNanos(handshakeNanos);
-      handshakeNanos = 0;
-      group.dispatchRequest(request, isRetired, response -> writeResponse(current, response));
+      dispatchRequest(current, current.startProcessing(), decoder.wasLastRequestPipelined());
     }
+  }
+
+  private void dispatchRequest(Exchange current, MerchantRequest request, boolean isPipelined) {
+    request.setPipelined(isPipelined);
+    request.setHandshakeNanos(handshakeNanos);
+    handshakeNanos = 0;
+    group.dispatchRequest(request, isRetired, new Responder(this, current));
   }
 
   /**
@@ -220,27 +253,48 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     if (current.getPhase() == Exchange.Phase.FINISHED) {
       return;
     }
-    if (current.isAuthenticatedBy(offeredResponse)) {
+    if (!isAuthenticated && current.isAuthenticatedBy(offeredResponse)) {
+      isAuthenticated = true;
       MerchantListener.markAuthenticated(channel);
     }
-    MerchantResponse response =
-        current.startSending(offeredResponse, group.getHandler(), System.nanoTime());
+    long nowNanos = System.nanoTime();
+    MerchantResponse response = current.startSending(offeredResponse, group.getHandler(), nowNanos);
     boolean isLastResponse = !isKeepAlive;
-    ByteBuf message =
-        Http1Responses.encodeResponse(
-            channel.alloc(), response, !current.isHeadRequest(), isLastResponse);
-    channel.writeAndFlush(message).addListener(unused -> finishExchange(current, isLastResponse));
+    ByteBuffer message =
+        group
+            .getHttp1Responses()
+            .encodeResponse(response, !current.isHeadRequest(), isLastResponse);
+    ChannelFuture write =
+        tls.canWriteDirectly(message.remaining())
+            ? tls.writeDirectly(message)
+            : channel.writeAndFlush(
+                channel.alloc().directBuffer(message.remaining()).writeBytes(message));
+    if (write == null) {
+      finishExchange(current, isLastResponse, nowNanos);
+    } else {
+      write.addListener(_ -> finishExchange(current, isLastResponse, System.nanoTime()));
+    }
   }
 
-  private void finishExchange(Exchange current, boolean isLastResponse) {
+  private void finishExchange(Exchange current, boolean isLastResponse, long nowNanos) {
     current.finish();
     exchange = null;
     isReceivingHead = false;
-    stateStartNanos = System.nanoTime();
+    stateStartNanos = nowNanos;
     if (isLastResponse && !isDiscardingInput) {
       isDiscardingInput = true;
       channel.close();
     }
-    decoder.resumeDecoding(channel);
+    if (!isDecoderEmpty) {
+      decoder.resumeDecoding(channel);
+    }
+  }
+
+  private record Responder(Http1MerchantConnection connection, Exchange exchange)
+      implements Consumer<MerchantResponse> {
+    @Override
+    public void accept(MerchantResponse response) {
+      connection.writeResponse(exchange, response);
+    }
   }
 }

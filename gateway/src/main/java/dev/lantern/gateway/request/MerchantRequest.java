@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A complete request, independent of the HTTP version. It holds secrets: never log it. */
 public final class MerchantRequest {
-  static final AsciiString STRIPE_VERSION = AsciiString.cached("stripe-version");
+  public static final AsciiString STRIPE_VERSION = AsciiString.cached("stripe-version");
   public static final AsciiString STRIPE_ACCOUNT = AsciiString.cached("stripe-account");
 
-  static final AsciiString PREFER = AsciiString.cached("prefer");
+  public static final AsciiString PREFER = AsciiString.cached("prefer");
 
   private final Head head;
   private final BooleanSupplier isAbandoned;
