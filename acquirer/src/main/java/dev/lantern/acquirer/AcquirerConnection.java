@@ -4,10 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import com.google.protobuf.ByteString;
-import dev.lantern.acquirer.http.HttpLink;
 import dev.lantern.acquirer.http.RequestLimit;
-import dev.lantern.acquirer.iso.IsoLink;
 import dev.lantern.acquirer.link.AcquirerLink;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.collections.SequenceMap;
@@ -25,7 +22,6 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
-import java.security.GeneralSecurityException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -87,7 +83,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
 
   /** {@code onCapacityChange} runs at the sign-on, at each response and at the close. */
   AcquirerConnection(
-      AcquirerProfile profile,
+      HostSettings settings,
       ConnectorContext context,
       LateResultHandler lateResultHandler,
       RequestLimit requestLimit,
@@ -99,18 +95,12 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     this.onCapacityChange = onCapacityChange;
     this.echoMonitor = new EchoMonitor(initialRoundTripNanos);
     this.authorizationTimeout = authorizationTimeout;
-    this.profile = profile;
+    this.profile = settings.getProfile();
     this.context = context;
     this.scheduler = context.scheduler();
     this.lateResultHandler = lateResultHandler;
     this.link =
-        switch (profile.connection().protocol()) {
-          case ISO_8583 ->
-              new IsoLink(channel, this, this::decryptCard, scheduler::getWallClockMillis);
-          case HTTP_JSON ->
-              new HttpLink(
-                  profile.connection().serverName(), this, requestLimit, this::decryptCard);
-        };
+        settings.createLink(channel, this, requestLimit, context.createCallContext(profile.name()));
   }
 
   /** Starts to connect. A failure closes the connection. */
@@ -208,7 +198,11 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     openCalls.add(
         callId,
         new OpenCall(
-            callId, getReference(call), scheduler.getMonotonicNanos(), isBatchCall(call), queued));
+            callId,
+            AcquirerLink.getReference(call),
+            scheduler.getMonotonicNanos(),
+            isBatchCall(call),
+            queued));
     if (call.getPaced() && !echoMonitor.isAwaitingResponse()) {
       writeEcho();
     }
@@ -256,7 +250,14 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   @Override
   public void handleReady() {
     isSignedOn = true;
+    closeCause = "";
     onCapacityChange.run();
+  }
+
+  @Override
+  public void handleSignOff() {
+    isSignedOn = false;
+    closeCause = "signed off by the host";
   }
 
   @Override
@@ -328,15 +329,6 @@ final class AcquirerConnection implements AcquirerLink.Listener {
         && reference != call.reference();
   }
 
-  private static long getReference(AcquirerCall call) {
-    return switch (call.getKindCase()) {
-      case AUTHORIZE -> call.getAuthorize().getOperation().getReference();
-      case CAPTURE -> call.getCapture().getOperation().getReference();
-      case REFUND -> call.getRefund().getOperation().getReference();
-      default -> AcquirerLink.NO_REFERENCE;
-    };
-  }
-
   private void writeEcho() {
     ticksSinceEcho = 0;
     echoMonitor.recordEcho(link.writeEcho(), scheduler.getMonotonicNanos());
@@ -357,6 +349,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     for (OpenCall call : overdueCalls) {
       long callId = call.id();
       if (heldRefusals.remove(callId) instanceof AcquirerResult refusal) {
+        link.abandonCall(callId);
         finishCall(call, refusal);
         continue;
       }
@@ -399,14 +392,6 @@ final class AcquirerConnection implements AcquirerLink.Listener {
       call.queued().onResult().accept(result);
     } catch (RuntimeException | Error e) {
       FatalErrors.haltProcess(e);
-    }
-  }
-
-  private String decryptCard(ByteString encryptedCard) {
-    try {
-      return context.cardDecryptor().decryptNumber(encryptedCard);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalArgumentException("Cannot decrypt encryptedCard: " + e.getMessage(), e);
     }
   }
 

@@ -2,7 +2,6 @@ package dev.lantern.acquirer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.AcquirerPort.LateResultHandler;
@@ -31,7 +30,7 @@ final class AcquirerConnector {
   private static final AcquirerResult NOT_PROCESSED =
       AcquirerResult.newBuilder().setStatus(Status.NOT_PROCESSED).build();
 
-  private final AcquirerProfile profile;
+  private final HostSettings settings;
   private final Scheduler scheduler;
   private final ConnectionPool pool;
   private final Cancellable ticker;
@@ -40,12 +39,12 @@ final class AcquirerConnector {
   private boolean hasWaitingCalls;
 
   AcquirerConnector(
-      AcquirerProfile profile, ConnectorContext context, LateResultHandler lateResultHandler) {
-    this.profile = profile;
+      HostSettings settings, ConnectorContext context, LateResultHandler lateResultHandler) {
+    this.settings = settings;
     this.scheduler = context.scheduler();
     this.pool =
         new ConnectionPool(
-            profile, context, lateResultHandler, this::scheduleWrite, this::requeueCall);
+            settings, context, lateResultHandler, this::scheduleWrite, this::requeueCall);
     this.ticker = scheduler.schedulePeriodically(TICK_NANOS, this::handleTick);
   }
 
@@ -66,12 +65,21 @@ final class AcquirerConnector {
         && pool.hasCapacity();
   }
 
+  String getLastFailure() {
+    return pool.getLastFailure();
+  }
+
   long getRoundTripNanos() {
     return pool.getRoundTripNanos();
   }
 
   /** Queues {@code call}, so that all calls of one turn of the loop share one socket write. */
   void send(AcquirerCall call, BooleanSupplier sendGuard, Consumer<AcquirerResult> onResult) {
+    if (call.getReverse().getRemainingAmount() > 0 && !settings.supportsPartialReversals()) {
+      scheduler.execute(
+          () -> onResult.accept(AcquirerResult.newBuilder().setStatus(Status.REJECTED).build()));
+      return;
+    }
     queuedCalls.add(
         new QueuedCall(call, scheduler.getMonotonicNanos(), sendGuard, onResult, false));
     scheduleWrite();
@@ -155,7 +163,7 @@ final class AcquirerConnector {
     } catch (IllegalArgumentException e) {
       LOG.warn(
           "Cannot encode call: acquirer={} kind={} cause={}",
-          profile.name(),
+          settings.getProfile().name(),
           queued.call().getKindCase(),
           e.getMessage());
       return false;

@@ -42,7 +42,9 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
     scheduler = context.scheduler();
     health = context.health();
     for (AcquirerProfile profile : profiles) {
-      connectors.put(profile.name(), new AcquirerConnector(profile, context, this::deliverLate));
+      connectors.put(
+          profile.name(),
+          new AcquirerConnector(HostSettings.readFiles(profile), context, this::deliverLate));
       metrics.put(profile.name(), context.metrics().new Contribution(profile.name()));
     }
     router = new WeightedRouter(scheduler, profiles, health, siteLoopCount, this::acceptsPayment);

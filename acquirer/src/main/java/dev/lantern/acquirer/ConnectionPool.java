@@ -2,11 +2,8 @@ package dev.lantern.acquirer;
 
 import dev.lantern.acquirer.http.RequestLimit;
 import dev.lantern.common.config.AcquirerProfile;
-import dev.lantern.common.security.TlsContexts;
 import dev.lantern.payments.acquirer.AcquirerPort.LateResultHandler;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
-import io.netty.handler.ssl.ApplicationProtocolNames;
-import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,12 +31,12 @@ final class ConnectionPool {
   /** How long a connection to a draining server must last before it gets calls. */
   private static final int CONFIRMATION_TICKS = 3;
 
+  private final HostSettings settings;
   private final AcquirerProfile profile;
   private final ConnectorContext context;
   private final LateResultHandler lateResultHandler;
   private final Runnable onCapacityChange;
   private final Consumer<QueuedCall> onUnprocessedCall;
-  private final SslContext tlsContext;
   private final AcquirerAddress address;
   private final RequestLimit requestLimit = new RequestLimit();
   private final AuthorizationTimeout authorizationTimeout;
@@ -59,31 +56,26 @@ final class ConnectionPool {
   private int ticksUntilReconnect;
   private boolean hasLastAttemptFailed;
   private boolean isOutageLogged;
+  private String lastFailure = "no response";
   private boolean isClosed;
   private volatile boolean isReachable;
 
   ConnectionPool(
-      AcquirerProfile profile,
+      HostSettings settings,
       ConnectorContext context,
       LateResultHandler lateResultHandler,
       Runnable onCapacityChange,
       Consumer<QueuedCall> onUnprocessedCall) {
-    this.profile = profile;
+    this.settings = settings;
+    this.profile = settings.getProfile();
     this.context = context;
     this.lateResultHandler = lateResultHandler;
     this.onCapacityChange = onCapacityChange;
     this.onUnprocessedCall = onUnprocessedCall;
     this.authorizationTimeout =
         new AuthorizationTimeout(profile, context.scheduler().getMonotonicNanos());
-    AcquirerProfile.Connection settings = profile.connection();
-    this.tlsContext =
-        switch (settings.protocol()) {
-          case ISO_8583 -> TlsContexts.createClientContext(settings.caCertificate());
-          case HTTP_JSON ->
-              TlsContexts.createClientContext(
-                  settings.caCertificate(), ApplicationProtocolNames.HTTP_2);
-        };
-    this.address = new AcquirerAddress(settings.getEndpoint(context.site())::toSocketAddress);
+    this.address =
+        new AcquirerAddress(profile.connection().getEndpoint(context.site())::toSocketAddress);
   }
 
   /** Returns true if the acquirer was heard from within 700 ms. Readable from any thread. */
@@ -137,6 +129,11 @@ final class ConnectionPool {
     return null;
   }
 
+  /** Describes why the last attempt to connect failed. */
+  String getLastFailure() {
+    return lastFailure;
+  }
+
   void flush() {
     activeConnections.forEach(AcquirerConnection::flush);
   }
@@ -152,7 +149,7 @@ final class ConnectionPool {
     if (candidate == null && ticksUntilReconnect <= 0 && !isClosed && needsConnection()) {
       AcquirerConnection connection =
           new AcquirerConnection(
-              profile,
+              settings,
               context,
               lateResultHandler,
               requestLimit,
@@ -162,7 +159,7 @@ final class ConnectionPool {
               onUnprocessedCall);
       candidate = connection;
       connections.add(connection);
-      connection.connect(tlsContext, address.getAddress());
+      connection.connect(settings.getTlsContext(), address.getAddress());
     }
   }
 
@@ -250,6 +247,7 @@ final class ConnectionPool {
 
   private void recordFailedAttempt(AcquirerConnection connection) {
     logOutage(connection);
+    lastFailure = connection.describeFailure();
     connection.close();
     address.refreshAddress();
     hasLastAttemptFailed = true;

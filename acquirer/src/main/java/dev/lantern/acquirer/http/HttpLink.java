@@ -1,11 +1,10 @@
 package dev.lantern.acquirer.http;
 
-import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.json.JsonCodec;
 import dev.lantern.acquirer.link.AcquirerLink;
+import dev.lantern.acquirer.link.CallContext;
 import dev.lantern.common.http2.Http2Client;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
-import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -16,18 +15,18 @@ import io.netty.handler.codec.http.HttpScheme;
 import io.netty.handler.codec.http2.DefaultHttp2Headers;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Function;
 
 /** JSON over one HTTP/2 connection. A call's id is its stream id. */
 public final class HttpLink extends Http2Client implements AcquirerLink {
   private final AsciiString authority;
   private final Listener listener;
-  private final Map<KindCase, Http2Headers> headersByKind = new EnumMap<>(KindCase.class);
+  private final Map<AsciiString, Http2Headers> headersByPath = new HashMap<>();
 
   private final RequestLimit lifetimeLimit;
-  private final Function<ByteString, String> cardDecryptor;
+  private final CallContext context;
+  private final Map<String, String> credentialHeaders;
   private int requestCount;
   private long nextEchoId;
 
@@ -35,8 +34,10 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
       String serverName,
       Listener listener,
       RequestLimit lifetimeLimit,
-      Function<ByteString, String> cardDecryptor) {
-    this.cardDecryptor = cardDecryptor;
+      CallContext context,
+      Map<String, String> credentialHeaders) {
+    this.context = context;
+    this.credentialHeaders = credentialHeaders;
     this.lifetimeLimit = lifetimeLimit;
     this.authority = AsciiString.cached(serverName);
     this.listener = listener;
@@ -64,8 +65,9 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
 
   @Override
   public long writeCall(AcquirerCall call) {
-    byte[] body = JsonCodec.encodeCall(call, cardDecryptor);
-    Http2Headers headers = headersByKind.computeIfAbsent(call.getKindCase(), this::createHeaders);
+    byte[] body = JsonCodec.encodeCall(call, context);
+    Http2Headers headers =
+        headersByPath.computeIfAbsent(HttpPaths.getPath(call), this::createHeaders);
     lifetimeLimit.recordRequest(++requestCount);
     return writeRequest(headers, body);
   }
@@ -144,13 +146,16 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
     };
   }
 
-  private Http2Headers createHeaders(KindCase kind) {
-    return new DefaultHttp2Headers()
-        .method(HttpMethod.POST.asciiName())
-        .scheme(HttpScheme.HTTPS.name())
-        .authority(authority)
-        .path(HttpPaths.getPath(kind))
-        .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+  private Http2Headers createHeaders(AsciiString path) {
+    Http2Headers headers =
+        new DefaultHttp2Headers()
+            .method(HttpMethod.POST.asciiName())
+            .scheme(HttpScheme.HTTPS.name())
+            .authority(authority)
+            .path(path)
+            .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+    credentialHeaders.forEach(headers::add);
+    return headers;
   }
 
   private void handleResultBody(int streamId, byte[] body) {

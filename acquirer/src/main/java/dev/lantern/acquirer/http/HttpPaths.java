@@ -1,5 +1,6 @@
 package dev.lantern.acquirer.http;
 
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
 import io.netty.util.AsciiString;
 import java.util.EnumMap;
@@ -22,9 +23,17 @@ public final class HttpPaths {
               KindCase.INQUIRE_BATCH, AsciiString.cached("/v1/batches/status"),
               KindCase.LIST_SETTLED, AsciiString.cached("/v1/batches/report")));
 
+  /** A path of its own, so that no host takes the call for a full reversal. */
+  private static final AsciiString PARTIAL_REVERSAL_PATH =
+      AsciiString.cached("/v1/partial_reversals");
+
   private HttpPaths() {}
 
-  static AsciiString getPath(KindCase kind) {
+  static AsciiString getPath(AcquirerCall call) {
+    if (call.getReverse().getRemainingAmount() > 0) {
+      return PARTIAL_REVERSAL_PATH;
+    }
+    KindCase kind = call.getKindCase();
     AsciiString path = PATHS.get(kind);
     if (path == null) {
       throw new IllegalArgumentException("No path for kind=" + kind);
@@ -39,6 +48,6 @@ public final class HttpPaths {
         return entry.getKey();
       }
     }
-    return KindCase.KIND_NOT_SET;
+    return PARTIAL_REVERSAL_PATH.contentEquals(path) ? KindCase.REVERSE : KindCase.KIND_NOT_SET;
   }
 }

@@ -1,7 +1,9 @@
 package dev.lantern.acquirer.json;
 
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.CardChecks.Check;
 import dev.lantern.payments.acquirer.proto.DeclineReason;
+import dev.lantern.payments.acquirer.proto.StoredCredential.Usage;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import java.util.HashMap;
 import java.util.Locale;
@@ -14,6 +16,8 @@ public final class EnumLabels<E extends Enum<E>> {
       new EnumLabels<>(DeclineReason.values(), "DECLINE_REASON_");
   public static final EnumLabels<TransactionKind> TRANSACTION_KINDS =
       new EnumLabels<>(TransactionKind.values(), "TRANSACTION_KIND_");
+  public static final EnumLabels<Check> CHECKS = new EnumLabels<>(Check.values(), "");
+  public static final EnumLabels<Usage> CARD_USAGES = new EnumLabels<>(Usage.values(), "");
 
   private final String[] labels;
   private final Map<String, E> constantsByLabel = new HashMap<>();

@@ -2,16 +2,21 @@ package dev.lantern.acquirer.json;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.link.AcquirerLink;
+import dev.lantern.acquirer.link.CallContext;
+import dev.lantern.acquirer.link.MerchantIdentity;
 import dev.lantern.payments.acquirer.AcquirerReferences;
+import dev.lantern.payments.acquirer.CallResults;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
+import dev.lantern.payments.acquirer.proto.CardChecks.Check;
 import dev.lantern.payments.acquirer.proto.CloseBatchCall;
 import dev.lantern.payments.acquirer.proto.DeclineReason;
-import java.util.function.Function;
-import java.util.regex.Pattern;
+import dev.lantern.payments.acquirer.proto.ReverseCall;
+import dev.lantern.payments.acquirer.proto.StoredCredential;
+import dev.lantern.payments.acquirer.proto.ThreeDSecure;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -21,26 +26,21 @@ public final class JsonCodec {
   /** A decoded body; {@code reference} is as in {@link AcquirerLink.Listener#handleResponse}. */
   public record Response(long reference, AcquirerResult.Builder result) {}
 
-  private static final Pattern RESPONSE_CODE_PATTERN = Pattern.compile("[0-9A-Z]{1,4}");
-  private static final Pattern ADVICE_CODE_PATTERN = Pattern.compile("[0-9]{2}");
-
   private JsonCodec() {}
 
   /** Returns the request body for {@code call}. */
-  public static byte[] encodeCall(AcquirerCall call) {
-    return JsonText.writeDocument(json -> writeCall(json, call));
-  }
-
-  /** Like {@link #encodeCall(AcquirerCall)}, and a reversal that needs the card gets its number. */
-  public static byte[] encodeCall(AcquirerCall call, Function<ByteString, String> cardDecryptor) {
+  public static byte[] encodeCall(AcquirerCall call, CallContext context) {
     ByteString encryptedCard = call.getReverse().getEncryptedCard();
-    if (encryptedCard.isEmpty()) {
-      return encodeCall(call);
-    }
-    String cardNumber = cardDecryptor.apply(encryptedCard);
+    String cardNumber = encryptedCard.isEmpty() ? "" : context.cardDecryptor().apply(encryptedCard);
+    MerchantIdentity merchant = context.getMerchant(call.getMerchant());
     return JsonText.writeDocument(json -> {
-      writeCall(json, call);
-      json.writeStringProperty("card_number", cardNumber);
+      writeCall(json, call, context);
+      JsonText.writeText(json, "card_number", cardNumber);
+      JsonText.writeText(json, "merchant_id", merchant.account().getMerchantId());
+      JsonText.writeText(json, "terminal_id", merchant.account().getTerminalId());
+      if (call.hasAuthorize()) {
+        writeAcceptor(json, call.getAuthorize(), merchant);
+      }
     });
   }
 
@@ -72,7 +72,14 @@ public final class JsonCodec {
       String name, JsonParser json, AcquirerResult.Builder result) {
     switch (name) {
       case "status" -> result.setStatus(EnumLabels.STATUSES.parseLabel(json.getString()));
-      case "transaction_id" -> result.setTransactionId(JsonText.readTransactionId(json));
+      case "transaction_id" ->
+          JsonText.readTransactionId(json, result::setTransactionId, result::setTransactionText);
+      case "network_transaction_id" ->
+          result.setNetworkTransactionId(
+              CallResults.filterNetworkTransactionId(readLeniently(json)));
+      case "cvc_check" -> result.getCardChecksBuilder().setCvc(readCheck(json));
+      case "address_line_check" -> result.getCardChecksBuilder().setAddressLine(readCheck(json));
+      case "postal_code_check" -> result.getCardChecksBuilder().setPostalCode(readCheck(json));
       case "approval_code" ->
           result.setApprovalCode(AcquirerReferences.parseApprovalCode(json.getString()));
       case "decline_reason" ->
@@ -80,9 +87,13 @@ public final class JsonCodec {
               EnumLabels.DECLINE_REASONS.parseLabelOrDefault(
                   json.getString(), DeclineReason.DECLINE_REASON_GENERIC));
       case "network_decline_code" ->
-          result.getNetworkDeclineBuilder().setResponseCode(readCode(json, RESPONSE_CODE_PATTERN));
+          result
+              .getNetworkDeclineBuilder()
+              .setResponseCode(CallResults.filterResponseCode(readLeniently(json)));
       case "network_advice_code" ->
-          result.getNetworkDeclineBuilder().setAdviceCode(readCode(json, ADVICE_CODE_PATTERN));
+          result
+              .getNetworkDeclineBuilder()
+              .setAdviceCode(CallResults.filterAdviceCode(readLeniently(json)));
       case "transactions" -> result.addAllTransactions(JsonRows.readTransactions(json));
       case "time_ms" -> result.setAcquirerTimeMs(json.getLongValue());
       case "next_cursor" -> result.setNextCursor(json.getLongValue());
@@ -92,31 +103,36 @@ public final class JsonCodec {
     }
   }
 
-  /** Returns an empty string for a malformed code, which must not put its decline in doubt. */
-  private static String readCode(JsonParser json, Pattern pattern) {
-    String code = json.getValueAsString("");
+  /** Accepts any value, because a malformed detail must not put its decision in doubt. */
+  private static String readLeniently(JsonParser json) {
+    String text = json.getValueAsString("");
     json.skipChildren();
-    return pattern.matcher(code).matches() ? code : "";
+    return text;
   }
 
-  private static void writeCall(JsonGenerator json, AcquirerCall call) {
+  private static Check readCheck(JsonParser json) {
+    return EnumLabels.CHECKS.parseLabelOrDefault(readLeniently(json), Check.NOT_REPORTED);
+  }
+
+  private static void writeCall(JsonGenerator json, AcquirerCall call, CallContext context) {
     switch (call.getKindCase()) {
       case AUTHORIZE -> writeAuthorization(json, call.getAuthorize());
       case CAPTURE -> {
         writeOperation(json, call.getCapture().getOperation());
-        JsonText.writeTransactionId(json, call.getCapture().getAuthorizationTransactionId());
+        JsonText.writeTransactionId(
+            json,
+            call.getCapture().getAuthorizationTransactionId(),
+            call.getCapture().getAuthorizationTransactionText());
       }
       case REFUND -> {
         writeOperation(json, call.getRefund().getOperation());
-        JsonText.writeTransactionId(json, call.getRefund().getChargeTransactionId());
+        JsonText.writeTransactionId(
+            json,
+            call.getRefund().getChargeTransactionId(),
+            call.getRefund().getChargeTransactionText());
       }
       case INQUIRE -> writeReference(json, call.getInquire().getReference());
-      case REVERSE -> {
-        writeReference(json, call.getReverse().getOperation().getReference());
-        if (call.getReverse().getTransactionId() != 0) {
-          JsonText.writeTransactionId(json, call.getReverse().getTransactionId());
-        }
-      }
+      case REVERSE -> writeReversal(json, call.getReverse());
       case LIST_TRANSACTIONS -> {
         json.writeNumberProperty("cursor", call.getListTransactions().getCursor());
         json.writeNumberProperty("limit", call.getListTransactions().getLimit());
@@ -124,7 +140,10 @@ public final class JsonCodec {
       case UPLOAD_BATCH_PART -> {
         json.writeNumberProperty("batch_id", call.getUploadBatchPart().getBatchId());
         json.writeNumberProperty("part_id", call.getUploadBatchPart().getPartId());
-        JsonRows.writeTransactions(json, call.getUploadBatchPart().getItemsList());
+        JsonRows.writeTransactions(
+            json,
+            call.getUploadBatchPart().getItemsList(),
+            merchant -> context.getMerchant(merchant).account().getMerchantId());
       }
       case CLOSE_BATCH -> writeBatchClose(json, call.getCloseBatch());
       case INQUIRE_BATCH ->
@@ -144,11 +163,45 @@ public final class JsonCodec {
     json.writeStringProperty("card_number", call.getCardNumber());
     json.writeNumberProperty("expiry_month", call.getExpiryMonth());
     json.writeNumberProperty("expiry_year", call.getExpiryYear());
-    if (!call.getCvc().isEmpty()) {
-      json.writeStringProperty("cvc", call.getCvc());
+    JsonText.writeText(json, "cvc", call.getCvc());
+    JsonText.writeText(json, "address_line", call.getAddressLine());
+    JsonText.writeText(json, "postal_code", call.getPostalCode());
+    if (call.getIsVerification()) {
+      json.writeBooleanProperty("verification", true);
     }
-    if (!call.getStatementDescriptor().isEmpty()) {
-      json.writeStringProperty("statement_descriptor", call.getStatementDescriptor());
+    if (call.hasStoredCredential()) {
+      StoredCredential credential = call.getStoredCredential();
+      json.writeStringProperty(
+          "card_usage", EnumLabels.CARD_USAGES.getLabel(credential.getUsage()));
+      JsonText.writeText(json, "network_transaction_id", credential.getNetworkTransactionId());
+    }
+    ThreeDSecure authentication = call.getThreeDSecure();
+    JsonText.writeText(json, "three_d_secure_version", authentication.getVersion());
+    JsonText.writeText(json, "three_d_secure_transaction_id", authentication.getTransactionId());
+    JsonText.writeText(json, "eci", authentication.getElectronicCommerceIndicator());
+    JsonText.writeText(json, "cryptogram", authentication.getCryptogram());
+  }
+
+  private static void writeAcceptor(
+      JsonGenerator json, AuthorizeCall call, MerchantIdentity merchant) {
+    JsonText.writeText(json, "statement_descriptor", merchant.selectDescriptor(call));
+    JsonText.writeText(json, "merchant_category", merchant.acceptor().getCategory());
+    JsonText.writeText(json, "merchant_city", merchant.acceptor().getCity());
+    JsonText.writeText(json, "merchant_country", merchant.acceptor().getCountry());
+    JsonText.writeText(json, "merchant_postal_code", merchant.acceptor().getPostalCode());
+    String entryMode = merchant.getEntryMode(call);
+    if (!entryMode.equals(MerchantIdentity.DEFAULT_ENTRY_MODE)) {
+      json.writeStringProperty("entry_mode", entryMode);
+    }
+  }
+
+  private static void writeReversal(JsonGenerator json, ReverseCall call) {
+    writeReference(json, call.getOperation().getReference());
+    if (call.getTransactionId() != 0) {
+      JsonText.writeTransactionId(json, call.getTransactionId(), call.getTransactionText());
+    }
+    if (call.getRemainingAmount() > 0) {
+      json.writeNumberProperty("remaining_amount", call.getRemainingAmount());
     }
   }
 

@@ -5,6 +5,7 @@ import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 
@@ -14,6 +15,12 @@ public final class JsonRows {
 
   /** Writes the property {@code transactions}. */
   public static void writeTransactions(JsonGenerator json, List<AcquirerTransaction> rows) {
+    writeTransactions(json, rows, _ -> "");
+  }
+
+  /** Like {@link #writeTransactions(JsonGenerator, List)}, with each merchant's id, if any. */
+  static void writeTransactions(
+      JsonGenerator json, List<AcquirerTransaction> rows, IntFunction<String> merchantIds) {
     if (rows.isEmpty()) {
       return;
     }
@@ -22,7 +29,8 @@ public final class JsonRows {
       json.writeStartObject();
       json.writeStringProperty("kind", EnumLabels.TRANSACTION_KINDS.getLabel(row.getKind()));
       json.writeStringProperty("reference", AcquirerReferences.formatReference(row.getReference()));
-      JsonText.writeTransactionId(json, row.getTransactionId());
+      JsonText.writeTransactionId(json, row.getTransactionId(), row.getTransactionText());
+      JsonText.writeText(json, "merchant_id", merchantIds.apply(row.getMerchant()));
       json.writeNumberProperty("amount", row.getAmount());
       json.writeStringProperty("currency", row.getCurrency());
       if (row.getIsSettled()) {
@@ -75,7 +83,8 @@ public final class JsonRows {
             case "kind" -> row.setKind(EnumLabels.TRANSACTION_KINDS.parseLabel(json.getString()));
             case "reference" ->
                 row.setReference(AcquirerReferences.parseReference(json.getString()));
-            case "transaction_id" -> row.setTransactionId(JsonText.readTransactionId(json));
+            case "transaction_id" ->
+                JsonText.readTransactionId(json, row::setTransactionId, row::setTransactionText);
             case "amount" -> row.setAmount(json.getLongValue());
             case "currency" -> row.setCurrency(json.getString());
             case "settled" -> row.setIsSettled(json.getBooleanValue());

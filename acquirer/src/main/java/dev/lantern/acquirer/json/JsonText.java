@@ -1,8 +1,10 @@
 package dev.lantern.acquirer.json;
 
 import dev.lantern.common.JsonDocuments;
+import dev.lantern.payments.acquirer.TransactionIds;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -56,14 +58,32 @@ public final class JsonText {
     }
   }
 
-  /** Writes the property {@code transaction_id}, which has 64 bits without a sign. */
-  static void writeTransactionId(JsonGenerator json, long transactionId) {
-    json.writeName("transaction_id").writeNumber(Long.toUnsignedString(transactionId));
+  /** Writes the property {@code transaction_id}: a string if it has a text, or else a number. */
+  static void writeTransactionId(JsonGenerator json, long number, String text) {
+    if (text.isEmpty()) {
+      json.writeName("transaction_id").writeNumber(Long.toUnsignedString(number));
+    } else {
+      json.writeStringProperty("transaction_id", text);
+    }
   }
 
-  static long readTransactionId(JsonParser json) {
-    requireToken(json, JsonToken.VALUE_NUMBER_INT);
-    return Long.parseUnsignedLong(json.getString());
+  /** Reads a transaction id, and passes on its number and its text. */
+  static void readTransactionId(JsonParser json, LongConsumer setNumber, Consumer<String> setText) {
+    if (json.currentToken() == JsonToken.VALUE_STRING) {
+      // The text also records that the host expects a string.
+      setNumber.accept(TransactionIds.toNumber(json.getString()));
+      setText.accept(json.getString());
+    } else {
+      requireToken(json, JsonToken.VALUE_NUMBER_INT);
+      setNumber.accept(Long.parseUnsignedLong(json.getString()));
+    }
+  }
+
+  /** Writes a property, unless {@code value} is empty. */
+  public static void writeText(JsonGenerator json, String name, String value) {
+    if (!value.isEmpty()) {
+      json.writeStringProperty(name, value);
+    }
   }
 
   private static void requireToken(JsonParser json, JsonToken expected) {

@@ -20,6 +20,9 @@ public interface AcquirerLink {
     /** Reports that the acquirer has accepted the session, so that calls may be written. */
     void handleReady();
 
+    /** Reports that the acquirer has ended the session. Open calls can still be answered. */
+    void handleSignOff();
+
     /** Reports the response to the echo with {@code echoId}, which may be {@link #NO_ECHO_ID}. */
     void handleEchoResponse(long echoId);
 
@@ -43,6 +46,16 @@ public interface AcquirerLink {
 
     /** Returns whether the rest of a call that the link had to hold back may still be written. */
     boolean mayCompleteCall(long callId);
+  }
+
+  /** Returns the reference that the response to {@code call} names, or {@link #NO_REFERENCE}. */
+  static long getReference(AcquirerCall call) {
+    return switch (call.getKindCase()) {
+      case AUTHORIZE -> call.getAuthorize().getOperation().getReference();
+      case CAPTURE -> call.getCapture().getOperation().getReference();
+      case REFUND -> call.getRefund().getOperation().getReference();
+      default -> NO_REFERENCE;
+    };
   }
 
   /** Appends the protocol's handlers to {@code pipeline}, which ends with TLS. */

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.api.FuzzedDataProvider;
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import com.google.protobuf.ByteString;
+import dev.lantern.acquirer.link.CallContext;
 import dev.lantern.acquirer.link.RecordingListener;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
@@ -19,6 +19,7 @@ import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 
@@ -35,7 +36,8 @@ final class HttpLinkFuzzTest {
   void endsEachCallAtMostOnce(FuzzedDataProvider data) {
     RecordingListener listener = new RecordingListener();
     HttpLink link =
-        new HttpLink("acquirer", listener, new RequestLimit(), ByteString::toStringUtf8);
+        new HttpLink(
+            "acquirer", listener, new RequestLimit(), CallContext.createDetached(0), Map.of());
     EmbeddedChannel channel = new EmbeddedChannel();
     link.installHandlers(channel.pipeline());
     ErrorRecorder errorRecorder = new ErrorRecorder();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.acquirer.json.JsonCodec;
+import dev.lantern.acquirer.link.CallContext;
 import dev.lantern.acquirer.link.RecordingListener;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
@@ -26,6 +27,7 @@ import io.netty.handler.codec.http2.Http2Settings;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,7 +43,8 @@ final class HttpLinkTest {
   private final RecordingListener listener = new RecordingListener();
   private final RequestLimit requestLimit = new RequestLimit();
   private final HttpLink link =
-      new HttpLink("acquirer.test", listener, requestLimit, ByteString::toStringUtf8);
+      new HttpLink(
+          "acquirer.test", listener, requestLimit, CallContext.createDetached(0), Map.of());
   private final Server server = new Server();
   private int streamId;
 
@@ -167,7 +170,8 @@ final class HttpLinkTest {
     link.writeCall(SALE);
     sendGoAway();
     HttpLink nextLink =
-        new HttpLink("acquirer.test", listener, requestLimit, ByteString::toStringUtf8);
+        new HttpLink(
+            "acquirer.test", listener, requestLimit, CallContext.createDetached(0), Map.of());
 
     for (int count = 0; count < 100; count++) {
       assertThat(nextLink.hasCapacity()).isTrue();
@@ -240,7 +244,8 @@ final class HttpLinkTest {
     link.abandonCall(abandonedCallId);
     sendSettings(new Http2Settings().initialWindowSize(7));
 
-    assertThat(server.bodies.toByteArray()).isEqualTo(JsonCodec.encodeCall(SALE));
+    assertThat(server.bodies.toByteArray())
+        .isEqualTo(JsonCodec.encodeCall(SALE, CallContext.createDetached(0)));
   }
 
   @Test
@@ -254,7 +259,7 @@ final class HttpLinkTest {
 
     assertThat(server.streamIds).hasSize(callCount);
     assertThat(server.bodies.size())
-        .isEqualTo(callCount * JsonCodec.encodeCall(SALE).length)
+        .isEqualTo(callCount * JsonCodec.encodeCall(SALE, CallContext.createDetached(0)).length)
         .isGreaterThan(2 << 16);
   }
 

@@ -1,9 +1,22 @@
 package dev.lantern.acquirer.iso;
 
+import static dev.lantern.acquirer.iso.SimulatorMessages.AMOUNT;
+import static dev.lantern.acquirer.iso.SimulatorMessages.APPROVAL_CODE;
+import static dev.lantern.acquirer.iso.SimulatorMessages.DOCUMENT;
+import static dev.lantern.acquirer.iso.SimulatorMessages.NETWORK_DATA;
+import static dev.lantern.acquirer.iso.SimulatorMessages.PROCESSING_CODE;
+import static dev.lantern.acquirer.iso.SimulatorMessages.RESPONSE_CODE;
+import static dev.lantern.acquirer.iso.SimulatorMessages.RETRIEVAL_REFERENCE;
+import static dev.lantern.acquirer.iso.SimulatorMessages.STAN;
+import static dev.lantern.acquirer.iso.SimulatorMessages.TERMINAL_ID;
+import static dev.lantern.acquirer.iso.SimulatorMessages.TRANSACTION_ID;
+import static dev.lantern.acquirer.iso.SimulatorMessages.createMessage;
+import static dev.lantern.acquirer.iso.SimulatorMessages.decodeResult;
+import static dev.lantern.acquirer.iso.SimulatorMessages.encodeCall;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
+import dev.lantern.acquirer.iso.wire.IsoMessage;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
@@ -45,7 +58,7 @@ final class IsoCodecTest {
         .isEqualTo(
             String.join(
                 "",
-                "0200 7224000008818000 ",
+                "0200 7224000008818020 ",
                 "15378282246310005",
                 "000000",
                 "000000001999",
@@ -55,7 +68,8 @@ final class IsoCodecTest {
                 "00000000LFMX",
                 "00000001",
                 "0040123",
-                "840"));
+                "840",
+                "0017"));
   }
 
   @Test
@@ -67,7 +81,7 @@ final class IsoCodecTest {
         .isEqualTo(
             String.join(
                 "",
-                "0421 b2200000088080000000004000000000 ",
+                "0421 b2200000088080200000004000000000 ",
                 "000000",
                 "000000001999",
                 "0203040708",
@@ -75,6 +89,7 @@ final class IsoCodecTest {
                 "00000000LFMX",
                 "00000001",
                 "840",
+                "0017",
                 "02000000430203040506" + "0".repeat(22)));
   }
 
@@ -98,9 +113,9 @@ final class IsoCodecTest {
     "510,00,UNKNOWN"
   })
   void treatsAmbiguousResponseAsUnknown(int type, String code, Status expected) {
-    IsoMessage response = new IsoMessage(type).setField(IsoField.RESPONSE_CODE, code);
+    IsoMessage response = createMessage(type).setField(RESPONSE_CODE, code);
 
-    assertThat(IsoCodec.decodeResult(response).getStatus()).isEqualTo(expected);
+    assertThat(decodeResult(response).getStatus()).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -123,11 +138,9 @@ final class IsoCodecTest {
   @CsvSource({"840203,03", "8402XY,''", "84020399,''", "03,''"})
   void declinesWhateverTheAdviceFieldHolds(String field, String expectedAdviceCode) {
     IsoMessage response =
-        new IsoMessage(210)
-            .setField(IsoField.RESPONSE_CODE, "83")
-            .setField(IsoField.NETWORK_DATA, field);
+        createMessage(210).setField(RESPONSE_CODE, "83").setField(NETWORK_DATA, field);
 
-    AcquirerResult.Builder result = IsoCodec.decodeResult(response);
+    AcquirerResult.Builder result = decodeResult(response);
 
     assertThat(result.getStatus()).isEqualTo(Status.DECLINED);
     assertThat(result.getNetworkDecline().getAdviceCode()).isEqualTo(expectedAdviceCode);
@@ -137,12 +150,12 @@ final class IsoCodecTest {
   @CsvSource({"200000,APPROVED", "000000,UNKNOWN"})
   void acceptsNoReasonToDeclineOnlyForARefund(String processingCode, Status expected) {
     IsoMessage response =
-        new IsoMessage(210)
-            .setField(IsoField.PROCESSING_CODE, processingCode)
-            .setField(IsoField.RESPONSE_CODE, "85")
-            .setNumber(IsoField.TRANSACTION_ID, 7);
+        createMessage(210)
+            .setField(PROCESSING_CODE, processingCode)
+            .setField(RESPONSE_CODE, "85")
+            .setNumber(TRANSACTION_ID, 7);
 
-    assertThat(IsoCodec.decodeResult(response).getStatus()).isEqualTo(expected);
+    assertThat(decodeResult(response).getStatus()).isEqualTo(expected);
   }
 
   @Test
@@ -153,7 +166,7 @@ final class IsoCodecTest {
         .setCardNumber("378282246310005")
         .setStatementDescriptor("SHOP* 42");
 
-    assertThat(formatFrame(call, 8)).endsWith("SHOP* 42" + " ".repeat(32) + "840");
+    assertThat(formatFrame(call, 8)).endsWith("SHOP* 42" + " ".repeat(32) + "840" + "0017");
   }
 
   @ParameterizedTest
@@ -166,12 +179,12 @@ final class IsoCodecTest {
   @Test
   void listsTheAmountOfAnApproval() {
     IsoMessage response =
-        new IsoMessage(210)
-            .setField(IsoField.RESPONSE_CODE, "00")
-            .setNumber(IsoField.AMOUNT, 450)
-            .setNumber(IsoField.TRANSACTION_ID, 7);
+        createMessage(210)
+            .setField(RESPONSE_CODE, "00")
+            .setNumber(AMOUNT, 450)
+            .setNumber(TRANSACTION_ID, 7);
 
-    assertThat(IsoCodec.decodeResult(response).getTransactionsList())
+    assertThat(decodeResult(response).getTransactionsList())
         .extracting(line -> line.getTransactionId() + " " + line.getAmount())
         .containsExactly("7 450");
   }
@@ -189,12 +202,12 @@ final class IsoCodecTest {
   @CsvSource({"0,UNKNOWN", "1,APPROVED"})
   void requiresANonZeroTransactionIdInAnApproval(long transactionId, Status expected) {
     IsoMessage response =
-        new IsoMessage(110)
-            .setField(IsoField.RESPONSE_CODE, "00")
-            .setField(IsoField.APPROVAL_CODE, "A1B2C3")
-            .setNumber(IsoField.TRANSACTION_ID, transactionId);
+        createMessage(110)
+            .setField(RESPONSE_CODE, "00")
+            .setField(APPROVAL_CODE, "A1B2C3")
+            .setNumber(TRANSACTION_ID, transactionId);
 
-    assertThat(IsoCodec.decodeResult(response).getStatus()).isEqualTo(expected);
+    assertThat(decodeResult(response).getStatus()).isEqualTo(expected);
   }
 
   @ParameterizedTest
@@ -202,12 +215,12 @@ final class IsoCodecTest {
       strings = {"A1B2C3", "ZZZZZZ", "000000", "00A1B2", "A1B2  ", "0ZZZZ ", "0     ", "      "})
   void keepsAnApprovalCodeWithItsPadding(String code) {
     IsoMessage response =
-        new IsoMessage(110)
-            .setField(IsoField.RESPONSE_CODE, "00")
-            .setField(IsoField.APPROVAL_CODE, code)
-            .setNumber(IsoField.TRANSACTION_ID, 1);
+        createMessage(110)
+            .setField(RESPONSE_CODE, "00")
+            .setField(APPROVAL_CODE, code)
+            .setNumber(TRANSACTION_ID, 1);
 
-    int approvalCode = IsoCodec.decodeResult(response).getApprovalCode();
+    int approvalCode = decodeResult(response).getApprovalCode();
 
     assertThat(AcquirerReferences.formatApprovalCode(approvalCode)).isEqualTo(code);
   }
@@ -226,11 +239,11 @@ final class IsoCodecTest {
          {"kind":"capture","reference":"00000000035T","transaction_id":8,"amount":700,"currency":"usd"}]}
         """;
     IsoMessage response =
-        new IsoMessage(IsoCodes.getResponseType(IsoCodes.ADMINISTRATIVE))
-            .setField(IsoField.RESPONSE_CODE, IsoCodes.SUCCESS)
-            .setField(IsoField.DOCUMENT, document.replace("\n", ""));
+        createMessage(610)
+            .setField(RESPONSE_CODE, "00")
+            .setField(DOCUMENT, document.replace("\n", ""));
 
-    assertThat(IsoCodec.decodeResult(response).getTransactionsList())
+    assertThat(decodeResult(response).getTransactionsList())
         .extracting(line -> line.getTransactionId() + " " + line.getKind())
         .containsExactly("7 TRANSACTION_KIND_AUTHORIZATION", "8 TRANSACTION_KIND_CAPTURE");
   }
@@ -241,19 +254,16 @@ final class IsoCodecTest {
     AcquirerCall.Builder call = AcquirerCall.newBuilder();
     call.getReverseBuilder().getOperationBuilder().setReference(reference);
 
-    IsoMessage request =
-        IsoCodec.encodeCall(call.build(), ByteString::toStringUtf8, () -> NOW_MILLIS);
+    IsoMessage request = encodeCall(call.build(), NOW_MILLIS);
 
-    long terminal = Long.parseLong(request.getField(IsoField.TERMINAL_ID), 36);
-    assertThat(terminal * 999_999 + request.getNumber(IsoField.STAN) - 1).isEqualTo(reference);
-    assertThat(AcquirerReferences.parseReference(request.getField(IsoField.RETRIEVAL_REFERENCE)))
+    long terminal = Long.parseLong(request.getField(TERMINAL_ID), 36);
+    assertThat(terminal * 999_999 + request.getNumber(STAN) - 1).isEqualTo(reference);
+    assertThat(AcquirerReferences.parseReference(request.getField(RETRIEVAL_REFERENCE)))
         .isEqualTo(reference);
   }
 
   private static String formatFrame(AcquirerCall.Builder call, int bitmapBytes) {
-    byte[] frame =
-        IsoMessageTest.encodeFrame(
-            IsoCodec.encodeCall(call.build(), ByteString::toStringUtf8, () -> NOW_MILLIS));
+    byte[] frame = IsoMessageTest.encodeFrame(encodeCall(call.build(), NOW_MILLIS));
     int fieldOffset = 4 + bitmapBytes;
     return String.join(
         " ",
@@ -263,10 +273,8 @@ final class IsoCodecTest {
   }
 
   private static AcquirerResult decodeSaleResponse(String code) {
-    return IsoCodec.decodeResult(
-            new IsoMessage(210)
-                .setField(IsoField.RESPONSE_CODE, code)
-                .setNumber(IsoField.TRANSACTION_ID, 7))
+    return decodeResult(
+            createMessage(210).setField(RESPONSE_CODE, code).setNumber(TRANSACTION_ID, 7))
         .build();
   }
 
@@ -274,16 +282,12 @@ final class IsoCodecTest {
   void carriesATransactionIdOf64Bits() {
     String digits = "18446744073709551615";
     IsoMessage approval =
-        new IsoMessage(210)
-            .setField(IsoField.RESPONSE_CODE, "00")
-            .setField(IsoField.TRANSACTION_ID, digits);
+        createMessage(210).setField(RESPONSE_CODE, "00").setField(TRANSACTION_ID, digits);
     AcquirerCall.Builder refund = AcquirerCall.newBuilder();
 
-    refund
-        .getRefundBuilder()
-        .setChargeTransactionId(IsoCodec.decodeResult(approval).getTransactionId());
+    refund.getRefundBuilder().setChargeTransactionId(decodeResult(approval).getTransactionId());
 
-    IsoMessage request = IsoCodec.encodeCall(refund.build(), ByteString::toStringUtf8, () -> 0);
-    assertThat(request.getField(IsoField.TRANSACTION_ID)).isEqualTo(digits);
+    IsoMessage request = encodeCall(refund.build(), 0);
+    assertThat(request.getField(TRANSACTION_ID)).isEqualTo(digits);
   }
 }

@@ -1,8 +1,16 @@
 package dev.lantern.acquirer.iso;
 
+import static dev.lantern.acquirer.iso.SimulatorMessages.APPROVAL_CODE;
+import static dev.lantern.acquirer.iso.SimulatorMessages.DOCUMENT;
+import static dev.lantern.acquirer.iso.SimulatorMessages.FORMAT;
+import static dev.lantern.acquirer.iso.SimulatorMessages.RESPONSE_CODE;
+import static dev.lantern.acquirer.iso.SimulatorMessages.TRANSACTION_ID;
+import static dev.lantern.acquirer.iso.SimulatorMessages.createMessage;
+import static dev.lantern.acquirer.iso.SimulatorMessages.decodeResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import dev.lantern.acquirer.iso.wire.IsoMessage;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import io.netty.buffer.Unpooled;
@@ -24,8 +32,8 @@ final class IsoFuzzTest {
     IsoMessage response;
     AcquirerResult result;
     try {
-      response = IsoMessage.decode(Unpooled.wrappedBuffer(frame));
-      result = IsoCodec.decodeResult(response).build();
+      response = FORMAT.decodeMessage(Unpooled.wrappedBuffer(frame));
+      result = decodeResult(response).build();
     } catch (IllegalArgumentException | JacksonException expected) {
       return;
     }
@@ -33,11 +41,10 @@ final class IsoFuzzTest {
     if (result.getStatus() == AcquirerResult.Status.APPROVED) {
       assertThat(result.getTransactionId()).isNotZero();
     }
-    if (result.getStatus() == AcquirerResult.Status.APPROVED
-        && IsoCodec.isOperationResponse(response)) {
-      assertThat(response.getField(IsoField.RESPONSE_CODE)).isEqualTo(IsoCodes.SUCCESS);
+    if (result.getStatus() == AcquirerResult.Status.APPROVED && response.getType() < 320) {
+      assertThat(response.getField(RESPONSE_CODE)).isEqualTo("00");
       assertThat(AcquirerReferences.formatApprovalCode(result.getApprovalCode()).strip())
-          .isEqualToIgnoringCase(response.getField(IsoField.APPROVAL_CODE).strip());
+          .isEqualToIgnoringCase(response.getField(APPROVAL_CODE).strip());
     }
   }
 
@@ -49,12 +56,10 @@ final class IsoFuzzTest {
         "currency":"usd"}],"totals":[{"currency":"usd","charge_count":1,"charge_amount":5}]}\
         """;
     return Stream.of(
-            new IsoMessage(210)
-                .setField(IsoField.APPROVAL_CODE, "A1B2  ")
-                .setNumber(IsoField.TRANSACTION_ID, 7),
-            new IsoMessage(430),
-            new IsoMessage(610).setField(IsoField.DOCUMENT, document))
-        .map(message -> message.setField(IsoField.RESPONSE_CODE, IsoCodes.SUCCESS))
+            createMessage(210).setField(APPROVAL_CODE, "A1B2  ").setNumber(TRANSACTION_ID, 7),
+            createMessage(430),
+            createMessage(610).setField(DOCUMENT, document))
+        .map(message -> message.setField(RESPONSE_CODE, "00"))
         .map(message -> Arguments.of((Object) IsoMessageTest.encodeFrame(message)));
   }
 }

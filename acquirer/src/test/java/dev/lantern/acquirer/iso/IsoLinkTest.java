@@ -1,13 +1,23 @@
 package dev.lantern.acquirer.iso;
 
+import static dev.lantern.acquirer.iso.SimulatorMessages.ECHO_DATA;
+import static dev.lantern.acquirer.iso.SimulatorMessages.FORMAT;
+import static dev.lantern.acquirer.iso.SimulatorMessages.NETWORK_CODE;
+import static dev.lantern.acquirer.iso.SimulatorMessages.RESPONSE_CODE;
+import static dev.lantern.acquirer.iso.SimulatorMessages.STAN;
+import static dev.lantern.acquirer.iso.SimulatorMessages.createMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
+import dev.lantern.acquirer.iso.dialect.DialectFile;
+import dev.lantern.acquirer.iso.wire.IsoMessage;
+import dev.lantern.acquirer.link.CallContext;
 import dev.lantern.acquirer.link.RecordingListener;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.InquireCall;
+import dev.lantern.payments.acquirer.proto.ReverseCall;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.stream.Stream;
@@ -18,13 +28,13 @@ import org.junit.jupiter.api.Test;
 final class IsoLinkTest {
   private final EmbeddedChannel channel = new EmbeddedChannel(false, false);
   private final RecordingListener listener = new RecordingListener();
+  private final IsoLink link = createLink();
 
   @BeforeEach
   void connectLink() throws Exception {
-    new IsoLink(channel, listener, ByteString::toStringUtf8, () -> 0)
-        .installHandlers(channel.pipeline());
+    link.installHandlers(channel.pipeline());
     channel.register();
-    assertThat(readMessage().getField(IsoField.NETWORK_CODE)).isEqualTo("001");
+    assertThat(readMessage().getField(NETWORK_CODE)).isEqualTo("001");
   }
 
   @Test
@@ -53,26 +63,29 @@ final class IsoLinkTest {
 
   @Test
   void readsTheResponseThatFollowsUnreadableOnes() {
-    IsoMessage response = new IsoMessage(430).setField(IsoField.RESPONSE_CODE, "96");
-    byte[] withoutCallId = response.encode();
+    channel.writeInbound(Unpooled.wrappedBuffer(createSignOnResponse("00")));
+    long callId =
+        link.writeCall(
+            AcquirerCall.newBuilder().setReverse(ReverseCall.getDefaultInstance()).build());
+    IsoMessage response = createMessage(430).setField(RESPONSE_CODE, "96");
 
     channel.writeInbound(Unpooled.copyInt(4, -1));
-    channel.writeInbound(Unpooled.wrappedBuffer(withoutCallId));
-    channel.writeInbound(
-        Unpooled.wrappedBuffer(response.setNumber(IsoField.ECHO_DATA, 7).encode()));
+    channel.writeInbound(FORMAT.encodeFrame(response));
+    channel.writeInbound(FORMAT.encodeFrame(response.setNumber(ECHO_DATA, callId)));
 
-    assertThat(listener.getEvents()).containsExactly("7:UNKNOWN");
+    assertThat(listener.getEvents()).containsExactly("ready", callId + ":UNKNOWN");
   }
 
   @Test
   void answersEchoFromHost() {
-    byte[] echo = new IsoMessage(800).setField(IsoField.NETWORK_CODE, "301").encode();
+    IsoMessage echo = createMessage(800).setField(STAN, "000042").setField(NETWORK_CODE, "301");
 
-    channel.writeInbound(Unpooled.wrappedBuffer(echo));
+    channel.writeInbound(FORMAT.encodeFrame(echo));
 
     IsoMessage response = readMessage();
     assertThat(response.getType()).isEqualTo(810);
-    assertThat(response.getField(IsoField.RESPONSE_CODE)).isEqualTo("00");
+    assertThat(response.getField(STAN)).isEqualTo("000042");
+    assertThat(response.getField(RESPONSE_CODE)).isEqualTo("00");
   }
 
   @Test
@@ -81,21 +94,25 @@ final class IsoLinkTest {
         AcquirerCall.newBuilder().setInquire(InquireCall.getDefaultInstance()).build();
 
     Stream<Long> firstCallIds =
-        Stream.generate(() -> new IsoLink(channel, listener, ByteString::toStringUtf8, () -> 0))
-            .limit(100)
-            .map(link -> link.writeCall(inquiry));
+        Stream.generate(this::createLink).limit(100).map(newLink -> newLink.writeCall(inquiry));
 
     assertThat(firstCallIds).doesNotHaveDuplicates();
   }
 
+  private IsoLink createLink() {
+    return new IsoLink(
+        channel, listener, DialectFile.SIMULATOR, CallContext.createDetached(0), null);
+  }
+
   private IsoMessage readMessage() {
-    return IsoMessage.decode(channel.<ByteBuf>readOutbound().skipBytes(Integer.BYTES));
+    return FORMAT.decodeMessage(channel.<ByteBuf>readOutbound().skipBytes(Integer.BYTES));
   }
 
   private static byte[] createSignOnResponse(String responseCode) {
-    return new IsoMessage(810)
-        .setField(IsoField.NETWORK_CODE, "001")
-        .setField(IsoField.RESPONSE_CODE, responseCode)
-        .encode();
+    return ByteBufUtil.getBytes(
+        FORMAT.encodeFrame(
+            createMessage(810)
+                .setField(NETWORK_CODE, "001")
+                .setField(RESPONSE_CODE, responseCode)));
   }
 }

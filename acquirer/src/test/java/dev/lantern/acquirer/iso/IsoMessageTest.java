@@ -1,19 +1,30 @@
 package dev.lantern.acquirer.iso;
 
+import static dev.lantern.acquirer.iso.SimulatorMessages.CARD_NUMBER;
+import static dev.lantern.acquirer.iso.SimulatorMessages.ECHO_DATA;
+import static dev.lantern.acquirer.iso.SimulatorMessages.FORMAT;
+import static dev.lantern.acquirer.iso.SimulatorMessages.RESPONSE_CODE;
+import static dev.lantern.acquirer.iso.SimulatorMessages.createMessage;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.lantern.acquirer.iso.wire.FieldFormat;
+import dev.lantern.acquirer.iso.wire.IsoMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 final class IsoMessageTest {
+  private static final int[] FIELD_NUMBERS =
+      IntStream.rangeClosed(2, 128).filter(number -> number != 65).toArray();
+
   @Property(seed = "1")
   void decodesWhatItEncodes(@ForAll long seed) {
     IsoMessage message = createRandomMessage(new SplittableRandom(seed));
@@ -21,7 +32,7 @@ final class IsoMessageTest {
     IsoMessage decoded = decodeFrame(encodeFrame(message));
 
     assertThat(decoded.getType()).isEqualTo(message.getType());
-    for (IsoField field : IsoField.values()) {
+    for (int field : FIELD_NUMBERS) {
       assertThat(decoded.findField(field)).isEqualTo(message.findField(field));
     }
   }
@@ -67,10 +78,10 @@ final class IsoMessageTest {
     frame.writeCharSequence(
         "134501" + "0108" + "06123456" + "00" + "MERCHANT 000042" + "01M" + "0017", US_ASCII);
 
-    IsoMessage message = IsoMessage.decode(frame);
+    IsoMessage message = FORMAT.decodeMessage(frame);
 
-    assertThat(message.getField(IsoField.RESPONSE_CODE)).isEqualTo("00");
-    assertThat(message.getNumber(IsoField.ECHO_DATA)).isEqualTo(7);
+    assertThat(message.getField(RESPONSE_CODE)).isEqualTo("00");
+    assertThat(message.getNumber(ECHO_DATA)).isEqualTo(7);
   }
 
   @Example
@@ -82,7 +93,7 @@ final class IsoMessageTest {
             .writeLong(0x0000_0000_0400_0000L);
     frame.writeCharSequence("00" + "0017" + "041234", US_ASCII);
 
-    assertThat(IsoMessage.decode(frame).getField(IsoField.RESPONSE_CODE)).isEqualTo("00");
+    assertThat(FORMAT.decodeMessage(frame).getField(RESPONSE_CODE)).isEqualTo("00");
   }
 
   @Example
@@ -92,38 +103,40 @@ final class IsoMessageTest {
     frame.writeCharSequence("16424242******4242" + "00" + "00" + "002", US_ASCII);
     frame.writeShort(0x9f00).writeCharSequence("002+7", US_ASCII);
 
-    IsoMessage message = IsoMessage.decode(frame);
+    IsoMessage message = FORMAT.decodeMessage(frame);
 
-    assertThat(message.getField(IsoField.RESPONSE_CODE)).isEqualTo("00");
-    assertThatIllegalArgumentException().isThrownBy(() -> message.getNumber(IsoField.ECHO_DATA));
+    assertThat(message.getField(RESPONSE_CODE)).isEqualTo("00");
+    assertThatIllegalArgumentException().isThrownBy(() -> message.getNumber(ECHO_DATA));
   }
 
   @Example
   void keepsCardNumberOutOfErrorMessage() {
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> new IsoMessage(200).setField(IsoField.CARD_NUMBER, "4242424242424242x"))
+        .isThrownBy(() -> createMessage(200).setField(CARD_NUMBER, "4242424242424242x"))
         .withMessageNotContaining("4242");
   }
 
   static byte[] encodeFrame(IsoMessage message) {
-    ByteBuf frame = Unpooled.wrappedBuffer(message.encode());
+    ByteBuf frame = FORMAT.encodeFrame(message);
     assertThat(frame.readInt()).isEqualTo(frame.readableBytes());
     return ByteBufUtil.getBytes(frame);
   }
 
   private static IsoMessage decodeFrame(byte[] frame) {
-    return IsoMessage.decode(Unpooled.wrappedBuffer(frame));
+    return FORMAT.decodeMessage(Unpooled.wrappedBuffer(frame));
   }
 
   private static IsoMessage createRandomMessage(SplittableRandom random) {
-    IsoMessage message = new IsoMessage(random.nextInt(10_000));
-    for (IsoField field : IsoField.values()) {
+    IsoMessage message = createMessage(random.nextInt(10_000));
+    for (int number : FIELD_NUMBERS) {
+      FieldFormat field = FORMAT.getField(number);
       if (random.nextBoolean()) {
         int length =
-            field.prefixLength == 0
-                ? field.maxLength
-                : random.nextInt(1, Math.min(field.maxLength, 40) + 1);
-        message.setField(field, new String(random.ints(length, '0', '9' + 1).toArray(), 0, length));
+            field.prefixDigitCount() == 0
+                ? field.getMaxValueLength()
+                : random.nextInt(1, Math.min(field.maxLength(), 40) + 1);
+        message.setField(
+            number, new String(random.ints(length, '0', '9' + 1).toArray(), 0, length));
       }
     }
     return message;

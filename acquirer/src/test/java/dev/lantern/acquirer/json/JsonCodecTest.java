@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import dev.lantern.acquirer.link.CallContext;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import java.util.SplittableRandom;
@@ -63,7 +64,7 @@ final class JsonCodecTest {
     AcquirerCall.Builder call = AcquirerCall.newBuilder();
     call.getAuthorizeBuilder().setStatementDescriptor("SHOP* 42");
 
-    assertThat(JsonCodec.encodeCall(call.build()))
+    assertThat(JsonCodec.encodeCall(call.build(), CallContext.createDetached(0)))
         .asString()
         .contains("\"statement_descriptor\":\"SHOP* 42\"");
   }
@@ -97,6 +98,8 @@ final class JsonCodecTest {
         .getRefundBuilder()
         .setChargeTransactionId(JsonCodec.decodeResponse(body).result().getTransactionId());
 
-    assertThat(JsonCodec.encodeCall(refund.build())).asString().contains(property);
+    assertThat(JsonCodec.encodeCall(refund.build(), CallContext.createDetached(0)))
+        .asString()
+        .contains(property);
   }
 }

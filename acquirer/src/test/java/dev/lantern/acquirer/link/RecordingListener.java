@@ -23,6 +23,11 @@ public final class RecordingListener implements AcquirerLink.Listener {
   }
 
   @Override
+  public void handleSignOff() {
+    events.add("signed off");
+  }
+
+  @Override
   public void handleEchoResponse(long echoId) {}
 
   @Override

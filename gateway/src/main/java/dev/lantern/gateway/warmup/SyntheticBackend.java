@@ -1,11 +1,12 @@
 package dev.lantern.gateway.warmup;
 
 import com.google.protobuf.Message;
-import dev.lantern.acquirer.iso.IsoCodec;
-import dev.lantern.acquirer.iso.IsoCodes;
-import dev.lantern.acquirer.iso.IsoField;
-import dev.lantern.acquirer.iso.IsoMessage;
+import dev.lantern.acquirer.iso.dialect.DialectFile;
+import dev.lantern.acquirer.iso.dialect.MessageDefinition;
+import dev.lantern.acquirer.iso.dialect.MessageKind;
+import dev.lantern.acquirer.iso.wire.WireFormat;
 import dev.lantern.acquirer.json.JsonCodec;
+import dev.lantern.acquirer.link.CallContext;
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.AcquirerPort;
@@ -25,7 +26,7 @@ import dev.lantern.payments.proto.RecordOutcome;
 import dev.lantern.payments.proto.Rejection;
 import dev.lantern.payments.proto.WatchOperation;
 import dev.lantern.payments.proto.WatchOperationResponse;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -38,7 +39,10 @@ import java.util.function.Predicate;
  */
 final class SyntheticBackend implements AcquirerPort, AcquirerRouter {
   private static final String APPROVAL_CODE = "123456";
-  private static final String ISO_DECLINE_CODE = "05";
+  private static final int ISO_APPROVAL_CODE_FIELD = 38;
+  private static final int ISO_RESPONSE_CODE_FIELD = 39;
+  private static final int ISO_TRANSACTION_ID_FIELD = 62;
+  private static final CallContext CONTEXT = CallContext.createDetached(0);
   private static final int REJECTION_INTERVAL = 100;
   private static final Outcome[] REPLAYED_OUTCOMES = {
     Outcome.APPROVED, Outcome.PENDING, Outcome.APPROVED, Outcome.DECLINED, Outcome.VOIDED
@@ -94,14 +98,17 @@ final class SyntheticBackend implements AcquirerPort, AcquirerRouter {
   }
 
   private AcquirerResult.Builder exchangeIsoMessages(AcquirerCall call, boolean isApproved) {
-    byte[] frame =
-        IsoCodec.encodeCall(call, _ -> "", scheduler::getWallClockMillis)
-            .setField(IsoField.RESPONSE_CODE, isApproved ? IsoCodes.SUCCESS : ISO_DECLINE_CODE)
-            .setField(IsoField.APPROVAL_CODE, APPROVAL_CODE)
-            .setNumber(IsoField.TRANSACTION_ID, sequence)
-            .encode();
-    return IsoCodec.decodeResult(
-        IsoMessage.decode(Unpooled.wrappedBuffer(frame).skipBytes(Integer.BYTES)));
+    MessageDefinition definition = DialectFile.SIMULATOR.getMessage(MessageKind.ofCall(call));
+    WireFormat format = DialectFile.SIMULATOR.format();
+    ByteBuf frame =
+        format.encodeFrame(
+            definition
+                .createRequest(call, sequence, CONTEXT)
+                .setField(ISO_RESPONSE_CODE_FIELD, isApproved ? "00" : "05")
+                .setField(ISO_APPROVAL_CODE_FIELD, APPROVAL_CODE)
+                .setNumber(ISO_TRANSACTION_ID_FIELD, sequence));
+    return definition.readResult(
+        format.decodeMessage(frame.skipBytes(format.getFraming().getPrefixByteCount())));
   }
 
   private static AcquirerResult.Builder exchangeJsonDocuments(
@@ -114,7 +121,7 @@ final class SyntheticBackend implements AcquirerPort, AcquirerRouter {
             + "\",\"approval_code\":\""
             + APPROVAL_CODE
             + "\",\"transaction_id\":"
-            + JsonCodec.encodeCall(call).length
+            + JsonCodec.encodeCall(call, CONTEXT).length
             + "}";
     return JsonCodec.decodeResponse(response.getBytes(StandardCharsets.US_ASCII)).result();
   }

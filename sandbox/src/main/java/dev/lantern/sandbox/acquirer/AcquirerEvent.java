@@ -8,6 +8,7 @@ package dev.lantern.sandbox.acquirer;
  *     transaction which was reversed or settled
  * @param originalTransactionId the authorization that a capture or a refund names
  * @param approved false also for a request that was deduplicated or blocked
+ * @param partial a reversal that released only {@code amount}, the remainder of a capture
  * @param fault {@code rejected} or {@code server_error} if a fault prevented processing, or empty
  * @param respondedAtMs 0 if no response was sent
  */
@@ -22,11 +23,13 @@ public record AcquirerEvent(
     boolean approved,
     boolean authorizationOnly,
     boolean matched,
+    boolean partial,
     boolean rateLimited,
     String fault,
     long batchId,
     long receivedAtMs,
-    long respondedAtMs) {
+    long respondedAtMs,
+    CardUse cardUse) {
 
   /** The order is part of the record file's format. */
   public enum Type {

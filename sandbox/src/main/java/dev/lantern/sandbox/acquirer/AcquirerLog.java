@@ -48,10 +48,12 @@ public final class AcquirerLog {
         row.hasFlag(Flag.APPROVED),
         row.hasFlag(Flag.AUTHORIZATION_ONLY),
         row.hasFlag(Flag.MATCHED),
+        type == Type.REVERSAL && row.hasFlag(Flag.PARTIAL),
         row.hasFlag(Flag.RATE_LIMITED),
         row.isUnprocessed() ? fault : "",
         isOperation ? 0 : row.getBatchId(),
         row.getReceivedAtMs(),
-        row.getRespondedAtMs());
+        row.getRespondedAtMs(),
+        row.getCardUse());
   }
 }

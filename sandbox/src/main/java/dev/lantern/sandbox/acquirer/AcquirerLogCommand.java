@@ -1,5 +1,6 @@
 package dev.lantern.sandbox.acquirer;
 
+import dev.lantern.acquirer.json.EnumLabels;
 import dev.lantern.common.Json;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.sandbox.acquirer.AcquirerEvent.Type;
@@ -60,12 +61,16 @@ public final class AcquirerLogCommand implements Runnable {
     switch (event.type()) {
       case AUTHORIZATION -> {
         json.writeBooleanProperty("authorization_only", event.authorizationOnly());
+        writeCardUse(json, event.cardUse());
         writeDecision(json, event);
       }
       case CAPTURE, REFUND -> writeDecision(json, event);
       case INQUIRY -> json.writeBooleanProperty("rate_limited", event.rateLimited());
       case REVERSAL -> {
         json.writeBooleanProperty("matched", event.matched());
+        if (event.partial()) {
+          json.writeBooleanProperty("partial", true);
+        }
         json.writeBooleanProperty("rate_limited", event.rateLimited());
       }
       case SETTLED, REFUND_SETTLED, BATCH_CLOSED ->
@@ -77,6 +82,16 @@ public final class AcquirerLogCommand implements Runnable {
     json.writeNumberProperty("received_at_ms", event.receivedAtMs());
     json.writeEndObject();
     json.writeRaw('\n');
+  }
+
+  private static void writeCardUse(JsonGenerator json, CardUse use) {
+    if (use.usage() != null) {
+      json.writeStringProperty("card_usage", EnumLabels.CARD_USAGES.getLabel(use.usage()));
+      json.writeBooleanProperty("has_network_transaction_id", use.hasNetworkTransactionId());
+    }
+    if (use.isAuthenticated()) {
+      json.writeBooleanProperty("three_d_secure", true);
+    }
   }
 
   private static void writeDecision(JsonGenerator json, AcquirerEvent event) {

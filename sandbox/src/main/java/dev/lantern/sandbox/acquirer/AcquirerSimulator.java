@@ -74,6 +74,10 @@ final class AcquirerSimulator implements AutoCloseable {
 
   /** Processes {@code request}, which arrived on the loop of {@code session}. */
   void handleRequest(Request request, Session session, Responder responder) {
+    if (request.call().getAuthorize().getIsVerification()) {
+      verifyCard(request, session, responder);
+      return;
+    }
     if (request.call().hasAuthorize()) {
       int latencyMs = processOperation(request, session, responder);
       if (faults.contains(SimulatorMode.DUPLICATE_REQUESTS)
@@ -155,15 +159,33 @@ final class AcquirerSimulator implements AutoCloseable {
     }
     if (!faults.contains(SimulatorMode.DROP_ALL_RESPONSES)) {
       int latencyMs = request.isRecovery() ? drawLatencyMs(RECOVERY_LATENCY_DIVISOR) : 0;
-      Runnable response = responder.prepareResponse(applyEffect(effect, result));
-      session.scheduleTask(
-          latencyMs,
-          () -> {
-            if (session.channel().isActive()) {
-              response.run();
-            }
-          });
+      scheduleResponse(session, latencyMs, responder.prepareResponse(applyEffect(effect, result)));
     }
+  }
+
+  private void verifyCard(Request request, Session session, Responder responder) {
+    if (answersOperations()) {
+      AcquirerResult result =
+          applyEffect(
+              callFaults.drawEffect(request.call()),
+              Issuer.verifyCard(request.call().getAuthorize()));
+      scheduleResponse(session, drawLatencyMs(1), responder.prepareResponse(result));
+    }
+  }
+
+  private boolean answersOperations() {
+    return !faults.contains(SimulatorMode.DROP_RESPONSES)
+        && !faults.contains(SimulatorMode.DROP_ALL_RESPONSES);
+  }
+
+  private static void scheduleResponse(Session session, int latencyMs, Runnable response) {
+    session.scheduleTask(
+        latencyMs,
+        () -> {
+          if (session.channel().isActive()) {
+            response.run();
+          }
+        });
   }
 
   /** Returns the latency that was drawn. */
@@ -172,9 +194,7 @@ final class AcquirerSimulator implements AutoCloseable {
     Effect effect = callFaults.drawEffect(request.call());
     Decision decision =
         operations.processOperation(request, effect, latencyMs, System.currentTimeMillis());
-    if (responder != null
-        && !faults.contains(SimulatorMode.DROP_RESPONSES)
-        && !faults.contains(SimulatorMode.DROP_ALL_RESPONSES)) {
+    if (responder != null && answersOperations()) {
       Runnable response = responder.prepareResponse(applyEffect(effect, decision.result()));
       Row row = decision.row();
       session.scheduleTask(

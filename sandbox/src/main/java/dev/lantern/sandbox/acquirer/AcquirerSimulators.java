@@ -2,7 +2,6 @@ package dev.lantern.sandbox.acquirer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import dev.lantern.acquirer.iso.IsoMessage;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.admin.AdminServer;
 import dev.lantern.common.config.AcquirerProfile.Protocol;
@@ -135,7 +134,8 @@ public final class AcquirerSimulators implements AutoCloseable {
           channel
               .pipeline()
               .addLast(
-                  IsoMessage.createFrameDecoder(), new IsoServerConnection(simulator, session));
+                  IsoFields.FORMAT.getFraming().createFrameDecoder(),
+                  new IsoServerConnection(simulator, session));
       case HTTP_JSON ->
           new HttpServerConnection(simulator, session).installHandlers(channel.pipeline());
     }

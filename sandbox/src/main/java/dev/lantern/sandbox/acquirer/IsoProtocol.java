@@ -2,29 +2,52 @@ package dev.lantern.sandbox.acquirer;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.lantern.acquirer.iso.IsoCodes;
-import dev.lantern.acquirer.iso.IsoField;
-import dev.lantern.acquirer.iso.IsoMessage;
+import dev.lantern.acquirer.iso.dialect.CurrencyNumbers;
+import dev.lantern.acquirer.iso.wire.IsoMessage;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.AuthorizeCall;
+import dev.lantern.payments.acquirer.proto.CardChecks;
 import dev.lantern.payments.acquirer.proto.NetworkDecline;
+import dev.lantern.payments.acquirer.proto.ThreeDSecure;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
-import java.util.Currency;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
 
 /** The acquirer's side of the ISO 8583 messages. */
 final class IsoProtocol {
+  static final String SUCCESS = "00";
+
+  private static final int AUTHORIZATION = 100;
+  private static final int FINANCIAL = 200;
+  private static final int CAPTURE = 220;
+  private static final int BATCH_UPLOAD = 320;
+  private static final int PARTIAL_REVERSAL = 400;
+  private static final int PARTIAL_REVERSAL_REPEAT = 401;
+  private static final int REVERSAL = 420;
+  private static final int REVERSAL_REPEAT = 421;
+  private static final int RECONCILIATION = 500;
+  private static final int ADMINISTRATIVE = 600;
+  private static final String PROCESSING_REFUND = "200000";
+  private static final String VERIFICATION_CONDITION = "51";
+
+  /** The tag and the length that precede a merchant advice code. */
+  private static final String ADVICE_PREFIX = "8402";
+
+  /** By the number of a CardChecks.Check, and of a StoredCredential.Usage. */
+  private static final String CHECK_LETTERS = " MNU";
+
+  private static final String USAGE_LETTERS = "FCM";
+
+  private static final String DUPLICATE = "94";
   private static final String PARTIAL_APPROVAL = "10";
   private static final List<String> SYSTEM_ERROR_CODES = List.of("91", "96");
   private static final List<String> APPROVAL_CODES = List.of("00", "08", "11");
@@ -52,35 +75,27 @@ final class IsoProtocol {
           Status.TOO_EARLY,
           "TE");
 
-  /** Where a withdrawn currency shares its number with its successor, the later letters win. */
-  private static final Map<Long, String> CURRENCIES_BY_NUMBER =
-      Currency.getAvailableCurrencies().stream()
-          .collect(
-              Collectors.toMap(
-                  currency -> (long) currency.getNumericCode(),
-                  currency -> currency.getCurrencyCode().toLowerCase(Locale.ROOT),
-                  (first, second) -> first.compareTo(second) > 0 ? first : second));
-
   private static final Map<String, KindCase> ADMINISTRATIVE_KINDS =
       Map.of(
-          IsoCodes.PROCESSING_INQUIRY, KindCase.INQUIRE,
-          IsoCodes.PROCESSING_LIST_TRANSACTIONS, KindCase.LIST_TRANSACTIONS,
-          IsoCodes.PROCESSING_BATCH_INQUIRY, KindCase.INQUIRE_BATCH,
-          IsoCodes.PROCESSING_LIST_SETTLED, KindCase.LIST_SETTLED);
+          "910000", KindCase.INQUIRE,
+          "920000", KindCase.LIST_TRANSACTIONS,
+          "930000", KindCase.INQUIRE_BATCH,
+          "940000", KindCase.LIST_SETTLED);
 
   private IsoProtocol() {}
 
   /** Throws {@link IllegalArgumentException} if {@code message} is not a valid call. */
   static Request decodeRequest(IsoMessage message) {
     return switch (message.getType()) {
-      case IsoCodes.AUTHORIZATION, IsoCodes.FINANCIAL, IsoCodes.CAPTURE -> decodeOperation(message);
-      case IsoCodes.REVERSAL, IsoCodes.REVERSAL_REPEAT -> decodeReversal(message);
-      case IsoCodes.BATCH_UPLOAD -> decodeDocument(KindCase.UPLOAD_BATCH_PART, message);
-      case IsoCodes.RECONCILIATION -> decodeDocument(KindCase.CLOSE_BATCH, message);
-      case IsoCodes.ADMINISTRATIVE ->
+      case AUTHORIZATION, FINANCIAL, CAPTURE -> decodeOperation(message);
+      case REVERSAL, REVERSAL_REPEAT, PARTIAL_REVERSAL, PARTIAL_REVERSAL_REPEAT ->
+          decodeReversal(message);
+      case BATCH_UPLOAD -> decodeDocument(KindCase.UPLOAD_BATCH_PART, message);
+      case RECONCILIATION -> decodeDocument(KindCase.CLOSE_BATCH, message);
+      case ADMINISTRATIVE ->
           decodeDocument(
               ADMINISTRATIVE_KINDS.getOrDefault(
-                  message.getField(IsoField.PROCESSING_CODE), KindCase.KIND_NOT_SET),
+                  message.getField(IsoFields.PROCESSING_CODE), KindCase.KIND_NOT_SET),
               message);
       default -> throw new IllegalArgumentException("Unknown ISO type=" + message.getType());
     };
@@ -96,38 +111,50 @@ final class IsoProtocol {
       code = Objects.requireNonNull(REVERSAL_CODES.get(status));
     } else if (!request.isOperation()) {
       byte[] document = JsonProtocol.encodeResult(request, result);
-      response.setField(IsoField.DOCUMENT, new String(document, US_ASCII));
-      code = status == Status.TOTALS_MISMATCH ? "95" : IsoCodes.SUCCESS;
+      response.setField(IsoFields.DOCUMENT, new String(document, US_ASCII));
+      code = status == Status.TOTALS_MISMATCH ? "95" : SUCCESS;
     } else {
       code = encodeDecision(request, result, response);
     }
-    return response.setField(IsoField.RESPONSE_CODE, code);
+    return response.setField(IsoFields.RESPONSE_CODE, code);
   }
 
   /** Adds the fields of an approval to {@code response}, and returns the response code. */
   private static String encodeDecision(
       Request request, AcquirerResult result, IsoMessage response) {
     boolean isAuthorization = request.call().hasAuthorize();
-    if (result.getStatus() == Status.APPROVED) {
-      response.setNumber(IsoField.TRANSACTION_ID, result.getTransactionId());
+    if (result.hasCardChecks()) {
+      CardChecks checks = result.getCardChecks();
       response.setField(
-          IsoField.APPROVAL_CODE, AcquirerReferences.formatApprovalCode(result.getApprovalCode()));
+          IsoFields.CARD_CHECKS,
+          ""
+              + CHECK_LETTERS.charAt(checks.getCvcValue())
+              + CHECK_LETTERS.charAt(checks.getAddressLineValue())
+              + CHECK_LETTERS.charAt(checks.getPostalCodeValue()));
+    }
+    if (!result.getNetworkTransactionId().isEmpty()) {
+      response.setField(IsoFields.NETWORK_TRANSACTION_ID, result.getNetworkTransactionId());
+    }
+    if (result.getStatus() == Status.APPROVED) {
+      response.setNumber(IsoFields.TRANSACTION_ID, result.getTransactionId());
+      response.setField(
+          IsoFields.APPROVAL_CODE, AcquirerReferences.formatApprovalCode(result.getApprovalCode()));
       if (result.getTransactionsCount() > 0) {
-        response.setNumber(IsoField.AMOUNT, result.getTransactions(0).getAmount());
+        response.setNumber(IsoFields.AMOUNT, result.getTransactions(0).getAmount());
         return PARTIAL_APPROVAL;
       }
-      return isAuthorization ? drawCode(APPROVAL_CODES) : IsoCodes.SUCCESS;
+      return isAuthorization ? drawCode(APPROVAL_CODES) : SUCCESS;
     }
     return switch (result.getStatus()) {
       case DECLINED -> encodeDecline(result.getNetworkDecline(), response);
       case REJECTED -> request.call().hasAuthorize() ? "30" : drawCode(FOLLOW_UP_REJECTION_CODES);
-      default -> IsoCodes.DUPLICATE;
+      default -> DUPLICATE;
     };
   }
 
   private static String encodeDecline(NetworkDecline decline, IsoMessage response) {
     if (!decline.getAdviceCode().isEmpty()) {
-      response.setField(IsoField.NETWORK_DATA, IsoCodes.ADVICE_PREFIX + decline.getAdviceCode());
+      response.setField(IsoFields.NETWORK_DATA, ADVICE_PREFIX + decline.getAdviceCode());
     }
     return decline.getResponseCode();
   }
@@ -139,60 +166,81 @@ final class IsoProtocol {
   private static Request decodeOperation(IsoMessage message) {
     AcquirerOperation.Builder operation =
         decodeReference(message)
-            .setCreatedAtMs(parseTransmissionTime(message.getNumber(IsoField.TRANSMISSION_TIME)))
-            .setAmount(message.getNumber(IsoField.AMOUNT))
-            .setCurrency(
-                CURRENCIES_BY_NUMBER.getOrDefault(message.getNumber(IsoField.CURRENCY), ""));
+            .setCreatedAtMs(parseTransmissionTime(message.getNumber(IsoFields.TRANSMISSION_TIME)))
+            .setAmount(message.getNumber(IsoFields.AMOUNT))
+            .setCurrency(CurrencyNumbers.getCode(message.getField(IsoFields.CURRENCY)));
     AcquirerCall.Builder call = AcquirerCall.newBuilder();
-    if (message.getType() == IsoCodes.CAPTURE) {
+    if (message.getType() == CAPTURE) {
       call.getCaptureBuilder()
           .setOperation(operation)
-          .setAuthorizationTransactionId(message.getNumber(IsoField.TRANSACTION_ID));
-    } else if (message.getField(IsoField.PROCESSING_CODE).equals(IsoCodes.PROCESSING_REFUND)) {
+          .setAuthorizationTransactionId(message.getNumber(IsoFields.TRANSACTION_ID));
+    } else if (message.getField(IsoFields.PROCESSING_CODE).equals(PROCESSING_REFUND)) {
       call.getRefundBuilder()
           .setOperation(operation)
-          .setChargeTransactionId(message.getNumber(IsoField.TRANSACTION_ID));
+          .setChargeTransactionId(message.getNumber(IsoFields.TRANSACTION_ID));
     } else {
-      call.getAuthorizeBuilder()
-          .setOperation(operation)
-          .setAuthorizationOnly(message.getType() == IsoCodes.AUTHORIZATION)
-          .setCardNumber(message.getField(IsoField.CARD_NUMBER));
+      decodeAuthorization(message, call.getAuthorizeBuilder().setOperation(operation));
     }
     String trace =
-        IsoMessage.formatDigits(message.getType(), 4)
-            + message.getField(IsoField.STAN)
-            + message.getField(IsoField.TRANSMISSION_TIME);
+        "0"
+            + message.getType()
+            + message.getField(IsoFields.STAN)
+            + message.getField(IsoFields.TRANSMISSION_TIME);
     return createRequest(call, message, trace);
+  }
+
+  private static void decodeAuthorization(IsoMessage message, AuthorizeCall.Builder call) {
+    call.setAuthorizationOnly(message.getType() == AUTHORIZATION)
+        .setIsVerification(
+            message.getUncheckedField(IsoFields.CONDITION_CODE).equals(VERIFICATION_CONDITION))
+        .setCardNumber(message.getField(IsoFields.CARD_NUMBER))
+        .setCvc(message.getUncheckedField(IsoFields.CVC))
+        .setAddressLine(message.getUncheckedField(IsoFields.ADDRESS_LINE))
+        .setPostalCode(message.getUncheckedField(IsoFields.POSTAL_CODE));
+    if (message.findField(IsoFields.STORED_CREDENTIAL) instanceof String credential) {
+      call.getStoredCredentialBuilder()
+          .setUsageValue(USAGE_LETTERS.indexOf(credential.charAt(0)))
+          .setNetworkTransactionId(credential.substring(1));
+    }
+    if (message.findField(IsoFields.AUTHENTICATION) != null) {
+      call.setThreeDSecure(ThreeDSecure.getDefaultInstance());
+    }
   }
 
   private static Request decodeReversal(IsoMessage message) {
     AcquirerCall.Builder call = AcquirerCall.newBuilder();
     call.getReverseBuilder().setOperation(decodeReference(message));
-    if (message.findField(IsoField.TRANSACTION_ID) != null) {
-      call.getReverseBuilder().setTransactionId(message.getNumber(IsoField.TRANSACTION_ID));
+    if (message.getType() < REVERSAL) {
+      call.getReverseBuilder()
+          .setRemainingAmount(
+              Long.parseLong(message.getField(IsoFields.REPLACEMENT_AMOUNTS).strip()));
+    }
+    if (message.findField(IsoFields.TRANSACTION_ID) != null) {
+      call.getReverseBuilder().setTransactionId(message.getNumber(IsoFields.TRANSACTION_ID));
       return createRequest(call, message, "");
     }
     return createRequest(
-        call, message, message.getField(IsoField.ORIGINAL_DATA).substring(0, TRACE_LENGTH));
+        call, message, message.getField(IsoFields.ORIGINAL_DATA).substring(0, TRACE_LENGTH));
   }
 
   private static Request createRequest(
       AcquirerCall.Builder call, IsoMessage message, String trace) {
-    String cardNumber = Objects.requireNonNullElse(message.findField(IsoField.CARD_NUMBER), "");
+    String cardNumber = Objects.requireNonNullElse(message.findField(IsoFields.CARD_NUMBER), "");
     return new Request(
         call.build(),
         Request.parseCardSuffix(cardNumber),
-        31 * message.getField(IsoField.TERMINAL_ID).hashCode() + trace.hashCode());
+        31 * message.getField(IsoFields.TERMINAL_ID).hashCode() + trace.hashCode());
   }
 
   private static Request decodeDocument(KindCase kind, IsoMessage message) {
-    return JsonProtocol.decodeRequest(kind, message.getField(IsoField.DOCUMENT).getBytes(US_ASCII));
+    return JsonProtocol.decodeRequest(
+        kind, message.getField(IsoFields.DOCUMENT).getBytes(US_ASCII));
   }
 
   private static AcquirerOperation.Builder decodeReference(IsoMessage message) {
     return AcquirerOperation.newBuilder()
         .setReference(
-            AcquirerReferences.parseReference(message.getField(IsoField.RETRIEVAL_REFERENCE)));
+            AcquirerReferences.parseReference(message.getField(IsoFields.RETRIEVAL_REFERENCE)));
   }
 
   /** Field 7 has no year; the one that puts the time nearest to the present is assumed. */

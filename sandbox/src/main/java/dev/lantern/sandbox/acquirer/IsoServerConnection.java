@@ -1,10 +1,7 @@
 package dev.lantern.sandbox.acquirer;
 
-import dev.lantern.acquirer.iso.IsoCodes;
-import dev.lantern.acquirer.iso.IsoField;
-import dev.lantern.acquirer.iso.IsoMessage;
+import dev.lantern.acquirer.iso.wire.IsoMessage;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -12,15 +9,17 @@ import java.util.List;
 
 /** The acquirer's side of one ISO 8583 connection. */
 final class IsoServerConnection extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final int NETWORK_MANAGEMENT = 800;
+  private static final String SIGN_ON = "001";
   private static final String FORMAT_ERROR = "30";
   private static final String NOT_SIGNED_ON = "91";
-  private static final List<IsoField> ECHOED_FIELDS =
+  private static final List<Integer> ECHOED_FIELDS =
       List.of(
-          IsoField.STAN,
-          IsoField.RETRIEVAL_REFERENCE,
-          IsoField.TERMINAL_ID,
-          IsoField.ECHO_DATA,
-          IsoField.NETWORK_CODE);
+          IsoFields.STAN,
+          IsoFields.RETRIEVAL_REFERENCE,
+          IsoFields.TERMINAL_ID,
+          IsoFields.ECHO_DATA,
+          IsoFields.NETWORK_CODE);
 
   private final AcquirerSimulator simulator;
   private final Session session;
@@ -33,10 +32,10 @@ final class IsoServerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-    IsoMessage message = IsoMessage.decode(frame);
-    if (message.getType() == IsoCodes.NETWORK_MANAGEMENT) {
-      isSignedOn |= message.getField(IsoField.NETWORK_CODE).equals(IsoCodes.NETWORK_SIGN_ON);
-      sendCode(message, IsoCodes.SUCCESS);
+    IsoMessage message = IsoFields.FORMAT.decodeMessage(frame);
+    if (message.getType() == NETWORK_MANAGEMENT) {
+      isSignedOn |= message.getField(IsoFields.NETWORK_CODE).equals(SIGN_ON);
+      sendCode(message, IsoProtocol.SUCCESS);
     } else if (isSignedOn) {
       handleCall(message);
     } else {
@@ -56,28 +55,30 @@ final class IsoServerConnection extends SimpleChannelInboundHandler<ByteBuf> {
         request,
         session,
         result -> {
-          byte[] frame = IsoProtocol.encodeResult(request, result, startResponse(message)).encode();
+          ByteBuf frame =
+              IsoFields.FORMAT.encodeFrame(
+                  IsoProtocol.encodeResult(request, result, startResponse(message)));
           return () -> writeFrame(frame);
         });
   }
 
   private void sendCode(IsoMessage request, String responseCode) {
-    writeFrame(startResponse(request).setField(IsoField.RESPONSE_CODE, responseCode).encode());
+    writeFrame(
+        IsoFields.FORMAT.encodeFrame(
+            startResponse(request).setField(IsoFields.RESPONSE_CODE, responseCode)));
     session.channel().flush();
   }
 
-  private void writeFrame(byte[] frame) {
+  private void writeFrame(ByteBuf frame) {
     Channel channel = session.channel();
-    channel.write(Unpooled.wrappedBuffer(frame), channel.voidPromise());
+    channel.write(frame, channel.voidPromise());
   }
 
   private static IsoMessage startResponse(IsoMessage request) {
-    IsoMessage response = new IsoMessage(IsoCodes.getResponseType(request.getType()));
-    for (IsoField field : ECHOED_FIELDS) {
-      String value = request.findField(field);
-      if (value != null) {
-        response.setField(field, value);
-      }
+    IsoMessage response =
+        new IsoMessage(IsoFields.FORMAT, IsoMessage.getResponseType(request.getType()));
+    for (int number : ECHOED_FIELDS) {
+      response.copyField(number, request);
     }
     return response;
   }

@@ -10,16 +10,20 @@ import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
+import dev.lantern.payments.acquirer.proto.CardChecks;
 import java.util.List;
 import tools.jackson.core.JsonParser;
 
 /** The acquirer's side of the JSON documents. */
 final class JsonProtocol {
   private final AcquirerOperation.Builder operation = AcquirerOperation.newBuilder();
+  private final AuthorizeCall.Builder authorization = AuthorizeCall.newBuilder();
   private String cardNumber = "";
   private boolean isSale;
   private long transactionId;
+  private long remainingAmount;
   private long batchId;
   private long partId;
   private int partCount;
@@ -63,6 +67,15 @@ final class JsonProtocol {
               "network_advice_code", result.getNetworkDecline().getAdviceCode());
         }
       }
+      JsonText.writeText(json, "network_transaction_id", result.getNetworkTransactionId());
+      if (result.hasCardChecks()) {
+        CardChecks checks = result.getCardChecks();
+        json.writeStringProperty("cvc_check", EnumLabels.CHECKS.getLabel(checks.getCvc()));
+        json.writeStringProperty(
+            "address_line_check", EnumLabels.CHECKS.getLabel(checks.getAddressLine()));
+        json.writeStringProperty(
+            "postal_code_check", EnumLabels.CHECKS.getLabel(checks.getPostalCode()));
+      }
       if (result.getNextCursor() != 0) {
         json.writeNumberProperty("next_cursor", result.getNextCursor());
         json.writeBooleanProperty("has_more", result.getHasMore());
@@ -81,7 +94,19 @@ final class JsonProtocol {
       case "currency" -> operation.setCurrency(json.getString());
       case "capture" -> isSale = json.getBooleanValue();
       case "card_number" -> cardNumber = json.getString();
+      case "cvc" -> authorization.setCvc(json.getString());
+      case "address_line" -> authorization.setAddressLine(json.getString());
+      case "postal_code" -> authorization.setPostalCode(json.getString());
+      case "verification" -> authorization.setIsVerification(json.getBooleanValue());
+      case "card_usage" ->
+          authorization
+              .getStoredCredentialBuilder()
+              .setUsage(EnumLabels.CARD_USAGES.parseLabel(json.getString()));
+      case "network_transaction_id" ->
+          authorization.getStoredCredentialBuilder().setNetworkTransactionId(json.getString());
+      case "cryptogram" -> authorization.getThreeDSecureBuilder().setCryptogram(json.getString());
       case "transaction_id" -> transactionId = json.getLongValue();
+      case "remaining_amount" -> remainingAmount = json.getLongValue();
       case "batch_id" -> batchId = json.getLongValue();
       case "part_id" -> partId = json.getLongValue();
       case "part_count" -> partCount = json.getIntValue();
@@ -98,10 +123,11 @@ final class JsonProtocol {
     AcquirerCall.Builder call = AcquirerCall.newBuilder();
     switch (kind) {
       case AUTHORIZE ->
-          call.getAuthorizeBuilder()
-              .setOperation(operation)
-              .setAuthorizationOnly(!isSale)
-              .setCardNumber(cardNumber);
+          call.setAuthorize(
+              authorization
+                  .setOperation(operation)
+                  .setAuthorizationOnly(!isSale)
+                  .setCardNumber(cardNumber));
       case CAPTURE ->
           call.getCaptureBuilder()
               .setOperation(operation)
@@ -110,7 +136,10 @@ final class JsonProtocol {
           call.getRefundBuilder().setOperation(operation).setChargeTransactionId(transactionId);
       case INQUIRE -> call.getInquireBuilder().setReference(operation.getReference());
       case REVERSE ->
-          call.getReverseBuilder().setOperation(operation).setTransactionId(transactionId);
+          call.getReverseBuilder()
+              .setRemainingAmount(remainingAmount)
+              .setOperation(operation)
+              .setTransactionId(transactionId);
       case LIST_TRANSACTIONS -> call.getListTransactionsBuilder().setCursor(cursor).setLimit(limit);
       case UPLOAD_BATCH_PART ->
           call.getUploadBatchPartBuilder().setBatchId(batchId).setPartId(partId).addAllItems(items);

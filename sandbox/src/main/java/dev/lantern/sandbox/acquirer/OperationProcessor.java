@@ -55,6 +55,7 @@ final class OperationProcessor {
                 newRow.setMoney(operation.getAmount(), operation.getCurrency());
                 newRow.setIdentifiers(request.cardSuffix(), request.traceHash());
                 newRow.setDelays(latencyMs, lagMs);
+                newRow.setCardUse(CardUse.ofCall(request.call().getAuthorize()));
                 if (request.call().getAuthorize().getAuthorizationOnly()) {
                   newRow.setFlag(Flag.AUTHORIZATION_ONLY);
                 }
@@ -72,9 +73,9 @@ final class OperationProcessor {
                   newRow.setFlag(Flag.DEDUPLICATED);
                 }
               });
-      return new Decision(
-          firstCopy == null ? describeDecision(store, row).build() : answerDuplicate(firstCopy),
-          row);
+      AcquirerResult result =
+          firstCopy == null ? describeDecision(store, row).build() : answerDuplicate(firstCopy);
+      return new Decision(Issuer.addChecks(request.call().getAuthorize(), result), row);
     }
   }
 
@@ -91,6 +92,9 @@ final class OperationProcessor {
     AcquirerResult.Builder result = AcquirerResult.newBuilder();
     if (row.hasFlag(Flag.PARTIAL)) {
       result.addTransactions(store.describeTransaction(row));
+    }
+    if (row.getCardUse().usage() != null) {
+      result.setNetworkTransactionId(Issuer.createNetworkTransactionId(transactionId));
     }
     return result
         .setStatus(Status.APPROVED)

@@ -77,11 +77,14 @@ final class RecoveryProcessor {
     ReverseCall call = request.call().getReverse();
     if (call.getTransactionId() != 0) {
       Row original = store.findTransaction(call.getTransactionId());
-      return original == null || original.getReference() != reference
-          ? recordFailure(reference, Status.UNMATCHED, nowMs)
+      if (original == null || original.getReference() != reference) {
+        return recordFailure(reference, Status.UNMATCHED, nowMs);
+      }
+      return call.getRemainingAmount() > 0
+          ? releaseRemainder(original, call.getRemainingAmount(), nowMs)
           : reverseTransaction(original, nowMs);
     }
-    if (recovery.reversalKey() == ReversalKey.TRANSACTION_ID) {
+    if (call.getRemainingAmount() > 0 || recovery.reversalKey() == ReversalKey.TRANSACTION_ID) {
       return recordFailure(reference, Status.REJECTED, nowMs);
     }
     Status status = reverseByReference(request, reference, nowMs);
@@ -131,6 +134,21 @@ final class RecoveryProcessor {
       return recordFailure(original.getReference(), Status.ALREADY_SETTLED, nowMs);
     }
     original.setFlag(Flag.REVERSED);
+    return recordMatch(original, 0, nowMs);
+  }
+
+  /** The captured amount stays, and settles. */
+  private Status releaseRemainder(Row original, long remainingAmount, long nowMs) {
+    boolean isValid =
+        original.hasFlag(Flag.CAPTURED)
+            && original.getSettlementAmount() == remainingAmount
+            && remainingAmount < original.getAmount();
+    return isValid
+        ? recordMatch(original, remainingAmount, nowMs)
+        : recordFailure(original.getReference(), Status.REJECTED, nowMs);
+  }
+
+  private Status recordMatch(Row original, long remainingAmount, long nowMs) {
     store.appendRow(
         Type.REVERSAL,
         original.getReference(),
@@ -138,7 +156,10 @@ final class RecoveryProcessor {
         row -> {
           row.setFlag(Flag.MATCHED);
           row.setOriginalIndex(original.getIndex());
-          row.setMoney(original.getAmount(), original.getCurrency());
+          row.setMoney(original.getAmount() - remainingAmount, original.getCurrency());
+          if (remainingAmount > 0) {
+            row.setFlag(Flag.PARTIAL);
+          }
         });
     return Status.MATCHED;
   }

@@ -18,7 +18,9 @@ record Request(AcquirerCall call, int cardSuffix, int traceHash) {
   Request {
     switch (call.getKindCase()) {
       case AUTHORIZE -> {
-        checkOperation(call.getAuthorize().getOperation());
+        if (!call.getAuthorize().getIsVerification()) {
+          checkOperation(call.getAuthorize().getOperation());
+        }
         if (cardSuffix == NO_CARD) {
           throw new IllegalArgumentException("An authorization needs a card number");
         }

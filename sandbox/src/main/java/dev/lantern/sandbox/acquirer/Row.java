@@ -29,6 +29,8 @@ final class Row {
   private static final Type[] TYPES = Type.values();
   private static final Decline[] DECLINES = Decline.values();
   private static final int LETTER_BITS = 5;
+  private static final int TYPE_BITS = 4;
+  private static final int TYPE_MASK = (1 << TYPE_BITS) - 1;
 
   /** The order is part of the file format. */
   enum Flag {
@@ -49,7 +51,7 @@ final class Row {
     REJECTED,
     /** A request that a server error kept from being processed. */
     SERVER_ERROR,
-    /** Approved for {@link #getApprovedAmount}, which is less than the request's amount. */
+    /** Approved for only {@link #getApprovedAmount}, or a reversal of a capture's remainder. */
     PARTIAL
   }
 
@@ -75,7 +77,16 @@ final class Row {
   }
 
   Type getType() {
-    return TYPES[segment.get(offset + TYPE)];
+    return TYPES[segment.get(offset + TYPE) & TYPE_MASK];
+  }
+
+  CardUse getCardUse() {
+    return CardUse.ofBits(Byte.toUnsignedInt(segment.get(offset + TYPE)) >> TYPE_BITS);
+  }
+
+  /** Stores {@code use} above the type, in its byte. */
+  void setCardUse(CardUse use) {
+    segment.put(offset + TYPE, (byte) (segment.get(offset + TYPE) | (use.toBits() << TYPE_BITS)));
   }
 
   long getReference() {

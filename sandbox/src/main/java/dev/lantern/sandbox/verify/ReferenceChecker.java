@@ -55,6 +55,7 @@ final class ReferenceChecker {
       return selectEvents("reversal").stream()
           .anyMatch(reversal ->
               reversal.getMatched()
+                  && !reversal.getPartial()
                   && reversal.getAcquirer().equals(attempt.getAcquirer())
                   && reversal.getTransactionId().equals(attempt.getTransactionId()));
     }

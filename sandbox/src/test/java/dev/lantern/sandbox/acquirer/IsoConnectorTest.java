@@ -5,8 +5,6 @@ import static dev.lantern.sandbox.acquirer.Calls.createCapture;
 import static dev.lantern.sandbox.acquirer.Calls.createOperation;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lantern.acquirer.iso.IsoCodes;
-import dev.lantern.acquirer.iso.IsoMessage;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,7 +28,8 @@ final class IsoConnectorTest {
             "e",
             pipeline ->
                 pipeline.addLast(
-                    IsoMessage.createFrameDecoder(), new IsoResponder(this::getResponseCodes)));
+                    IsoFields.FORMAT.getFraming().createFrameDecoder(),
+                    new IsoResponder(this::getResponseCodes)));
   }
 
   @AfterEach
@@ -64,6 +63,6 @@ final class IsoConnectorTest {
   }
 
   private List<String> getResponseCodes(int requestType) {
-    return requestType == IsoCodes.CAPTURE ? responseCodes : List.of("00");
+    return requestType == 220 ? responseCodes : List.of("00");
   }
 }

@@ -1,10 +1,7 @@
 package dev.lantern.sandbox.acquirer;
 
-import dev.lantern.acquirer.iso.IsoCodes;
-import dev.lantern.acquirer.iso.IsoField;
-import dev.lantern.acquirer.iso.IsoMessage;
+import dev.lantern.acquirer.iso.wire.IsoMessage;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.List;
@@ -20,16 +17,14 @@ final class IsoResponder extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-    IsoMessage request = IsoMessage.decode(frame);
-    IsoMessage response = new IsoMessage(IsoCodes.getResponseType(request.getType()));
-    for (IsoField field : IsoField.values()) {
-      if (request.findField(field) instanceof String value) {
-        response.setField(field, value);
-      }
+    IsoMessage request = IsoFields.FORMAT.decodeMessage(frame);
+    IsoMessage response =
+        new IsoMessage(IsoFields.FORMAT, IsoMessage.getResponseType(request.getType()));
+    for (int number = 2; number <= IsoMessage.MAX_FIELD_NUMBER; number++) {
+      response.copyField(number, request);
     }
     for (String code : responseCodesByType.apply(request.getType())) {
-      context.write(
-          Unpooled.wrappedBuffer(response.setField(IsoField.RESPONSE_CODE, code).encode()));
+      context.write(IsoFields.FORMAT.encodeFrame(response.setField(IsoFields.RESPONSE_CODE, code)));
     }
     context.flush();
   }

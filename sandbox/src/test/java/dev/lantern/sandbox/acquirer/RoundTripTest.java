@@ -7,7 +7,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lantern.acquirer.iso.IsoMessage;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
@@ -63,7 +62,9 @@ final class RoundTripTest {
 
   private static void installIsoServer(ChannelPipeline pipeline) {
     pipeline.addLast(
-        new DelayHandler(), IsoMessage.createFrameDecoder(), new IsoResponder(_ -> List.of("00")));
+        new DelayHandler(),
+        IsoFields.FORMAT.getFraming().createFrameDecoder(),
+        new IsoResponder(_ -> List.of("00")));
   }
 
   private static final class DelayHandler extends ChannelInboundHandlerAdapter {

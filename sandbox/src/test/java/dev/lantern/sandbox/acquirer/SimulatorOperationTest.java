@@ -17,7 +17,10 @@ import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.CardChecks;
+import dev.lantern.payments.acquirer.proto.CardChecks.Check;
 import dev.lantern.payments.acquirer.proto.DeclineReason;
+import dev.lantern.payments.acquirer.proto.StoredCredential.Usage;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.sandbox.acquirer.AcquirerEvent.Type;
 import java.util.List;
@@ -50,6 +53,73 @@ final class SimulatorOperationTest extends SharedFixtureTest {
                 .extracting(AcquirerResult::getStatus, AcquirerResult::getDeclineReason)
                 .containsExactly(Status.DECLINED, reason));
     fixture.obtainApproval(acquirer, createSale(createOperation(), "378282246310005"));
+  }
+
+  @EachAcquirer
+  void verifiesACardWithoutARecord(String acquirer) {
+    AcquirerOperation operation = createOperation(0);
+    AcquirerCall.Builder call = createSale(operation, "4000000000000036");
+    call.getAuthorizeBuilder()
+        .setIsVerification(true)
+        .setCvc("123")
+        .setAddressLine("1 Rue de l'Été")
+        .setPostalCode("75001");
+
+    AcquirerResult result = fixture.sendCall(acquirer, call);
+
+    assertThat(result.getStatus()).isEqualTo(Status.APPROVED);
+    assertThat(result.getNetworkTransactionId()).hasSize(15);
+    assertThat(result.getCardChecks())
+        .extracting(CardChecks::getCvc, CardChecks::getAddressLine, CardChecks::getPostalCode)
+        .containsExactly(Check.PASS, Check.PASS, Check.FAIL);
+    assertThat(fixture.findEvents(Type.AUTHORIZATION, operation)).isEmpty();
+    call.getAuthorizeBuilder().setCardNumber("4000000000000002");
+    assertThat(fixture.getStatus(acquirer, call)).isEqualTo(Status.DECLINED);
+  }
+
+  @EachAcquirer
+  void recordsStoredCredentialAndAuthenticationData(String acquirer) {
+    AcquirerOperation sale = createOperation();
+    AcquirerCall.Builder call = createSale(sale);
+    call.getAuthorizeBuilder()
+        .getStoredCredentialBuilder()
+        .setUsage(Usage.MERCHANT_INITIATED)
+        .setNetworkTransactionId("123456789012345");
+    call.getAuthorizeBuilder()
+        .getThreeDSecureBuilder()
+        .setVersion("2.2.0")
+        .setElectronicCommerceIndicator("05")
+        .setCryptogram("AAEC");
+
+    String networkId = fixture.sendCall(acquirer, call).getNetworkTransactionId();
+
+    assertThat(networkId).hasSize(15);
+    assertThat(fixture.findEvents(Type.AUTHORIZATION, sale))
+        .extracting(AcquirerEvent::cardUse)
+        .containsExactly(new CardUse(Usage.MERCHANT_INITIATED, true, true));
+    waitUntil(
+        "an inquiry has the network's id",
+        () ->
+            fixture
+                .sendCall(acquirer, createInquiry(sale))
+                .getNetworkTransactionId()
+                .equals(networkId));
+  }
+
+  @EachAcquirer
+  void releasesOnlyTheRemainderOfACapture(String acquirer) {
+    AcquirerOperation hold = createOperation();
+    long id = fixture.obtainApproval(acquirer, createAuthorization(hold));
+    fixture.obtainApproval(acquirer, createCapture(createOperation(4_000), id));
+    AcquirerCall.Builder reversal = createReversal(hold, id);
+    reversal.getReverseBuilder().setRemainingAmount(4_000);
+
+    assertThat(fixture.getStatus(acquirer, reversal)).isEqualTo(Status.MATCHED);
+
+    assertThat(fixture.findEvents(Type.REVERSAL, hold))
+        .extracting(event -> event.partial() + " " + event.amount())
+        .containsExactly("true " + (AMOUNT - 4_000));
+    fixture.obtainApproval(acquirer, createRefund(createOperation(4_000), id));
   }
 
   @EachAcquirer

@@ -1,0 +1,155 @@
+package dev.lantern.acquirer;
+
+import dev.lantern.acquirer.http.HttpLink;
+import dev.lantern.acquirer.http.RequestLimit;
+import dev.lantern.acquirer.iso.IsoLink;
+import dev.lantern.acquirer.iso.dialect.Dialect;
+import dev.lantern.acquirer.iso.dialect.DialectFile;
+import dev.lantern.acquirer.iso.dialect.MacSettings;
+import dev.lantern.acquirer.iso.dialect.MessageKind;
+import dev.lantern.acquirer.iso.wire.MacKeys;
+import dev.lantern.acquirer.link.AcquirerLink;
+import dev.lantern.acquirer.link.CallContext;
+import dev.lantern.common.OperationException;
+import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.common.config.AcquirerProfile.CaptureKind;
+import dev.lantern.common.config.AcquirerProfile.Credentials;
+import dev.lantern.common.config.AcquirerProfile.Protocol;
+import dev.lantern.common.config.AcquirerProfile.ReportKind;
+import dev.lantern.common.config.AcquirerProfile.ReversalKey;
+import dev.lantern.common.security.TlsContexts;
+import dev.lantern.common.security.TlsIdentity;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ApplicationProtocolNames;
+import io.netty.handler.ssl.SslContext;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What the files of one acquirer's {@code connection} hold: its dialect and the credentials. */
+public final class HostSettings {
+  private final AcquirerProfile profile;
+  private final SslContext tlsContext;
+
+  /** Null for the JSON protocol. */
+  private final @Nullable Dialect dialect;
+
+  private final Map<String, String> headers;
+  private final byte @Nullable [] macKey;
+  private final byte @Nullable [] keyEncryptionKey;
+
+  private HostSettings(AcquirerProfile profile) {
+    this.profile = profile;
+    AcquirerProfile.Connection connection = profile.connection();
+    Credentials credentials =
+        Objects.requireNonNullElse(connection.credentials(), Credentials.NONE);
+    tlsContext = createTlsContext(connection, credentials);
+    headers =
+        credentials.headers() instanceof Path file ? CredentialFiles.readHeaders(file) : Map.of();
+    macKey = credentials.macKey() instanceof Path file ? CredentialFiles.readKey(file) : null;
+    keyEncryptionKey =
+        credentials.keyEncryptionKey() instanceof Path file ? CredentialFiles.readKey(file) : null;
+    dialect =
+        switch (connection.protocol()) {
+          case HTTP_JSON -> null;
+          case ISO_8583 ->
+              connection.dialect() instanceof Path file
+                  ? DialectFile.readDialect(file)
+                  : DialectFile.SIMULATOR;
+        };
+    if (dialect != null) {
+      getRequiredMessages(dialect).forEach(dialect::getMessage);
+      createMacKeys(dialect);
+    }
+  }
+
+  /** Reads and checks the files, or throws an {@link OperationException} that names the cause. */
+  public static HostSettings readFiles(AcquirerProfile profile) {
+    try {
+      return new HostSettings(profile);
+    } catch (IllegalArgumentException | OperationException e) {
+      throw new OperationException("Acquirer " + profile.name() + ": " + e.getMessage(), e);
+    }
+  }
+
+  AcquirerProfile getProfile() {
+    return profile;
+  }
+
+  SslContext getTlsContext() {
+    return tlsContext;
+  }
+
+  /** Returns whether the host can be sent a {@code kind} of authorization for {@code merchant}. */
+  boolean acceptsPayment(MessageKind kind, int merchant, CallContext context) {
+    return dialect == null
+        || (dialect.messages().containsKey(kind)
+            && (dialect.requiredMerchantValues().isEmpty()
+                || dialect.acceptsMerchant(context.getMerchant(merchant))));
+  }
+
+  boolean supportsPartialReversals() {
+    return dialect == null || dialect.messages().containsKey(MessageKind.PARTIAL_REVERSAL);
+  }
+
+  AcquirerLink createLink(
+      Channel channel,
+      AcquirerLink.Listener listener,
+      RequestLimit requestLimit,
+      CallContext context) {
+    return dialect == null
+        ? new HttpLink(profile.connection().serverName(), listener, requestLimit, context, headers)
+        : new IsoLink(channel, listener, dialect, context, createMacKeys(dialect));
+  }
+
+  private @Nullable MacKeys createMacKeys(Dialect hostDialect) {
+    if (hostDialect.mac() instanceof MacSettings mac) {
+      return mac.createKeys(macKey, keyEncryptionKey);
+    }
+    if (macKey != null || keyEncryptionKey != null) {
+      throw new IllegalArgumentException("credentials has a key, but the dialect has no mac");
+    }
+    return null;
+  }
+
+  /** Without these, a payment could be neither resolved, refunded nor settled. */
+  private Set<MessageKind> getRequiredMessages(Dialect hostDialect) {
+    Set<MessageKind> kinds =
+        EnumSet.of(
+            MessageKind.REFUND,
+            MessageKind.INQUIRY,
+            MessageKind.REVERSAL_BY_ID,
+            MessageKind.CLOSE_BATCH,
+            MessageKind.INQUIRE_BATCH,
+            MessageKind.LIST_SETTLED);
+    if (hostDialect.messages().containsKey(MessageKind.AUTHORIZATION)) {
+      kinds.add(MessageKind.CAPTURE);
+    }
+    if (profile.recovery().reversalKey() != ReversalKey.TRANSACTION_ID) {
+      kinds.add(MessageKind.REVERSAL);
+    }
+    if (profile.settlement().reportKind() != ReportKind.NONE) {
+      kinds.add(MessageKind.LIST_TRANSACTIONS);
+    }
+    if (profile.settlement().captureKind() == CaptureKind.TERMINAL) {
+      kinds.add(MessageKind.UPLOAD_BATCH_PART);
+    }
+    return kinds;
+  }
+
+  private static SslContext createTlsContext(
+      AcquirerProfile.Connection connection, Credentials credentials) {
+    String[] protocols =
+        connection.protocol() == Protocol.HTTP_JSON
+            ? new String[] {ApplicationProtocolNames.HTTP_2}
+            : new String[0];
+    return credentials.clientCertificate() instanceof Path certificate
+            && credentials.clientKey() instanceof Path key
+        ? TlsContexts.createAuthenticatedClientContext(
+            connection.caCertificate(), new TlsIdentity(certificate, key), protocols)
+        : TlsContexts.createClientContext(connection.caCertificate(), protocols);
+  }
+}

@@ -1,0 +1,42 @@
+package dev.lantern.acquirer.iso.dialect;
+
+import dev.lantern.acquirer.iso.wire.WireFormat;
+import dev.lantern.acquirer.link.MerchantIdentity;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The description of one ISO 8583 host. Any thread may use it.
+ *
+ * @param requiredMerchantValues the variables that a sale uses and that have no default
+ */
+public record Dialect(
+    WireFormat format,
+    Map<MessageKind, MessageDefinition> messages,
+    NetworkManagement networkManagement,
+    @Nullable MacSettings mac,
+    Set<Variable> requiredMerchantValues) {
+  static final Set<Variable> MERCHANT_IDENTIFIERS =
+      Set.of(Variable.MERCHANT_ID, Variable.TERMINAL_ID, Variable.MERCHANT_CATEGORY);
+
+  /** Throws {@link IllegalArgumentException} if the host has no such message. */
+  public MessageDefinition getMessage(MessageKind kind) {
+    MessageDefinition message = messages.get(kind);
+    if (message == null) {
+      throw new IllegalArgumentException("the dialect lacks messages." + kind.getName());
+    }
+    return message;
+  }
+
+  /** Returns whether {@code merchant} has the identifiers that the host requires. */
+  public boolean acceptsMerchant(MerchantIdentity merchant) {
+    return isSatisfied(Variable.MERCHANT_ID, merchant.account().getMerchantId())
+        && isSatisfied(Variable.TERMINAL_ID, merchant.account().getTerminalId())
+        && isSatisfied(Variable.MERCHANT_CATEGORY, merchant.acceptor().getCategory());
+  }
+
+  private boolean isSatisfied(Variable variable, String value) {
+    return !value.isEmpty() || !requiredMerchantValues.contains(variable);
+  }
+}

@@ -1,0 +1,50 @@
+package dev.lantern.acquirer.iso.wire;
+
+import com.google.protobuf.ByteString;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.nio.ByteOrder;
+
+/**
+ * What precedes each message on a connection: its length, and then a header such as a TPDU.
+ *
+ * @param header sent as it is. That of a received message has the same size, and is skipped
+ */
+public record Framing(
+    int lengthByteCount, Encoding lengthEncoding, boolean lengthIncludesItself, ByteString header) {
+  private static final int MAX_FRAME_BYTES = 2_001_024;
+
+  /** Returns a decoder that splits a byte stream into messages, without length and header. */
+  public LengthFieldBasedFrameDecoder createFrameDecoder() {
+    int adjustment = lengthIncludesItself ? -lengthByteCount : 0;
+    return new LengthFieldBasedFrameDecoder(
+        MAX_FRAME_BYTES, 0, lengthByteCount, adjustment, getPrefixByteCount()) {
+      @Override
+      protected long getUnadjustedFrameLength(
+          ByteBuf buffer, int offset, int byteCount, ByteOrder order) {
+        return lengthEncoding.getNumber(buffer, offset, byteCount);
+      }
+    };
+  }
+
+  public int getPrefixByteCount() {
+    return lengthByteCount + header.size();
+  }
+
+  void startFrame(ByteBuf frame) {
+    frame.writeZero(lengthByteCount);
+    if (!header.isEmpty()) {
+      frame.writeBytes(header.asReadOnlyByteBuffer());
+    }
+  }
+
+  /** Sets the length of {@code frame}, which starts at index 0. */
+  void finishFrame(ByteBuf frame) {
+    int length = frame.writerIndex() - (lengthIncludesItself ? 0 : lengthByteCount);
+    if (length > lengthEncoding.getMaxNumber(lengthByteCount)) {
+      throw new IllegalArgumentException(
+          "ISO message of length=" + length + " exceeds length_bytes=" + lengthByteCount);
+    }
+    lengthEncoding.setNumber(frame, 0, lengthByteCount, length);
+  }
+}
