@@ -36,16 +36,24 @@ enum AcquirerContract {
   }
 
   AcquirerProfile createProfile(LocalTime cutoffTimeUtc, Recovery recoveryLimits) {
-    return createProfile(ACQUIRER_NAME, 1, cutoffTimeUtc, recoveryLimits);
+    return createProfile(ACQUIRER_NAME, 1, cutoffTimeUtc, recoveryLimits, DRAIN_MARGIN_MS);
+  }
+
+  AcquirerProfile createProfile(LocalTime cutoffTimeUtc, long drainMarginMs) {
+    return createProfile(ACQUIRER_NAME, 1, cutoffTimeUtc, recovery, drainMarginMs);
   }
 
   /** Returns a profile with the weight 0. */
   AcquirerProfile createUnusedProfile(String name, LocalTime cutoffTimeUtc) {
-    return createProfile(name, 0, cutoffTimeUtc, recovery);
+    return createProfile(name, 0, cutoffTimeUtc, recovery, DRAIN_MARGIN_MS);
   }
 
   private AcquirerProfile createProfile(
-      String name, int weight, LocalTime cutoffTimeUtc, Recovery recoveryLimits) {
+      String name,
+      int weight,
+      LocalTime cutoffTimeUtc,
+      Recovery recoveryLimits,
+      long drainMarginMs) {
     Endpoint endpoint = new Endpoint("localhost", 1);
     return new AcquirerProfile(
         name,
@@ -63,6 +71,6 @@ enum AcquirerContract {
             this == A || this == C ? ReportKind.NONE : ReportKind.TRANSACTION_LIST,
             cutoffTimeUtc,
             ZoneOffset.UTC,
-            DRAIN_MARGIN_MS));
+            drainMarginMs));
   }
 }

@@ -36,7 +36,6 @@ import dev.lantern.payments.settlement.proto.SettledBatches;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
-import dev.lantern.simulation.machine.GatewayMachine;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -190,21 +189,13 @@ class FinalReportTest {
                 && request.getScope() == 2
             ? request.toBuilder().setScope(99).build()
             : message);
-    restartGateways(fixture);
+    SettlementScenarios.restartGateways(fixture);
     fixture.runFor(Duration.ofSeconds(10));
     adoptSale(fixture);
     fixture.world.setMessageRewriter(message -> message);
     fixture.runFor(Duration.ofSeconds(10));
 
     assertThatTotalsAgree(fixture, 1);
-  }
-
-  /** An upgrade restarts them, and the acquirer's next coordinator starts the recount. */
-  private static void restartGateways(SettlementFixture fixture) {
-    for (GatewayMachine gateway : fixture.cluster.getMachines(GatewayMachine.class)) {
-      gateway.kill();
-      gateway.start();
-    }
   }
 
   private static ByteString convertToFormat2(ByteString command) {

@@ -53,6 +53,7 @@ final class BatchCoordinator {
     clockRelay.start();
     clock.start(() -> {
       sweep.start();
+      new EarlyUpload(session, clock).start();
       new InquirySweep(session, gapSearch).start();
       inspectOldestBatch();
     });

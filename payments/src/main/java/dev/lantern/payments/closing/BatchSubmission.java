@@ -34,6 +34,8 @@ import org.slf4j.LoggerFactory;
  *   <li>Void the open operations that endanger the cutoff, and move stuck captures to the next
  *       batch.
  *   <li>Upload the batch, when no operation is open (terminal capture).
+ *   <li>Close a large terminal-capture batch at once. Its strays cannot settle, and the list is
+ *       short afterwards.
  *   <li>Reconcile, when the acquirer lists every request that can still arrive.
  *   <li>Wait for open operations and voids, for the time that {@link CloseDeadlines} allows. After
  *       that, a host that may hold a stray is closed only on an operator's command.
@@ -45,15 +47,28 @@ final class BatchSubmission {
   private static final Logger LOG = LoggerFactory.getLogger(BatchSubmission.class);
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long REPEAT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
-  private static final long OVERDUE_PASS_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long REFUSED_REPEAT_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final Backoff CLOSE_BACKOFF =
       new Backoff(Duration.ofMillis(250), Duration.ofSeconds(8));
 
-  /** Enough to replace 8 million lines that a lost history uploaded for each shard. */
-  private static final int MAX_EMPTY_PART_COUNT_AFTER_GAP = 16_384;
+  /** Pages of the list arrive at this rate, at a round trip of 200 ms. */
+  private static final int LISTED_LINES_PER_MS = 10;
 
-  private static final int MAX_EMPTY_PART_COUNT = 64;
+  private enum CloseState {
+    OPEN,
+    /** This submission's close was accepted. */
+    CLOSED,
+    /** The acquirer had closed the batch, for an earlier call, coordinator or history. */
+    FOUND_CLOSED
+  }
+
+  /** The state of the exception {@code voids_overdue}. It only advances. */
+  private enum OverdueState {
+    UNREPORTED,
+    REPORTED,
+    /** An operator has closed the exception, which closes the batch with its strays. */
+    OVERRIDDEN
+  }
 
   private final AcquirerSession session;
   private final ShardRequests shards;
@@ -61,27 +76,16 @@ final class BatchSubmission {
   private final CutoffSchedule schedule;
   private final CloseDeadlines deadlines;
   private final BatchRefusals refusals;
-  private final SkippedBatches skippedBatches;
+  private final UploadAttempts uploads;
   private final UnconfirmedCloses unconfirmedCloses;
-  private final StraySweep sweep;
+  private final ListPasses passes;
   private final BatchState state;
   private final Runnable onEnd;
   private final CloseBatchCall.Builder closeCall;
-  private List<Long> omittedIds = List.of();
-  private boolean isClosed;
+  private CloseState closeState = CloseState.OPEN;
+  private OverdueState overdueState = OverdueState.UNREPORTED;
   private boolean isResumed;
   private boolean hasUnknownClose;
-  private boolean isUploaded;
-  private boolean isListClean;
-  private boolean hasReconciled;
-  private boolean isPassRunning;
-  private boolean isAwaitingPass;
-  private int passCount;
-  private int emptyPartCount;
-  private boolean hasVoidedEveryStray;
-  private boolean hasReportedOverdueVoids;
-  private boolean isCloseForced;
-  private long nextOverduePassNanos;
 
   /** {@code onEnd} runs when the batch is submitted, or when the caller must inspect it again. */
   BatchSubmission(
@@ -96,15 +100,12 @@ final class BatchSubmission {
     this.schedule = new CutoffSchedule(session.getProfile());
     this.deadlines = new CloseDeadlines(session, clock, state.getCutoffAtMs());
     this.refusals = new BatchRefusals(session, clock, state.getBatchId());
-    this.skippedBatches = new SkippedBatches(session);
+    this.uploads = new UploadAttempts(session, refusals);
     this.unconfirmedCloses = new UnconfirmedCloses(session);
-    this.sweep = sweep;
+    this.passes = new ListPasses(session, deadlines, sweep, this::recordListedTotals);
     this.state = state;
     this.onEnd = onEnd;
-    this.nextOverduePassNanos = session.getNowNanos();
     this.closeCall = CloseBatchCall.newBuilder().setBatchId(state.getBatchId());
-    this.isUploaded = schedule.isHostCapture();
-    this.isListClean = !schedule.hasList();
   }
 
   /** Continues a close that an earlier submission may have sent. */
@@ -115,7 +116,7 @@ final class BatchSubmission {
 
   /** {@code isKnownClosed} says that the ledger lost a close of this batch. */
   void start(boolean isKnownClosed) {
-    isClosed = isKnownClosed;
+    closeState = isKnownClosed ? CloseState.FOUND_CLOSED : CloseState.OPEN;
     BatchCommand.Drain.Builder drain =
         BatchCommand.Drain.newBuilder()
             .setDrainedAtMs(state.getDrainedAtMs())
@@ -143,23 +144,42 @@ final class BatchSubmission {
   private void runNextStep(BatchProgress progress) {
     deadlines.observeProgress(progress);
     long openCount = progress.getBatchSum(BatchStatus::getOpenCount);
+    boolean isUploaded = closeState != CloseState.OPEN || !uploads.isPending();
     if (deadlines.mustVoidOpenOperations() || deadlines.mustMoveCaptures()) {
       voidOpenOperations(() -> pollProgress(this::runNextStep));
     } else if (openCount == 0 && !isUploaded) {
       uploadBatch(progress);
-    } else if (isReconciliationDue(progress)) {
-      reconcileBatch(progress);
+    } else if (isUploaded && closeState == CloseState.OPEN && closesBeforeList(progress)) {
+      closeBatch(progress);
+    } else if (isUploaded && passes.isPassDue(progress)) {
+      passes.runPass(progress, this::continueAfterPass);
     } else if (openCount > 0
         || deadlines.mustAwaitVoids()
-        || !(isListClean || deadlines.isOverdue())) {
+        || !(passes.isClean() || deadlines.isOverdue())) {
       deadlines.measureWait();
       pollProgress(this::runNextStep);
     } else if (mayChargeStrays(progress)) {
       awaitOperator(progress);
     } else if (deadlines.getChargeVoidCount() > 0) {
-      reportOverdueVoids(progress, () -> closeBatch(progress));
+      reportOverdueVoids(progress, () -> finishReconciliation(progress));
     } else {
+      finishReconciliation(progress);
+    }
+  }
+
+  /** Returns whether the list of the open batch would take over a tenth of the drain margin. */
+  private boolean closesBeforeList(BatchProgress progress) {
+    long lineCount = progress.getBatchSum(status -> status.getState().getDigest().getCount());
+    return !schedule.isHostCapture()
+        && lineCount > ReportReader.PAGE_SIZE
+        && lineCount / LISTED_LINES_PER_MS > session.getProfile().settlement().drainMarginMs() / 10;
+  }
+
+  private void finishReconciliation(BatchProgress progress) {
+    if (closeState == CloseState.OPEN) {
       closeBatch(progress);
+    } else {
+      markSubmitted();
     }
   }
 
@@ -169,9 +189,9 @@ final class BatchSubmission {
    */
   private boolean mayChargeStrays(BatchProgress progress) {
     return schedule.isHostCapture()
-        && !isListClean
-        && !isCloseForced
-        && !(isPassRunning && deadlines.isPastVoidDeadline());
+        && !passes.isClean()
+        && overdueState != OverdueState.OVERRIDDEN
+        && !(passes.isPassRunning() && deadlines.isPastVoidDeadline());
   }
 
   /** Keeps voiding until a pass is clean, or an operator closes the exception. */
@@ -183,16 +203,18 @@ final class BatchSubmission {
                 ExceptionKind.VOIDS_OVERDUE,
                 state.getBatchId(),
                 exception -> {
-                  isCloseForced = exception.getIsClosed();
+                  if (exception.getIsClosed()) {
+                    overdueState = OverdueState.OVERRIDDEN;
+                  }
                   session.schedule(REPEAT_DELAY_NANOS, () -> readProgress(this::runNextStep));
                 }));
   }
 
   private void reportOverdueVoids(BatchProgress progress, Runnable onReported) {
-    if (hasReportedOverdueVoids) {
+    if (overdueState != OverdueState.UNREPORTED) {
       onReported.run();
     } else {
-      hasReportedOverdueVoids = true;
+      overdueState = OverdueState.REPORTED;
       shards.recordBatchException(ExceptionKind.VOIDS_OVERDUE, progress, onReported);
     }
   }
@@ -202,135 +224,25 @@ final class BatchSubmission {
   }
 
   private void uploadBatch(BatchProgress progress) {
-    Consumer<Boolean> uploadIfSafe =
-        isSafe -> {
-          if (isSafe) {
-            uploadParts(progress);
-          } else {
-            repeatSubmission(progress);
-          }
-        };
-    skippedBatches.fenceIds(
+    uploads.uploadBatch(
         progress,
-        isFenced -> {
-          if (isFenced) {
-            uploadParts(progress);
-          } else {
-            refusals.readApproval(uploadIfSafe);
-          }
-        });
-  }
-
-  private void uploadParts(BatchProgress progress) {
-    PartSender sender =
-        new PartSender(
-            session,
-            state.getBatchId(),
-            refusals.getOmittingStatuses(progress),
-            onDecision ->
-                refusals.recordFailure(
-                    progress,
-                    () ->
-                        shards.readStatuses(current ->
-                            refusals.checkSkip(
-                                current, isResumed, mustSkip -> onDecision.accept(!mustSkip)))));
-    BatchUpload.uploadBatch(
-        session,
-        progress,
-        sender,
-        emptyPartCount,
-        skippedBatches,
+        isResumed,
         uploaded -> {
-          if (sender.hasFailed()) {
-            repeatSubmission(progress);
-            return;
-          }
-          isUploaded = true;
-          omittedIds = sender.getOmittedIds();
           closeCall.clearTotals().mergeFrom(uploaded).setPartCount(uploaded.getPartCount());
           readProgress(this::runNextStep);
-        });
+        },
+        () -> repeatSubmission(progress));
   }
 
-  private boolean isLastResort() {
-    return deadlines.isOverdue() || deadlines.areVoidsStalled();
+  /** Totals from the list just checked make a host refuse if anything has arrived since. */
+  private void recordListedTotals(List<BatchTotal> totals) {
+    if (schedule.isHostCapture()) {
+      closeCall.clearTotals().addAllTotals(totals);
+    }
   }
 
-  /** The first pass waits for no void and no open operation. */
-  private boolean isReconciliationDue(BatchProgress progress) {
-    if (isListClean || !isUploaded || isPassRunning) {
-      return false;
-    }
-    if (!hasReconciled) {
-      return deadlines.isListComplete() || deadlines.isOverdue();
-    }
-    if (isLastResort() && !hasVoidedEveryStray) {
-      return true;
-    }
-    if (progress.getBatchSum(BatchStatus::getOpenCount) > 0) {
-      return false;
-    }
-    return deadlines.isOverdue()
-        ? schedule.isHostCapture() && session.getNowNanos() - nextOverduePassNanos >= 0
-        : deadlines.getChargeVoidCount() == 0;
-  }
-
-  /** Only a pass that starts with a complete list and no open operation can be the last. */
-  private void reconcileBatch(BatchProgress progress) {
-    boolean isLastResort = isLastResort();
-    boolean isContentFinal =
-        progress.getBatchSum(BatchStatus::getOpenCount) == 0 && deadlines.isListComplete();
-    if (deadlines.isListComplete()) {
-      sweep.suspendPasses();
-    }
-    boolean isOverduePass = isContentFinal && deadlines.isOverdue();
-    isPassRunning = true;
-    isAwaitingPass = true;
-    watchPass(++passCount, session.getNowNanos() + schedule.getPassTimeoutNanos());
-    Reconciliation.voidStrays(
-        session,
-        progress,
-        isLastResort,
-        result -> {
-          isPassRunning = false;
-          hasReconciled = true;
-          if (isOverduePass) {
-            nextOverduePassNanos = session.getNowNanos() + OVERDUE_PASS_PERIOD_NANOS;
-          }
-          hasVoidedEveryStray = isLastResort;
-          isListClean = isContentFinal && result.strayCount() == 0;
-          // Totals from the list just checked make the host refuse if anything has arrived since.
-          if (schedule.isHostCapture()) {
-            closeCall.clearTotals().addAllTotals(result.totals());
-          }
-          stopAwaitingPass();
-        });
-  }
-
-  /** A list that the acquirer refuses must not stop the other steps. The pass keeps running. */
-  private void watchPass(int passNumber, long timeoutNanos) {
-    session.schedule(
-        POLL_PERIOD_NANOS,
-        () -> {
-          if (!isAwaitingPass || passNumber != passCount) {
-            return;
-          }
-          deadlines.measureWait();
-          if (deadlines.mustVoidOpenOperations()
-              || (deadlines.isOverdue() && session.getNowNanos() - timeoutNanos >= 0)) {
-            stopAwaitingPass();
-          } else {
-            watchPass(passNumber, timeoutNanos);
-          }
-        });
-  }
-
-  private void stopAwaitingPass() {
-    if (!isAwaitingPass) {
-      return;
-    }
-    isAwaitingPass = false;
-    if (isListClean) {
+  private void continueAfterPass() {
+    if (passes.isClean()) {
       readProgress(this::runNextStep);
     } else {
       deadlines.measureWait();
@@ -346,18 +258,13 @@ final class BatchSubmission {
           createStep().setAnnounceClose(true), () -> readProgress(this::closeBatch));
       return;
     }
-    BatchTotals totals =
-        BatchTotals.newBuilder()
-            .addAllTotals(closeCall.getTotalsList())
-            .addAllOmittedTransactionIds(omittedIds)
-            .addAllUnverifiedTransactionIds(skippedBatches.getUnverifiedIds())
-            .build();
+    BatchTotals totals = uploads.describeUpload(closeCall.getTotalsList());
     if (isUnrecordedPartialClose(progress, totals)) {
       shards.commitAtHome(
           createStep().setRecordPartialClose(totals), () -> readProgress(this::closeBatch));
       return;
     }
-    if (schedule.isHostCapture() && !hasReconciled) {
+    if (schedule.isHostCapture() && !passes.hasReadList()) {
       closeCall.clearTotals().addAllTotals(progress.getTotals());
     }
     session.callAcquirer(
@@ -369,6 +276,7 @@ final class BatchSubmission {
           } else if (result.getStatus() == Status.DUPLICATE) {
             acceptEarlierClose(result.getTotalsList());
           } else if (result.getStatus() == Status.OK) {
+            closeState = CloseState.CLOSED;
             finishClose(progress);
           } else {
             hasUnknownClose |= result.getStatus() == Status.UNKNOWN;
@@ -381,9 +289,9 @@ final class BatchSubmission {
   }
 
   /** {@link FinalMatch} needs the lines that the latest close leaves out, on any gateway. */
-  private boolean isUnrecordedPartialClose(BatchProgress progress, BatchTotals totals) {
+  private static boolean isUnrecordedPartialClose(BatchProgress progress, BatchTotals totals) {
     BatchState home = progress.getStatus(Transactions.HOME_SHARD).getState();
-    return (!omittedIds.isEmpty()
+    return (totals.getOmittedTransactionIdsCount() > 0
             || totals.getUnverifiedTransactionIdsCount() > 0
             || home.hasPartialClose())
         && home.getStage() == BatchStage.DRAINING
@@ -422,27 +330,16 @@ final class BatchSubmission {
               closeCall.clearTotals().addAllTotals(acquirerTotals);
               forceClose.run();
             } else {
-              addEmptyParts(acquirerTotals, progress);
+              uploads.addEmptyParts(acquirerTotals, closeCall.getTotalsList(), progress);
               repeatSubmission(progress);
             }
           });
     }
   }
 
-  /** Equal totals show that no lines of a lost history remain, but at most empty parts. */
-  private void addEmptyParts(List<BatchTotal> acquirerTotals, BatchProgress progress) {
-    boolean mayHaveLostLines =
-        progress.hasGap()
-            && !Set.copyOf(acquirerTotals).equals(Set.copyOf(closeCall.getTotalsList()));
-    int maxCount = mayHaveLostLines ? MAX_EMPTY_PART_COUNT_AFTER_GAP : MAX_EMPTY_PART_COUNT;
-    emptyPartCount = Math.max(emptyPartCount, Math.clamp(4L * emptyPartCount, 1, maxCount));
-  }
-
   private void resetSubmission() {
-    sweep.resumePasses();
-    isUploaded = schedule.isHostCapture();
-    isListClean = !schedule.hasList();
-    hasReconciled = false;
+    passes.resetState();
+    uploads.discardUpload();
     deadlines.measureWait();
   }
 
@@ -501,7 +398,7 @@ final class BatchSubmission {
    * merchant may hold the approval of an open operation, so only the resolver decides those.
    */
   private void acceptEarlierClose(List<BatchTotal> acquirerTotals) {
-    isClosed = true;
+    closeState = CloseState.FOUND_CLOSED;
     readProgress(progress -> {
       deadlines.observeProgress(progress);
       Runnable repeatCheck =
@@ -542,9 +439,12 @@ final class BatchSubmission {
   /** After a close by a lost history, a host may hold transactions that no pass has checked. */
   private void finishClose(BatchProgress progress) {
     boolean mayBeLostClose =
-        isClosed && (progress.isRecovered() || progress.isHeld() || progress.hasUnsearchedGap());
+        closeState == CloseState.FOUND_CLOSED
+            && (progress.isRecovered() || progress.isHeld() || progress.hasUnsearchedGap());
     if (schedule.isHostCapture() && !mayBeLostClose) {
       unconfirmedCloses.closeIds(progress, isResumed, this::markSubmitted);
+    } else if (closesBeforeList(progress) && !mayBeLostClose) {
+      readProgress(this::runNextStep);
     } else {
       markSubmitted();
     }
@@ -569,7 +469,7 @@ final class BatchSubmission {
     shards.readStatuses(progress -> {
       if (progress.getBatchId() != state.getBatchId()
           || progress.isAnyShardAt(BatchStage.OPEN)
-          || (!isClosed
+          || (closeState == CloseState.OPEN
               && (progress.isHeld()
                   || progress.isSkipped()
                   || progress.findSettledShard().isPresent()))) {

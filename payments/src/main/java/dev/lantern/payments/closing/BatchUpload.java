@@ -1,16 +1,12 @@
 package dev.lantern.payments.closing;
 
-import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.CloseBatchCall;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.settlement.BatchProgress;
-import dev.lantern.payments.settlement.RunningDigest;
 import dev.lantern.payments.settlement.RunningTotals;
-import dev.lantern.payments.settlement.proto.BatchPage;
 import dev.lantern.payments.settlement.proto.Digest;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
-import java.util.ArrayList;
-import java.util.List;
+import dev.lantern.payments.settlement.proto.UploadCheckpoint;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -18,15 +14,11 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Streams a closed batch from the shards to a terminal-capture acquirer, with a few parts in
- * memory. Parts and their ids are a pure function of the journal (S2), so a part that a deposed
- * site uploads replaces itself.
+ * memory. It continues after the parts of {@link EarlyUpload}.
  */
 final class BatchUpload {
   private static final Logger LOG = LoggerFactory.getLogger(BatchUpload.class);
   private static final long RESCAN_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
-
-  /** Encoding a part holds the gateway's loop. Changing this changes the parts of an open close. */
-  static final int MIN_PART_SIZE = 500;
 
   private final AcquirerSession session;
   private final ShardRequests shards;
@@ -34,6 +26,7 @@ final class BatchUpload {
   private final long batchId;
   private final PartSender sender;
   private final int emptyPartCount;
+  private final boolean keepsEarlyParts;
   private final SkippedBatches skippedBatches;
   private final CloseBatchCall.Builder closeCall = CloseBatchCall.newBuilder();
   private final RunningTotals totals = new RunningTotals();
@@ -43,6 +36,7 @@ final class BatchUpload {
       BatchProgress batch,
       PartSender sender,
       int emptyPartCount,
+      boolean keepsEarlyParts,
       SkippedBatches skippedBatches) {
     this.session = session;
     this.shards = new ShardRequests(session);
@@ -50,6 +44,7 @@ final class BatchUpload {
     this.batchId = batch.getBatchId();
     this.sender = sender;
     this.emptyPartCount = emptyPartCount;
+    this.keepsEarlyParts = keepsEarlyParts;
     this.skippedBatches = skippedBatches;
   }
 
@@ -59,37 +54,39 @@ final class BatchUpload {
    *
    * @param emptyPartCount the empty parts that follow each shard's own, to replace the parts that a
    *     lost history uploaded
+   * @param keepsEarlyParts false to send the parts of {@link EarlyUpload} again
    */
   static void uploadBatch(
       AcquirerSession session,
       BatchProgress batch,
       PartSender sender,
       int emptyPartCount,
+      boolean keepsEarlyParts,
       SkippedBatches skippedBatches,
       Consumer<CloseBatchCall> onUploaded) {
-    new BatchUpload(session, batch, sender, emptyPartCount, skippedBatches).start(onUploaded);
-  }
-
-  static long getPartId(AcquirerSession session, int shard, long partIndex) {
-    return partIndex * session.getShardCount() + shard;
+    new BatchUpload(session, batch, sender, emptyPartCount, keepsEarlyParts, skippedBatches)
+        .start(onUploaded);
   }
 
   private void start(Consumer<CloseBatchCall> onUploaded) {
     shards.runScans(
         shards.getShards(),
-        (shard, onDone) -> new ShardStream(shard).start(onDone),
+        (shard, onDone) -> new ShardStream(shard, keepsEarlyParts).start(onDone),
         () -> onUploaded.accept(closeCall.addAllTotals(totals.toList()).build()));
   }
 
   private final class ShardStream {
     private final int shard;
-    private final RunningDigest digest = new RunningDigest();
-    private final List<AcquirerTransaction> items = new ArrayList<>();
-    private final RunningTotals streamTotals = new RunningTotals();
-    private int partIndex;
+    private final UploadCheckpoint start;
+    private final ShardParts parts;
 
-    private ShardStream(int shard) {
+    private ShardStream(int shard, boolean keepsEarlyParts) {
       this.shard = shard;
+      this.start =
+          keepsEarlyParts
+              ? batch.getStatus(shard).getState().getUpload()
+              : UploadCheckpoint.getDefaultInstance();
+      this.parts = new ShardParts(session, shard, sender, start);
     }
 
     private void start(Runnable onDone) {
@@ -97,22 +94,13 @@ final class BatchUpload {
         uploadLastParts(emptyPartCount, onDone);
         return;
       }
-      shards.scanBatch(shard, batchId, this::handlePage, () -> finishStream(onDone));
-    }
-
-    private void handlePage(BatchPage page, Runnable onHandled) {
-      for (AcquirerTransaction item : page.getItemsList()) {
-        digest.addTransaction(item);
-        if (!page.getSettledTransactionIdsList().contains(item.getTransactionId())
-            && !skippedBatches.hasSettled(item.getTransactionId())) {
-          items.add(item);
-        }
-      }
-      if (items.size() >= MIN_PART_SIZE) {
-        uploadPart(onHandled);
-      } else {
-        onHandled.run();
-      }
+      shards.scanBatchFrom(
+          shard,
+          batchId,
+          start.getNextSequence(),
+          /* isEarly= */ false,
+          (page, onHandled) -> parts.addPage(page, skippedBatches::hasSettled, onHandled),
+          () -> finishStream(onDone));
     }
 
     /**
@@ -122,9 +110,15 @@ final class BatchUpload {
     private void finishStream(Runnable onDone) {
       Digest expected = batch.getStatus(shard).getState().getDigest();
       Runnable finishUpload =
-          () -> uploadLastParts(emptyPartCount + (items.isEmpty() ? 0 : 1), onDone);
-      if (digest.toDigest().equals(expected)) {
+          () -> uploadLastParts(emptyPartCount + (parts.hasUnsentLines() ? 1 : 0), onDone);
+      Digest actual = parts.createCheckpoint().getDigest();
+      if (actual.equals(expected)) {
         finishUpload.run();
+        return;
+      }
+      if (start.getNextSequence() > 0) {
+        // The replica that served the early parts may be the damaged one.
+        new ShardStream(shard, /* keepsEarlyParts= */ false).start(onDone);
         return;
       }
       LOG.error(
@@ -133,13 +127,15 @@ final class BatchUpload {
           session.getProfile().name(),
           batchId,
           shard,
-          digest.toDigest().getCount(),
+          actual.getCount(),
           expected.getCount());
       reportMismatch(isApproved -> {
         if (isApproved) {
           finishUpload.run();
         } else {
-          session.schedule(RESCAN_DELAY_NANOS, () -> new ShardStream(shard).start(onDone));
+          session.schedule(
+              RESCAN_DELAY_NANOS,
+              () -> new ShardStream(shard, /* keepsEarlyParts= */ false).start(onDone));
         }
       });
     }
@@ -157,27 +153,16 @@ final class BatchUpload {
       });
     }
 
-    /** The first of these parts takes the remaining items. */
+    /** The first of these parts takes the remaining lines. */
     private void uploadLastParts(int count, Runnable onDone) {
       if (count > 0 && !sender.hasFailed()) {
-        uploadPart(() -> uploadLastParts(count - 1, onDone));
+        parts.sendPart(() -> uploadLastParts(count - 1, onDone));
         return;
       }
-      closeCall.setPartCount(closeCall.getPartCount() + partIndex);
-      totals.addTotals(streamTotals.toList());
+      UploadCheckpoint.Builder end = parts.createCheckpoint();
+      closeCall.setPartCount(closeCall.getPartCount() + end.getPartCount());
+      totals.addTotals(end.getTotalsList());
       onDone.run();
-    }
-
-    private void uploadPart(Runnable onUploaded) {
-      List<AcquirerTransaction> lines = List.copyOf(items);
-      items.clear();
-      sender.sendPart(
-          getPartId(session, shard, partIndex++),
-          lines,
-          sentLines -> {
-            sentLines.forEach(streamTotals::addTransaction);
-            onUploaded.run();
-          });
     }
   }
 }

@@ -17,7 +17,7 @@ import java.util.stream.LongStream;
  * hand.
  */
 final class BatchWithdrawal {
-  /** {@link BatchUpload#getPartId} never returns this. */
+  /** {@link ShardParts#getPartId} never returns this. */
   private static final long FENCE_PART_ID = 0;
 
   enum Result {
@@ -60,13 +60,13 @@ final class BatchWithdrawal {
         (shard, onShardDone) -> {
           long lineCount = progress.getStatus(shard).getState().getDigest().getCount();
           ConcurrentSteps.runLimited(
-              LongStream.range(0, Math.ceilDiv(lineCount, BatchUpload.MIN_PART_SIZE))
+              LongStream.range(0, Math.ceilDiv(lineCount, ShardParts.MIN_PART_SIZE))
                   .boxed()
                   .toList(),
               1,
               (partIndex, onSent) ->
                   sender.sendEmptyPart(
-                      BatchUpload.getPartId(session, shard, partIndex), _ -> onSent.run()),
+                      ShardParts.getPartId(session, shard, partIndex), _ -> onSent.run()),
               onShardDone);
         },
         onDone);

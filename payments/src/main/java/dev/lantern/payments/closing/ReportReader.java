@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  */
 final class ReportReader {
   /** Decoding and checking a page holds loops that also serve payments. */
-  private static final int PAGE_SIZE = 2_000;
+  static final int PAGE_SIZE = 2_000;
 
   /** One for each report. It takes a cursor and the receiver of its page. */
   private final List<BiConsumer<Long, Consumer<AcquirerResult>>> pageFetchers;

@@ -167,7 +167,7 @@ final class ShardRequests {
   }
 
   /**
-   * Has each exception's shard raise it and start its remedy. It needs the current format.
+   * Has each exception's shard raise it and start its remedy.
    *
    * @param options the flags of each shard's command
    */
@@ -290,6 +290,26 @@ final class ShardRequests {
   void scanBatch(
       int shard, long batchId, BiConsumer<BatchPage, Runnable> pageHandler, Runnable onEnd) {
     readPage(shard, createPageRequest(batchId), BatchPage.getDefaultInstance(), pageHandler, onEnd);
+  }
+
+  /**
+   * As {@link #scanBatch}, without the approvals below {@code firstSequence}.
+   *
+   * @param isEarly true for a batch that is still open, whose last page can then still grow
+   */
+  void scanBatchFrom(
+      int shard,
+      long batchId,
+      long firstSequence,
+      boolean isEarly,
+      BiConsumer<BatchPage, Runnable> pageHandler,
+      Runnable onEnd) {
+    readPage(
+        shard,
+        createPageRequest(batchId).setFirstSequence(firstSequence).setIsEarly(isEarly),
+        BatchPage.getDefaultInstance(),
+        pageHandler,
+        onEnd);
   }
 
   /** As {@link #scanBatch}, for the lines that a settled batch held when it was submitted. */

@@ -20,10 +20,11 @@ import dev.lantern.replication.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
- * Reads one shard's part of an acquirer's batches: first the lines that were adopted or resubmitted
- * into a batch, then the approvals in its range of sequence numbers.
+ * Reads one shard's part of an acquirer's batches: the lines that were adopted or resubmitted into
+ * a batch, and the other approvals in its range of sequence numbers.
  */
 final class BatchPages {
   /** The sequence numbers that one page covers. It bounds the time that a page holds the loop. */
@@ -62,19 +63,41 @@ final class BatchPages {
     putAdjustment(batchId, getAdjustment(batchId, line).toBuilder().setIsRemoved(true));
   }
 
+  /** Returns a page of the added lines, followed by the records. */
   BatchPage readPage(
       ReadBatchPage request, long firstSequence, long endSequence, boolean isSettled) {
     long cursor = request.getCursor();
-    if (cursor == 0 || cursor >= ADJUSTMENT_CURSOR) {
-      List<BatchAdjustment> adjustments =
-          scanAdjustments(request.getBatchId(), cursor % ADJUSTMENT_CURSOR, PAGE_SEQUENCE_COUNT);
-      if (!adjustments.isEmpty()) {
-        return createAdjustmentPage(request, adjustments, isSettled);
-      }
+    if (cursor != 0 && cursor < ADJUSTMENT_CURSOR) {
+      return scanRecords(request, firstSequence, endSequence, isSettled);
     }
-    long startSequence = Math.max(cursor >= ADJUSTMENT_CURSOR ? 0 : cursor, firstSequence);
-    boolean hasRemovals = isSettled && !scanAdjustments(request.getBatchId(), 0, 1).isEmpty();
-    return scanRecords(request, startSequence, endSequence, hasRemovals);
+    List<BatchAdjustment> adjustments = scanAdjustmentPage(request);
+    return adjustments.isEmpty()
+        ? scanRecords(
+            request.toBuilder().clearCursor().build(), firstSequence, endSequence, isSettled)
+        : createAdjustmentPage(request, adjustments, isSettled);
+  }
+
+  /** Returns a page of an unsettled batch's records, followed by its added lines. */
+  BatchPage readRecordsFirst(ReadBatchPage request, long firstSequence, long endSequence) {
+    if (request.getCursor() < ADJUSTMENT_CURSOR) {
+      BatchPage page = scanRecords(request, firstSequence, endSequence, false);
+      return page.getNextCursor() == 0 && hasAdjustments(request.getBatchId())
+          ? page.toBuilder().setNextCursor(ADJUSTMENT_CURSOR).build()
+          : page;
+    }
+    List<BatchAdjustment> adjustments = scanAdjustmentPage(request);
+    return adjustments.isEmpty()
+        ? BatchPage.getDefaultInstance()
+        : createAdjustmentPage(request, adjustments, false);
+  }
+
+  private List<BatchAdjustment> scanAdjustmentPage(ReadBatchPage request) {
+    return scanAdjustments(
+        request.getBatchId(), request.getCursor() % ADJUSTMENT_CURSOR, PAGE_SEQUENCE_COUNT);
+  }
+
+  private boolean hasAdjustments(long batchId) {
+    return !scanAdjustments(batchId, 0, 1).isEmpty();
   }
 
   private static BatchPage createAdjustmentPage(
@@ -96,8 +119,17 @@ final class BatchPages {
    * Pages end at multiples of {@link #PAGE_SEQUENCE_COUNT}, and not after a number of records,
    * since other acquirers' operations in the range can become final between two reads.
    */
-  private BatchPage scanRecords(
-      ReadBatchPage request, long startSequence, long endSequence, boolean hasRemovals) {
+  BatchPage scanRecords(
+      ReadBatchPage request, long firstSequence, long endSequence, boolean isSettled) {
+    long startSequence =
+        Math.max(request.getCursor(), Math.max(firstSequence, request.getFirstSequence()));
+    Predicate<AcquirerTransaction> isAdjusted =
+        hasAdjustments(request.getBatchId())
+            ? line -> {
+              BatchAdjustment adjustment = getAdjustment(request.getBatchId(), line);
+              return adjustment.getIsAdded() || (isSettled && adjustment.getIsRemoved());
+            }
+            : _ -> false;
     long pageIndex = startSequence / PAGE_SEQUENCE_COUNT;
     BatchPage.Builder page = BatchPage.newBuilder();
     ByteString acquirerBytes = ByteString.copyFromUtf8(acquirer);
@@ -113,7 +145,7 @@ final class BatchPages {
             return false;
           }
           if (Records.readAcquirer(record).equals(acquirerBytes)) {
-            addApproval(page, Records.parseOperation(record), request, hasRemovals);
+            addApproval(page, Records.parseOperation(record), request, isAdjusted);
           }
           scannedBytes[0] += record.length;
           long nextSequence = sequence + 1;
@@ -130,12 +162,15 @@ final class BatchPages {
   }
 
   private void addApproval(
-      BatchPage.Builder page, Operation operation, ReadBatchPage request, boolean hasRemovals) {
+      BatchPage.Builder page,
+      Operation operation,
+      ReadBatchPage request,
+      Predicate<AcquirerTransaction> isAdjusted) {
     if (!Operations.isPosted(operation) || operation.getBatchId() != request.getBatchId()) {
       return;
     }
     AcquirerTransaction line = Transactions.toTransaction(operation);
-    if (hasRemovals && getAdjustment(request.getBatchId(), line).getIsRemoved()) {
+    if (isAdjusted.test(line)) {
       return;
     }
     page.addItems(line);

@@ -6,6 +6,7 @@ import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,6 +48,14 @@ public record BatchProgress(List<BatchStatus> statuses) {
   /** Returns whether {@code shard} has settled the oldest batch. */
   public boolean hasSettled(int shard) {
     return getStatus(shard).getState().getBatchId() > getBatchId();
+  }
+
+  /** Returns the shards whose status satisfies {@code condition}. */
+  public List<Integer> findShards(Predicate<BatchStatus> condition) {
+    return IntStream.rangeClosed(1, statuses.size())
+        .filter(shard -> condition.test(getStatus(shard)))
+        .boxed()
+        .toList();
   }
 
   public OptionalInt findSettledShard() {

@@ -52,6 +52,7 @@ import dev.lantern.payments.shard.OpenOperation;
 import dev.lantern.payments.shard.SettlementLeader;
 import dev.lantern.payments.shard.ShardLeader;
 import dev.lantern.payments.shard.ShardState;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -456,6 +457,7 @@ final class SettlementService implements SettlementLeader {
         .addAllInDoubtLines(request.getWithInDoubtLines() ? listInDoubtLines(acquirer) : List.of())
         .setIsFormatCurrent(true)
         .setHasFormat3(true)
+        .setHasFormat4(ClusterFormat.hasFormat4(leader.getLeadership().getClusterView()))
         .setFirstOperationAtMs(
             state.getKnownAcquirers().contains(acquirer) ? batches.findFirstOperationTimeMs() : 0)
         .addAllUnsearchedGaps(state.findUnsearchedGaps(acquirer))

@@ -135,12 +135,17 @@ final class ShardBatches {
     return approval != null;
   }
 
-  /** The batch's range of sequence numbers may not cover {@code approval}. */
+  /**
+   * The batch's range of sequence numbers may not cover {@code approval}, or its part may have been
+   * uploaded without it.
+   */
   private void listAdoptedApproval(Operation approval) {
     long batchId = approval.getBatchId();
     long sequence = References.getSequence(approval.getReference());
     boolean isInRange =
-        sequence >= state.getFirstSequence() && getBatchId(approval.getReference()) == batchId;
+        !shard.hasFormat4()
+            && sequence >= state.getFirstSequence()
+            && getBatchId(approval.getReference()) == batchId;
     if (batchId < state.getBatchId()) {
       SettledBatch batch = getSettledBatch(batchId);
       isInRange = sequence >= batch.getFirstSequence() && sequence < batch.getEndSequence();
@@ -273,6 +278,8 @@ final class ShardBatches {
       state.clearIsCloseUnsent();
     } else if (command.hasDrain() && stage == BatchStage.OPEN) {
       startDrain(command.getDrain());
+    } else if (command.hasRecordUpload() && stage == BatchStage.OPEN) {
+      state.setUpload(command.getRecordUpload());
     } else if (stage == BatchStage.DRAINING) {
       applyDrainingStep(command, voider);
     } else if (command.hasSettle() && stage == BatchStage.SUBMITTED) {
@@ -306,6 +313,11 @@ final class ShardBatches {
   /** Returns a page of a batch, or null if this replica has not closed that batch. */
   @Nullable BatchPage readPage(ReadBatchPage request) {
     long batchId = request.getBatchId();
+    if (request.getIsEarly()) {
+      return batchId == state.getBatchId() && state.getStage() == BatchStage.OPEN
+          ? pages.scanRecords(request, state.getFirstSequence(), findFirstOpenSequence(), false)
+          : BatchPage.getDefaultInstance();
+    }
     if (batchId >= 1 && batchId < state.getBatchId()) {
       SettledBatch batch = getSettledBatch(batchId);
       return pages.readPage(
@@ -318,9 +330,21 @@ final class ShardBatches {
         batchId == state.getBatchId()
             && state.getStage() != BatchStage.OPEN
             && findOpenIntents().isEmpty();
-    return isClosed
-        ? pages.readPage(request, state.getFirstSequence(), state.getEndSequence(), false)
-        : null;
+    if (!isClosed) {
+      return null;
+    }
+    return state.getHasAddedLinesLast()
+        ? pages.readRecordsFirst(request, state.getFirstSequence(), state.getEndSequence())
+        : pages.readPage(request, state.getFirstSequence(), state.getEndSequence(), false);
+  }
+
+  private long findFirstOpenSequence() {
+    return shard.getOpenOperations().stream()
+        .map(OpenOperation::getIntent)
+        .filter(intent -> intent.getAcquirer().equals(acquirer))
+        .mapToLong(intent -> References.getSequence(intent.getReference()))
+        .findFirst()
+        .orElse(shard.getNextSequence());
   }
 
   /** Returns whether {@code line} was resubmitted into a batch that has not settled. */
@@ -358,6 +382,7 @@ final class ShardBatches {
         .setStage(BatchStage.DRAINING)
         .setIsCloseUnsent(shard.hasFormat3() && shard.getShard() == Transactions.HOME_SHARD)
         .setEndSequence(shard.getNextSequence())
+        .setHasAddedLinesLast(shard.hasFormat4())
         .setDrainedAtMs(drain.getDrainedAtMs())
         .setCutoffAtMs(drain.getCutoffAtMs());
     voids.repeatWatchedEntries(acquirer);
@@ -403,6 +428,8 @@ final class ShardBatches {
         .clearIsSkipped()
         .clearIsCloseUnsent()
         .clearPartialClose()
+        .clearUpload()
+        .clearHasAddedLinesLast()
         .clearLedgerCorrections()
         .clearAutomaticRefundCount();
     digest = nextDigest;

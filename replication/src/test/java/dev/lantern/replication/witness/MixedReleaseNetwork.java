@@ -2,15 +2,14 @@ package dev.lantern.replication.witness;
 
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Address;
+import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.WitnessObservation;
 import java.util.Set;
 import java.util.function.BiConsumer;
 
-/**
- * Sends the messages of {@code oldReleaseNodes} without a format version, as release 0.1.0 does.
- */
+/** Sends the messages of {@code oldReleaseNodes} with the previous format version. */
 record MixedReleaseNetwork(Network network, Set<String> oldReleaseNodes) implements Network {
   @Override
   public Address getLocalAddress() {
@@ -23,7 +22,7 @@ record MixedReleaseNetwork(Network network, Set<String> oldReleaseNodes) impleme
     network.send(
         destination,
         isOld && message instanceof WitnessObservation observation
-            ? observation.toBuilder().clearFormatVersion().build()
+            ? observation.toBuilder().setFormatVersion(FormatVersions.FORMAT_3).build()
             : message);
   }
 
@@ -36,7 +35,7 @@ record MixedReleaseNetwork(Network network, Set<String> oldReleaseNodes) impleme
   @SuppressWarnings("unchecked")
   private <M extends Message> M downgradeReport(M message) {
     return message instanceof NodeReport report && oldReleaseNodes.contains(report.getNode())
-        ? (M) report.toBuilder().clearFormatVersion().build()
+        ? (M) report.toBuilder().setFormatVersion(FormatVersions.FORMAT_3).build()
         : message;
   }
 }

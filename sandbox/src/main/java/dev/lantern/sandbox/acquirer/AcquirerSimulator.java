@@ -35,6 +35,9 @@ final class AcquirerSimulator implements AutoCloseable {
   /** Inquiries and reversals involve no issuer, and so take this fraction of the usual latency. */
   private static final int RECOVERY_LATENCY_DIVISOR = 4;
 
+  /** The round trip to a distant acquirer, for the calls about lists, batches and reports. */
+  private static final int BATCH_LATENCY_MS = 200;
+
   private record LatencyRange(int minMs, int maxMs) {}
 
   private final AcquirerModel model;
@@ -158,7 +161,7 @@ final class AcquirerSimulator implements AutoCloseable {
       result = batches.processBatchCall(request.call(), nowMs);
     }
     if (!faults.contains(SimulatorMode.DROP_ALL_RESPONSES)) {
-      int latencyMs = request.isRecovery() ? drawLatencyMs(RECOVERY_LATENCY_DIVISOR) : 0;
+      int latencyMs = request.isRecovery() ? drawLatencyMs(RECOVERY_LATENCY_DIVISOR) : BATCH_LATENCY_MS;
       scheduleResponse(session, latencyMs, responder.prepareResponse(applyEffect(effect, result)));
     }
   }

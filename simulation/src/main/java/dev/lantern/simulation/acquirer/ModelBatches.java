@@ -91,6 +91,10 @@ final class ModelBatches {
         List.of(call.getBatchId(), call.getPartId()), _ -> call.getItemsList());
   }
 
+  void discardParts() {
+    partsByBatch.clear();
+  }
+
   /** Settles what a host holds. The next closed batch reports it. */
   void runCutoff(long nowMs) {
     if (isHostCapture) {

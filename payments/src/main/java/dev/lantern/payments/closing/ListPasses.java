@@ -1,0 +1,155 @@
+package dev.lantern.payments.closing;
+
+import dev.lantern.payments.acquirer.proto.BatchTotal;
+import dev.lantern.payments.resolution.AcquirerSession;
+import dev.lantern.payments.settlement.BatchProgress;
+import dev.lantern.payments.settlement.CutoffSchedule;
+import dev.lantern.payments.settlement.proto.BatchStatus;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Schedules the {@link Reconciliation} passes of one close, and tracks what they have shown. */
+final class ListPasses {
+  private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long OVERDUE_PASS_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** What the last pass showed. Any state but NO_LIST can follow a pass, and UNREAD a reset. */
+  private enum ListState {
+    NO_LIST,
+    UNREAD,
+    /** It found strays, or the batch's content was not final. */
+    MAY_HAVE_STRAYS,
+    /** As MAY_HAVE_STRAYS, but it also voided by id the strays whose references are queued. */
+    EVERY_STRAY_VOIDED,
+    CLEAN
+  }
+
+  /** IDLE to AWAITED, and back directly or through DETACHED. */
+  private enum PassState {
+    IDLE,
+    AWAITED,
+    /** The pass still runs, but the close goes on, because the acquirer may refuse its list. */
+    DETACHED
+  }
+
+  private final AcquirerSession session;
+  private final CutoffSchedule schedule;
+  private final CloseDeadlines deadlines;
+  private final StraySweep sweep;
+  private final Consumer<List<BatchTotal>> onListedTotals;
+  private ListState listState;
+  private PassState passState = PassState.IDLE;
+  private int passCount;
+  private long nextOverduePassNanos;
+
+  /** {@code onListedTotals} receives the totals of the list after each pass. */
+  ListPasses(
+      AcquirerSession session,
+      CloseDeadlines deadlines,
+      StraySweep sweep,
+      Consumer<List<BatchTotal>> onListedTotals) {
+    this.session = session;
+    this.schedule = new CutoffSchedule(session.getProfile());
+    this.deadlines = deadlines;
+    this.sweep = sweep;
+    this.onListedTotals = onListedTotals;
+    this.listState = schedule.hasList() ? ListState.UNREAD : ListState.NO_LIST;
+    this.nextOverduePassNanos = session.getNowNanos();
+  }
+
+  /** Returns whether no further pass is needed. */
+  boolean isClean() {
+    return listState == ListState.CLEAN || listState == ListState.NO_LIST;
+  }
+
+  boolean hasReadList() {
+    return listState != ListState.UNREAD && listState != ListState.NO_LIST;
+  }
+
+  boolean isPassRunning() {
+    return passState != PassState.IDLE;
+  }
+
+  void resetState() {
+    sweep.resumePasses();
+    listState = schedule.hasList() ? ListState.UNREAD : ListState.NO_LIST;
+  }
+
+  /** The first pass waits for no void and no open operation. */
+  boolean isPassDue(BatchProgress progress) {
+    if (isClean() || isPassRunning()) {
+      return false;
+    }
+    if (listState == ListState.UNREAD) {
+      return deadlines.isListComplete() || deadlines.isOverdue();
+    }
+    if (mustVoidAllStrays() && listState != ListState.EVERY_STRAY_VOIDED) {
+      return true;
+    }
+    if (progress.getBatchSum(BatchStatus::getOpenCount) > 0) {
+      return false;
+    }
+    return deadlines.isOverdue()
+        ? schedule.isHostCapture() && session.getNowNanos() - nextOverduePassNanos >= 0
+        : deadlines.getChargeVoidCount() == 0;
+  }
+
+  /**
+   * Runs {@code onWaitEnd} once, when the pass has ended or is detached. Only a pass that starts
+   * with a complete list and no open operation can be the last.
+   */
+  void runPass(BatchProgress progress, Runnable onWaitEnd) {
+    boolean voidsAllStrays = mustVoidAllStrays();
+    boolean isContentFinal =
+        progress.getBatchSum(BatchStatus::getOpenCount) == 0 && deadlines.isListComplete();
+    if (deadlines.isListComplete()) {
+      sweep.suspendPasses();
+    }
+    boolean isOverduePass = isContentFinal && deadlines.isOverdue();
+    passState = PassState.AWAITED;
+    watchPass(++passCount, session.getNowNanos() + schedule.getPassTimeoutNanos(), onWaitEnd);
+    Reconciliation.voidStrays(
+        session,
+        progress,
+        voidsAllStrays,
+        result -> {
+          if (isOverduePass) {
+            nextOverduePassNanos = session.getNowNanos() + OVERDUE_PASS_PERIOD_NANOS;
+          }
+          if (isContentFinal && result.strayCount() == 0) {
+            listState = ListState.CLEAN;
+          } else {
+            listState = voidsAllStrays ? ListState.EVERY_STRAY_VOIDED : ListState.MAY_HAVE_STRAYS;
+          }
+          onListedTotals.accept(result.totals());
+          boolean isAwaited = passState == PassState.AWAITED;
+          passState = PassState.IDLE;
+          if (isAwaited) {
+            onWaitEnd.run();
+          }
+        });
+  }
+
+  private boolean mustVoidAllStrays() {
+    return deadlines.isOverdue() || deadlines.areVoidsStalled();
+  }
+
+  private void watchPass(int passNumber, long timeoutNanos, Runnable onWaitEnd) {
+    session.schedule(
+        POLL_PERIOD_NANOS,
+        () -> {
+          if (passState != PassState.AWAITED || passNumber != passCount) {
+            return;
+          }
+          deadlines.measureWait();
+          if (deadlines.mustVoidOpenOperations()
+              || (deadlines.isOverdue() && session.getNowNanos() - timeoutNanos >= 0)) {
+            passState = PassState.DETACHED;
+            onWaitEnd.run();
+          } else {
+            watchPass(passNumber, timeoutNanos, onWaitEnd);
+          }
+        });
+  }
+}
