@@ -39,7 +39,10 @@ class HostScriptsIT {
         .containsPattern("PASS +An approval appears in settlement exactly once")
         .containsPattern("b-store-1( +[0-9.]+){6}");
     assertThat(
-            Json.MAPPER.readTree(directory.resolve("output/first.report.json")).get("takeovers").asInt())
+            Json.MAPPER
+                .readTree(directory.resolve("output/first.report.json"))
+                .get("takeovers")
+                .asInt())
         .isPositive();
   }
 }

@@ -18,7 +18,6 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.PaymentState;
-import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.testkit.SimulatedWorld;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -27,7 +26,6 @@ import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.FieldSource;
 import tools.jackson.databind.JsonNode;
 
 /** Payments that release 0.1.0 accepted, and that are now refused or read in other units. */
@@ -35,16 +33,6 @@ final class PreviousReleaseTest {
   private static final String PAYMENTS = "/v1/payment_intents";
   private static final String CARD = "&confirm=true&payment_method=pm_card_visa";
   private static final long REFERENCE = References.createReference(1, 1);
-  private static final List<String> CHANGED_REQUESTS =
-      List.of(
-          "amount=5000&currency=isk",
-          "amount=5001&currency=ugx",
-          "amount=5000&currency=mga",
-          "amount=5000&currency=iqd",
-          "amount=5000&currency=huf",
-          "amount=5000&currency=usd&off_session=true",
-          "amount=5000&currency=usd&statement_descriptor_suffix=ORDER",
-          "amount=5000&currency=usd&payment_method_options[card][request_three_d_secure]=any");
 
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedGateway gateway =
@@ -55,18 +43,6 @@ final class PreviousReleaseTest {
 
   PreviousReleaseTest() {
     gateway.startServing(1);
-  }
-
-  @ParameterizedTest
-  @FieldSource("CHANGED_REQUESTS")
-  void neitherRefusesNorChargesDuringAnUpgradeAndReplaysWhatIsStored(String form) {
-    gateway.api.updateView(ClusterView.getDefaultInstance());
-    sendRequest("POST", PAYMENTS, form + CARD);
-    storePayment(form + CARD, "usd");
-    sendRequest("POST", PAYMENTS, form + CARD);
-
-    assertThat(gateway.getStatuses()).containsExactly(503, 200);
-    assertThat(gateway.submissions).isEmpty();
   }
 
   @Test

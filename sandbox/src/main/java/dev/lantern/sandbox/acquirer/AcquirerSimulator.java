@@ -161,7 +161,8 @@ final class AcquirerSimulator implements AutoCloseable {
       result = batches.processBatchCall(request.call(), nowMs);
     }
     if (!faults.contains(SimulatorMode.DROP_ALL_RESPONSES)) {
-      int latencyMs = request.isRecovery() ? drawLatencyMs(RECOVERY_LATENCY_DIVISOR) : BATCH_LATENCY_MS;
+      int latencyMs =
+          request.isRecovery() ? drawLatencyMs(RECOVERY_LATENCY_DIVISOR) : BATCH_LATENCY_MS;
       scheduleResponse(session, latencyMs, responder.prepareResponse(applyEffect(effect, result)));
     }
   }
