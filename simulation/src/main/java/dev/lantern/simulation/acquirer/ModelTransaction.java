@@ -1,6 +1,7 @@
 package dev.lantern.simulation.acquirer;
 
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
+import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 
@@ -16,6 +17,8 @@ public final class ModelTransaction {
   long originalId;
   long captureReference;
   boolean isReversed;
+  boolean hasStoredCredential;
+  private boolean isRemainderReleased;
 
   long batchId;
   long capturedAtMs;
@@ -122,6 +125,19 @@ public final class ModelTransaction {
     if (settledAtMs == 0) {
       settledAtMs = nowMs;
     }
+  }
+
+  /** Returns whether a partial reversal has released what the capture left. */
+  public boolean isRemainderReleased() {
+    return isRemainderReleased;
+  }
+
+  Status releaseRemainder(long remainingAmount) {
+    if (kind != TransactionKind.TRANSACTION_KIND_CAPTURE || amount != remainingAmount) {
+      return Status.REJECTED;
+    }
+    isRemainderReleased = true;
+    return Status.MATCHED;
   }
 
   AcquirerTransaction toReportItem() {
