@@ -33,7 +33,7 @@ paths:
   /v1/payment_intents:
     post:
       operationId: createPaymentIntent
-      summary: Authorize a payment, at most once for its key
+      summary: Create a PaymentIntent and, with confirm=true, authorize it at most once for its key
       parameters:
         - $ref: "#/components/parameters/RequiredKey"
         - $ref: "#/components/parameters/Prefer"
@@ -80,6 +80,24 @@ paths:
         5XX: {$ref: "#/components/responses/Retryable"}
 
   /v1/payment_intents/{id}:
+    post:
+      operationId: updatePaymentIntent
+      summary: Change a PaymentIntent that is unpaid
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/OptionalKey"
+      requestBody:
+        content:
+          application/x-www-form-urlencoded:
+            schema: {$ref: "#/components/schemas/UpdateRequest"}
+          application/json:
+            schema: {$ref: "#/components/schemas/UpdateRequest"}
+      responses:
+        "200": {$ref: "#/components/responses/PaymentIntent"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
     get:
       operationId: retrievePaymentIntent
       summary: Get the current state of a payment
@@ -119,7 +137,7 @@ paths:
   /v1/payment_intents/{id}/cancel:
     post:
       operationId: cancelPaymentIntent
-      summary: Release an authorization that is not captured, or close a declined or failed payment
+      summary: Release an authorization that is not captured, or close an unpaid PaymentIntent
       parameters:
         - $ref: "#/components/parameters/Id"
         - $ref: "#/components/parameters/OptionalKey"
@@ -139,10 +157,21 @@ paths:
   /v1/payment_intents/{id}/confirm:
     post:
       operationId: confirmPaymentIntent
-      summary: Always refused, because a PaymentIntent has exactly one attempt
+      summary: Make an attempt, if every earlier one has failed
       parameters:
         - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/OptionalKey"
+        - $ref: "#/components/parameters/Prefer"
+      requestBody:
+        content:
+          application/x-www-form-urlencoded:
+            schema: {$ref: "#/components/schemas/ConfirmRequest"}
+          application/json:
+            schema: {$ref: "#/components/schemas/ConfirmRequest"}
       responses:
+        "200": {$ref: "#/components/responses/PaymentIntent"}
+        "202": {$ref: "#/components/responses/PendingPaymentIntent"}
+        "402": {$ref: "#/components/responses/CardError"}
         "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
@@ -715,16 +744,24 @@ components:
         tracking_number: {$ref: "#/components/schemas/Text"}
 
     PaymentIntentRequest:
+      $ref: "#/components/schemas/PaymentIntentParameters"
+      required: [amount, currency]
+    UpdateRequest:
+      description: An absent parameter keeps its value, and an empty one removes it.
+      $ref: "#/components/schemas/PaymentIntentParameters"
+      properties: {confirm: false, payment_method_data: false}
+    ConfirmRequest:
+      $ref: "#/components/schemas/PaymentIntentParameters"
+      properties: {amount: false, currency: false, confirm: false}
+    PaymentIntentParameters:
+      description: An attempt needs a card. Only an attempt takes payment_method_data.
       type: object
       additionalProperties: false
-      required: [amount, currency, confirm]
-      oneOf:
-        - required: [payment_method]
-        - required: [payment_method_data]
+      not: {required: [payment_method, payment_method_data]}
       properties:
         amount: {$ref: "#/components/schemas/Amount"}
         currency: {$ref: "#/components/schemas/Currency"}
-        confirm: {const: true}
+        confirm: {type: boolean, default: false}
         payment_method: {type: string, description: A stored card or a sandbox test token.}
         payment_method_data: {$ref: "#/components/schemas/PaymentMethodRequest"}
         capture_method: {enum: [automatic, automatic_async, manual], default: automatic}
@@ -838,8 +875,15 @@ components:
         id: {type: string, pattern: "^pi_"}
         object: {const: payment_intent}
         created: {type: integer}
-        status: {enum: [succeeded, requires_capture, processing, requires_payment_method, canceled]}
-        outcome: {$ref: "#/components/schemas/Outcome"}
+        status:
+          enum:
+            [requires_payment_method, requires_confirmation, processing, requires_capture, succeeded,
+             canceled]
+        outcome:
+          description: That of the last attempt. Null before the first one, and after an update.
+          oneOf:
+            - {type: "null"}
+            - $ref: "#/components/schemas/Outcome"
         amount: {$ref: "#/components/schemas/Amount"}
         amount_capturable: {type: integer, minimum: 0}
         amount_received: {type: integer, minimum: 0}
@@ -847,7 +891,10 @@ components:
         capture_method: {enum: [automatic, automatic_async, manual]}
         confirmation_method: {const: automatic}
         livemode: {type: boolean}
-        client_secret: {type: "null"}
+        client_secret:
+          description: Null if the PaymentIntent was confirmed when it was created.
+          type: [string, "null"]
+          pattern: "^pi_[0-9A-Z]{12}_secret_[0-9a-f]{32}$"
         next_action: {type: "null"}
         payment_method_types: {const: [card]}
         latest_charge:
@@ -1043,6 +1090,7 @@ components:
         created: {type: integer}
         type:
           enum:
+            - payment_intent.created
             - payment_intent.succeeded
             - payment_intent.amount_capturable_updated
             - payment_intent.payment_failed

@@ -120,7 +120,34 @@ for (const amount of [500, undefined]) {
 const charge = await stripe.charges.retrieve(String(sale.latest_charge));
 console.log(`charge: ${charge.amount_refunded} ${charge.refunded}`);
 
-const authorization = await createPayment('hold', { amount: 3000, capture_method: 'manual' });
+// A checkout creates its PaymentIntent first, and confirms it with one card after another.
+const checkout = await performOnce(`${orderId}-hold`, (options) =>
+  stripe.paymentIntents.create(
+    { amount: 2000, currency: 'usd', capture_method: 'manual', metadata: { name: 'hold' } },
+    options,
+  ),
+);
+console.log(`checkout: ${checkout.status} ${checkout.client_secret?.startsWith(checkout.id)}`);
+
+await performOnce(`${orderId}-shipping`, (options) =>
+  stripe.paymentIntents.update(checkout.id, { amount: 3000 }, options),
+);
+
+/**
+ * @param {string} name
+ * @param {string} methodId
+ * @returns {Promise<Stripe.Response<Stripe.PaymentIntent>>}
+ */
+function confirmCheckout(name, methodId) {
+  return performOnce(`${orderId}-${name}`, (options) =>
+    stripe.paymentIntents.confirm(checkout.id, { payment_method: methodId }, options),
+  );
+}
+
+const refusal = await expectError(confirmCheckout('first-card', 'pm_card_visa_chargeDeclined'));
+console.log(`first card: ${refusal.decline_code} ${refusal.payment_intent?.id === checkout.id}`);
+
+const authorization = await confirmCheckout('second-card', method.id);
 console.log(`authorization: ${authorization.status} ${authorization.amount_capturable}`);
 
 const captured = await performOnce(`${orderId}-capture`, (options) =>

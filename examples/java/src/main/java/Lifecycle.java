@@ -16,9 +16,11 @@ import com.stripe.param.BalanceTransactionListParams;
 import com.stripe.param.EventListParams;
 import com.stripe.param.PaymentIntentCancelParams;
 import com.stripe.param.PaymentIntentCaptureParams;
+import com.stripe.param.PaymentIntentConfirmParams;
 import com.stripe.param.PaymentIntentCreateParams;
 import com.stripe.param.PaymentIntentListParams;
 import com.stripe.param.PaymentIntentRetrieveParams;
+import com.stripe.param.PaymentIntentUpdateParams;
 import com.stripe.param.PaymentMethodCreateParams;
 import com.stripe.param.RefundCreateParams;
 import java.io.IOException;
@@ -194,8 +196,41 @@ public final class Lifecycle {
     printStep("charge", charge.getAmountRefunded(), charge.getRefunded());
   }
 
+  /** A checkout creates its PaymentIntent first, and confirms it with one card after another. */
+  private PaymentIntent runCheckout(PaymentMethod method)
+      throws StripeException, InterruptedException {
+    PaymentIntentCreateParams cart =
+        PaymentIntentCreateParams.builder()
+            .setAmount(2000L)
+            .setCurrency("usd")
+            .setCaptureMethod(PaymentIntentCreateParams.CaptureMethod.MANUAL)
+            .putMetadata("name", "hold")
+            .build();
+    PaymentIntent checkout =
+        performOnce("hold", options -> stripe.v1().paymentIntents().create(cart, options));
+    String id = checkout.getId();
+    printStep("checkout", checkout.getStatus(), checkout.getClientSecret().startsWith(id));
+
+    PaymentIntentUpdateParams total = PaymentIntentUpdateParams.builder().setAmount(3000L).build();
+    performOnce("shipping", options -> stripe.v1().paymentIntents().update(id, total, options));
+    try {
+      confirmCheckout("first-card", id, "pm_card_visa_chargeDeclined");
+    } catch (CardException e) {
+      String declinedId = e.getStripeError().getPaymentIntent().getId();
+      printStep("first card", e.getDeclineCode(), declinedId.equals(id));
+    }
+    return confirmCheckout("second-card", id, method.getId());
+  }
+
+  private PaymentIntent confirmCheckout(String name, String id, String methodId)
+      throws StripeException, InterruptedException {
+    PaymentIntentConfirmParams card =
+        PaymentIntentConfirmParams.builder().setPaymentMethod(methodId).build();
+    return performOnce(name, options -> stripe.v1().paymentIntents().confirm(id, card, options));
+  }
+
   private void captureAndCancel(PaymentMethod method) throws StripeException, InterruptedException {
-    PaymentIntent hold = createPayment("hold", method.getId(), 3000, true);
+    PaymentIntent hold = runCheckout(method);
     printStep("authorization", hold.getStatus(), hold.getAmountCapturable());
 
     PaymentIntentCaptureParams capture =

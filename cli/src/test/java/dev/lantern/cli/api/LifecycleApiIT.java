@@ -374,6 +374,13 @@ final class LifecycleApiIT {
   }
 
   @Nested
+  final class Checkouts extends CheckoutCases {
+    Checkouts() {
+      super(CLUSTER, merchant);
+    }
+  }
+
+  @Nested
   final class Compatibility extends CompatibilityCases {
     Compatibility() {
       super(CLUSTER, merchant);

@@ -43,6 +43,8 @@ final class StripeSdkIT {
       refund: succeeded 500
       refund: succeeded 1500
       charge: 2000 true
+      checkout: requires_payment_method true
+      first card: generic_decline true
       authorization: requires_capture 3000
       capture: succeeded 2500
       second capture: payment_intent_unexpected_state succeeded

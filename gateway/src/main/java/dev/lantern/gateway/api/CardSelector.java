@@ -8,6 +8,7 @@ import dev.lantern.gateway.card.TestCards;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.CardUsage;
+import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.proto.ObjectDetailsOrBuilder;
 import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.validation.CardParameters;
@@ -122,6 +123,31 @@ final class CardSelector {
           readCustomer(submission.call().getMerchant(), reference),
           _ -> onVerified.run());
     }
+  }
+
+  /**
+   * Runs {@code onDescribed} unless {@code methodId} names a stored card that a payment with {@code
+   * details} could not use now. It adds that card's summary to {@code details}.
+   */
+  void describeCard(
+      OperationRequest submission,
+      String methodId,
+      ObjectDetails.Builder details,
+      Runnable onDescribed) {
+    if (methodId.isEmpty() || (!isLiveMode && TestCards.findCard(methodId) != null)) {
+      onDescribed.run();
+      return;
+    }
+    calls.continueRequest(
+        submission,
+        resolver.resolveQuickly(
+            submission.call().getMerchant(),
+            new ObjectId(ObjectType.PAYMENT_METHOD, methodId, StoredCards.ID_PARAMETER),
+            details.getCardUsage().getCustomerReference()),
+        card -> {
+          details.setPaymentMethod(card.method().details());
+          onDescribed.run();
+        });
   }
 
   private void requireFormat4(ObjectDetailsOrBuilder details) {

@@ -72,7 +72,8 @@ final class EventListQuery {
         types.stream()
             .map(hasSubsetListings ? EventType::getSmallestListings : EventType::getListings)
             .flatMap(List::stream)
-            .filter(listing -> hasSubsetListings || listing != Listing.CUSTOMER_EVENTS)
+            .filter(
+                listing -> hasSubsetListings || listing.getNumber() <= Listing.REFUND_FAILED_VALUE)
             .distinct()
             .toList();
     if (listings.isEmpty()) {

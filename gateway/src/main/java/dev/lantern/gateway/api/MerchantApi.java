@@ -3,6 +3,7 @@ package dev.lantern.gateway.api;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.admission.AdmissionRequest;
+import dev.lantern.gateway.admission.AdmissionRequest.Permit;
 import dev.lantern.gateway.objects.EventWriter;
 import dev.lantern.gateway.parameters.RequestDecoder;
 import dev.lantern.gateway.parameters.RequestFingerprinter;
@@ -60,9 +61,10 @@ public final class MerchantApi {
             submissions,
             new CustomerStore(scheduler, submitter, queries));
     customers.addRoutes(router, store);
-    CardSelector cardSelector = new CardSelector(customers);
-    new NewPaymentEndpoint(submissions, customers.cards(), cardSelector, format, isLiveMode)
-        .addRoutes(router);
+    PaymentSubmitter payments =
+        new PaymentSubmitter(submissions, customers.cards(), new CardSelector(customers), format);
+    new NewPaymentEndpoint(submissions, payments, format, isLiveMode).addRoutes(router);
+    new RevisionEndpoints(submissions, store, payments, format, isLiveMode).addRoutes(router);
     new NewCardEndpoint(submissions, customers).addRoutes(router);
     new PaymentIntentEndpoints(submissions, store, format, isLiveMode).addRoutes(router);
     new ChargeEndpoints(store, isLiveMode).addRoutes(router);

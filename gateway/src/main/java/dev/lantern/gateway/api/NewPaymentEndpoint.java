@@ -1,39 +1,35 @@
 package dev.lantern.gateway.api;
 
 import dev.lantern.gateway.objects.ObjectType;
+import dev.lantern.gateway.objects.PaymentIntentIds;
 import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.parameters.Parameters;
-import dev.lantern.gateway.proto.ObjectDetails;
-import dev.lantern.gateway.validation.Amounts;
-import dev.lantern.gateway.validation.CardParameters;
 import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.gateway.validation.PaymentParameters;
 import dev.lantern.gateway.validation.StatementDescriptors;
-import dev.lantern.payments.proto.Operation;
-import dev.lantern.payments.proto.OperationKind;
+import java.security.SecureRandom;
 import java.util.List;
 
-/** {@code POST /v1/payment_intents}, which creates and confirms a PaymentIntent. */
+/** {@code POST /v1/payment_intents}, which creates a PaymentIntent and may confirm it. */
 final class NewPaymentEndpoint {
   private static final List<String> FORMAT_4_KEYS =
       List.of(StatementDescriptors.DESCRIPTOR, "transfer_group");
 
   private final SubmissionService submissions;
-  private final StoredCards cards;
-  private final CardSelector cardSelector;
+  private final PaymentSubmitter payments;
   private final ApiFormat format;
   private final PaymentWriter writer;
+  private final SecureRandom random = new SecureRandom();
 
   NewPaymentEndpoint(
       SubmissionService submissions,
-      StoredCards cards,
-      CardSelector cardSelector,
+      PaymentSubmitter payments,
       ApiFormat format,
       boolean isLiveMode) {
     this.submissions = submissions;
-    this.cards = cards;
+    this.payments = payments;
     this.format = format;
-    this.cardSelector = cardSelector;
+
     this.writer = new PaymentWriter(isLiveMode);
   }
 
@@ -48,44 +44,26 @@ final class NewPaymentEndpoint {
     OperationRequest submission =
         new OperationRequest(
             call, key, ObjectType.PAYMENT_INTENT, writer.getResultWriter(expansions), null);
-    submissions.runOrReplay(submission, () -> selectCard(submission, parameters));
+    submissions.runOrReplay(submission, () -> submitRequest(submission, parameters));
   }
 
-  private void selectCard(OperationRequest submission, Parameters parameters) {
-    submission.call().requireKeyOrOption();
+  private void submitRequest(OperationRequest submission, Parameters parameters) {
+    boolean isConfirmed = parameters.getFlag("confirm");
+    if (isConfirmed) {
+      submission.call().requireKeyOrOption();
+    }
     PaymentParameters payment = PaymentParameters.parsePayment(parameters);
-    addFormat4Details(submission.call(), parameters, payment.details());
-    cardSelector.selectCard(
-        submission,
-        parameters,
-        "",
-        payment.details(),
-        card -> submitPayment(submission, payment, card));
-  }
-
-  private void addFormat4Details(
-      ApiCall call, Parameters parameters, ObjectDetails.Builder details) {
     format.requireFormat4(parameters, FORMAT_4_KEYS);
     // Release 0.3.0 accepts an empty suffix.
     if (parameters.findText(StatementDescriptors.SUFFIX) != null) {
       format.requireFormat4(StatementDescriptors.SUFFIX);
     }
-    StatementDescriptors.parseDescriptors(
-        parameters, call.getMerchant().details().getName(), details);
-    details.setHasChargeList(format.hasChargeList(call));
-  }
-
-  private void submitPayment(
-      OperationRequest submission, PaymentParameters payment, SelectedCard card) {
-    CardParameters method = card.method();
-    Amounts.checkBrandLimit(payment.amount(), method.details().getBrand());
-    Operation.Builder operation =
-        cards
-            .createOperation(method, payment.details())
-            .setKind(payment.isManualCapture() ? OperationKind.AUTHORIZATION : OperationKind.SALE)
-            .setAmount(payment.currency().toMinorUnits(payment.amount()))
-            .setCurrency(payment.currency().code());
-    submissions.submitOperation(
-        submission, operation, card.toAuthorizeCall(payment.details()), card.sendCondition());
+    if (isConfirmed) {
+      payments.submitAttempt(submission, payment, null);
+    } else {
+      format.requireFormat4("a PaymentIntent without confirm=true");
+      payment.details().getCheckoutBuilder().setSecret(PaymentIntentIds.generateSecret(random));
+      payments.submitUnconfirmed(submission, payment, null);
+    }
   }
 }

@@ -25,6 +25,7 @@ import tools.jackson.core.JsonGenerator;
  * @param resultType the type of the object that {@code writer} writes
  * @param target the payment that a capture, cancellation or refund applies to
  * @param amountKey the parameter that holds the amount
+ * @param staleHandler repeats a request that was not built from its PaymentIntent's latest revision
  */
 record OperationRequest(
     ApiCall call,
@@ -32,7 +33,8 @@ record OperationRequest(
     ObjectType resultType,
     BiConsumer<JsonGenerator, OperationView> writer,
     @Nullable ObjectId target,
-    String amountKey) {
+    String amountKey,
+    @Nullable Runnable staleHandler) {
 
   /** Active Merchant, Kill Bill and many proxies time out after 60 s, network delays included. */
   private static final int PAYMENT_WAIT_SECONDS = 50;
@@ -48,11 +50,17 @@ record OperationRequest(
       ObjectType resultType,
       BiConsumer<JsonGenerator, OperationView> writer,
       @Nullable ObjectId target) {
-    this(call, idempotencyKey, resultType, writer, target, "amount");
+    this(call, idempotencyKey, resultType, writer, target, "amount", null);
   }
 
   OperationRequest withAmountKey(String key) {
-    return new OperationRequest(call, idempotencyKey, resultType, writer, target, key);
+    return new OperationRequest(
+        call, idempotencyKey, resultType, writer, target, key, staleHandler);
+  }
+
+  OperationRequest withStaleHandler(@Nullable Runnable handler) {
+    return new OperationRequest(
+        call, idempotencyKey, resultType, writer, target, amountKey, handler);
   }
 
   MerchantResponse createResponse(SubmissionResult answer) {
@@ -117,8 +125,8 @@ record OperationRequest(
               isRefund
                   ? "Only a PaymentIntent with status succeeded can be refunded. Cancel one that"
                       + " is not captured."
-                  : "Only a PaymentIntent with status requires_capture can be captured, and only"
-                      + " one with that status or requires_payment_method can be canceled.");
+                  : "The status of the PaymentIntent does not allow this. An unpaid one can be updated,"
+                      + " confirmed or canceled, and one with status requires_capture captured or canceled.");
       case AMOUNT_TOO_LARGE ->
           ApiException.ofInvalidParameter(
                   amountKey,

@@ -101,8 +101,18 @@ final class OperationStore {
   void findOriginalLazily(ApiCall call, ObjectId id, Consumer<Supplier<OperationView>> onResult) {
     findOperation(
         call,
-        FindOperation.newBuilder().setAsEvent(true).setReference(parseReference(id)),
+        selectObject(id, FindOperation.newBuilder().setAsEvent(true)),
         response -> onResult.accept(() -> requireObject(id, response).getView()));
+  }
+
+  /** Finds a PaymentIntent's content without a replication round, so it can be stale. */
+  void findLatestRevision(ApiCall call, ObjectId id, Consumer<Optional<OperationView>> onResult) {
+    findOperation(
+        call,
+        selectObject(id, FindOperation.newBuilder().setAsEvent(true).setReadsIntentOnly(true)),
+        response ->
+            onResult.accept(
+                isObject(id, response) ? Optional.of(response.getView()) : Optional.empty()));
   }
 
   /** Finds an event, which is one of those of its operation. */
@@ -225,13 +235,27 @@ final class OperationStore {
       FindOperation.Builder query,
       Consumer<FindOperationResponse> onFound) {
     findOperation(
-        call,
-        query.setReference(parseReference(id)),
-        response -> onFound.accept(requireObject(id, response)));
+        call, selectObject(id, query), response -> onFound.accept(requireObject(id, response)));
+  }
+
+  private FindOperation.Builder selectObject(ObjectId id, FindOperation.Builder query) {
+    return query
+        .setReference(parseReference(id))
+        .setFindsLatestRevision(id.type() == ObjectType.PAYMENT_INTENT);
+  }
+
+  /** The reference of a later attempt is in the id of its Charge, but of no PaymentIntent. */
+  private static boolean isObject(ObjectId id, FindOperationResponse response) {
+    Operation operation = response.getView().getOperation();
+    return response.hasView()
+        && id.type().existsFor(operation)
+        && (!operation.hasRevision()
+            || id.type() != ObjectType.PAYMENT_INTENT
+            || operation.getRevision().getRootReference() == id.getReference());
   }
 
   private static FindOperationResponse requireObject(ObjectId id, FindOperationResponse response) {
-    if (!response.hasView() || !id.type().existsFor(response.getView().getOperation())) {
+    if (!isObject(id, response)) {
       throw id.createMissingError();
     }
     return response;

@@ -8,7 +8,6 @@ import dev.lantern.gateway.objects.ObjectFields;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.proto.ObjectDetails;
-import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.validation.CaptureParameters;
 import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.payments.operation.KeyEncodings;
@@ -23,7 +22,10 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import tools.jackson.core.JsonGenerator;
 
-/** The endpoints of existing PaymentIntents. {@link NewPaymentEndpoint} creates them. */
+/**
+ * The endpoints of existing PaymentIntents. {@link NewPaymentEndpoint} creates them, and {@link
+ * RevisionEndpoints} updates and confirms them.
+ */
 final class PaymentIntentEndpoints {
   private static final List<String> CANCELLATION_REASONS =
       List.of("abandoned", "duplicate", "fraudulent", "requested_by_customer");
@@ -48,9 +50,6 @@ final class PaymentIntentEndpoints {
         "/v1/payment_intents/{id}/capture", submissions.addKeyCheck(this::capturePayment));
     router.addOperationRoute(
         "/v1/payment_intents/{id}/cancel", submissions.addKeyCheck(this::cancelPayment));
-    router.addOperationRoute(
-        "/v1/payment_intents/{id}/confirm",
-        call -> submissions.requireUnusedKey(call, () -> refuseConfirmation(call)));
   }
 
   private void listPayments(ApiCall call) {
@@ -130,18 +129,6 @@ final class PaymentIntentEndpoints {
         ObjectDetails.newBuilder().setReason(Objects.requireNonNullElse(reason, ""));
     submissions.submitOperation(
         createSubmission(call), createFollowUp(call, OperationKind.CANCEL, details));
-  }
-
-  private void refuseConfirmation(ApiCall call) {
-    store.respondWithPaymentError(
-        call,
-        ObjectId.fromPath(ObjectType.PAYMENT_INTENT, call),
-        ApiException.ofInvalidRequest(
-                "A PaymentIntent has exactly one attempt, which was made when it was created."
-                    + " If that failed, create another with a new Idempotency-Key.")
-            .withCode("payment_intent_unexpected_state")
-            .getError(),
-        createWriter(call, Expansions.NONE));
   }
 
   private OperationRequest createSubmission(ApiCall call) {

@@ -100,6 +100,7 @@ final class RefundEndpoints {
         Operation.newBuilder()
             .setKind(OperationKind.REFUND)
             .setPaymentReference(store.parseReference(paymentId))
+            .setNamesCharge(paymentId.type() == ObjectType.CHARGE && format.hasFormat4())
             .setDetails(details.toByteString());
     OperationRequest submission =
         new OperationRequest(call, key, ObjectType.REFUND, writer, paymentId);

@@ -27,6 +27,8 @@ import java.util.function.Consumer;
 /** Submits operations under their merchant, idempotency key and fingerprint. */
 final class SubmissionService {
   private static final int MAX_UNCOUNTED_DETAIL_BYTES = 4 * 1024;
+  private static final SubmissionResult STALE_REVISION =
+      new SubmissionResult.Unavailable(SubmissionResult.Reason.STALE_REVISION);
 
   private final Scheduler scheduler;
   private final OperationSubmitter submitter;
@@ -67,7 +69,16 @@ final class SubmissionService {
         .setCallTag(call.getCallTag())
         .setIdempotencyKey(IdempotencyKeys.encodeKey(submission.idempotencyKey()))
         .setFingerprint(computeFingerprint(call, submission.idempotencyKey()));
-    call.releaseRequest();
+    Runnable onIntent = call.getPermit()::recordIntent;
+    if (submission.staleHandler() == null) {
+      call.releaseRequest();
+    } else {
+      onIntent =
+          () -> {
+            call.releaseRequest();
+            call.getPermit().recordIntent();
+          };
+    }
     // A short request can name a stored payment method with 100 KB of metadata.
     int detailBytes = operation.getDetails().size();
     boolean hasLargeDetails = detailBytes > MAX_UNCOUNTED_DETAIL_BYTES;
@@ -80,7 +91,7 @@ final class SubmissionService {
         card,
         condition,
         scheduler.getMonotonicNanos() - call.getEarliestArrivalNanos(),
-        call.getPermit()::recordIntent,
+        onIntent,
         new ResultHandler(
             submission,
             operation.getKind(),
@@ -268,7 +279,10 @@ final class SubmissionService {
             && isOverload(reason, kind)) {
           admission.getRateLimiter().recordFullAcquirers();
         }
-        if (mayHideKeyReuse(result)) {
+        if (submission.staleHandler() instanceof Runnable staleHandler
+            && result.equals(STALE_REVISION)) {
+          staleHandler.run();
+        } else if (mayHideKeyReuse(result)) {
           respondAfterKeyCheck(result);
         } else {
           respondWithResult(submission, result);

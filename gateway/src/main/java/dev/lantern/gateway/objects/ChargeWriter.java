@@ -62,8 +62,7 @@ public final class ChargeWriter {
         .writeBooleanProperty("paid", error == null)
         .writeBooleanProperty("disputed", false)
         .writeBooleanProperty("livemode", isLiveMode)
-        .writeStringProperty(
-            "payment_intent", ObjectType.PAYMENT_INTENT.formatId(payment.getReference()));
+        .writeStringProperty("payment_intent", PaymentIntentIds.formatId(payment));
     writeNullableString(
         json, "failure_code", error == null ? "" : Objects.requireNonNull(error.code()));
     writeNullableString(json, "failure_message", error == null ? "" : error.message());

@@ -48,7 +48,11 @@ public final class EventWriter {
   private void writeObject(JsonGenerator json, Event event, boolean includesLists) {
     OperationView view = event.view();
     switch (event.type()) {
-      case PAYMENT_SUCCEEDED, PAYMENT_AUTHORIZED, PAYMENT_FAILED, PAYMENT_CANCELED ->
+      case PAYMENT_CREATED,
+          PAYMENT_SUCCEEDED,
+          PAYMENT_AUTHORIZED,
+          PAYMENT_FAILED,
+          PAYMENT_CANCELED ->
           paymentWriter.writePaymentIntent(
               json, view, Expansions.NONE.addField(Expansions.CHARGES, includesLists));
       case REFUND_CREATED, REFUND_FAILED, REFUND_UPDATED, CHARGE_REFUND_UPDATED ->

@@ -4,6 +4,7 @@ import dev.lantern.gateway.validation.CardUsageParameters;
 import dev.lantern.payments.operation.CustomerChanges;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.CustomerChange;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
@@ -55,7 +56,7 @@ public enum ObjectType {
   public boolean existsFor(Operation operation) {
     OperationKind kind = operation.getKind();
     return switch (this) {
-      case PAYMENT_INTENT -> Operations.isPayment(kind);
+      case PAYMENT_INTENT -> Revisions.hasContent(kind);
       case CHARGE ->
           Operations.isPayment(kind)
               && (operation.getOutcome() == Outcome.APPROVED

@@ -11,8 +11,10 @@ import dev.lantern.gateway.proto.PaymentMethodDetails;
 import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.validation.ContactFields;
 import dev.lantern.gateway.validation.Expansions;
+import dev.lantern.gateway.validation.PaymentParameters;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.PaymentStatus;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationView;
@@ -30,6 +32,11 @@ import tools.jackson.core.SerializableString;
 public final class PaymentWriter {
   // The constant runs of a PaymentIntent, which every payment's response has.
   private static final SerializableString NO_ERROR = createTemplate(",\"last_payment_error\":null");
+  private static final SerializableString CHECKOUT_PROPERTIES =
+      createTemplate(
+          """
+          ,"confirmation_method":"automatic","next_action":null,"payment_method_types":["card"]\
+          """);
   private static final SerializableString NO_CANCELLATION =
       createTemplate(",\"canceled_at\":null,\"cancellation_reason\":null");
   private static final SerializableString NO_MERCHANT_FIELDS =
@@ -39,6 +46,7 @@ public final class PaymentWriter {
           ,"shipping":null,"metadata":{}\
           """);
 
+  private final boolean isLiveMode;
   private final SerializableString fixedProperties;
   private final ChargeWriter chargeWriter;
   private final PaymentMethodWriter methodWriter;
@@ -47,6 +55,7 @@ public final class PaymentWriter {
 
   public PaymentWriter(boolean isLiveMode) {
     this.methodWriter = new PaymentMethodWriter(isLiveMode);
+    this.isLiveMode = isLiveMode;
     this.chargeWriter = new ChargeWriter(isLiveMode);
     this.fixedProperties =
         createTemplate(
@@ -100,23 +109,60 @@ public final class PaymentWriter {
     // During a pending capture, the authorization's approval would read as the capture's.
     Outcome outcome = status == PaymentStatus.PROCESSING ? Outcome.PENDING : payment.getOutcome();
     ObjectFields.startObject(
-        json, ObjectType.PAYMENT_INTENT, payment.getReference(), payment.getCreatedAtMs());
-    json.writeStringProperty("status", status.getLabel())
-        .writeStringProperty("outcome", Operations.getOutcomeLabel(outcome))
-        .writeNumberProperty("amount", amount)
+        json,
+        ObjectType.PAYMENT_INTENT,
+        Revisions.getRootReference(payment),
+        Revisions.getRootCreatedAtMs(payment));
+    boolean isUnconfirmed = Revisions.isUnconfirmed(payment.getKind());
+    boolean hasMethod =
+        status != PaymentStatus.CANCELED && !details.getCheckout().getPaymentMethodId().isEmpty();
+    json.writeStringProperty("status", hasMethod ? "requires_confirmation" : status.getLabel());
+    writeNullableString(json, "outcome", isUnconfirmed ? "" : Operations.getOutcomeLabel(outcome));
+    json.writeNumberProperty("amount", amount)
         .writeNumberProperty(
             "amount_capturable", status == PaymentStatus.REQUIRES_CAPTURE ? amount : 0)
         .writeNumberProperty(
             "amount_received", status == PaymentStatus.SUCCEEDED ? receivedAmount : 0)
         .writeStringProperty("currency", payment.getCurrency())
-        .writeStringProperty("capture_method", getCaptureMethod(payment, details))
-        .writeRaw(fixedProperties);
+        .writeStringProperty("capture_method", getCaptureMethod(payment, details));
+    writeConfirmationFields(json, payment, details);
     writeCharges(json, snapshot, expansions);
-    writeAttempt(json, snapshot, expansions);
+    if (isUnconfirmed) {
+      writeNextMethod(json, snapshot, expansions, hasMethod);
+    } else {
+      writeAttempt(json, snapshot, expansions);
+    }
     writeCancellation(json, view.getState());
     writeMerchantFields(json, details);
     PaymentMethodWriter.writeCardUsage(json, details);
     json.writeEndObject();
+  }
+
+  private void writeConfirmationFields(
+      JsonGenerator json, Operation payment, ObjectDetails details) {
+    String clientSecret = PaymentIntentIds.formatClientSecret(payment, details);
+    if (clientSecret.isEmpty()) {
+      json.writeRaw(fixedProperties);
+      return;
+    }
+    json.writeBooleanProperty("livemode", isLiveMode)
+        .writeStringProperty("client_secret", clientSecret)
+        .writeRaw(CHECKOUT_PROPERTIES);
+  }
+
+  /** Writes the card that a confirmation would use if it named none. */
+  private void writeNextMethod(
+      JsonGenerator json, PaymentSnapshot snapshot, Expansions expansions, boolean hasMethod) {
+    ObjectDetails details = snapshot.details();
+    if (hasMethod
+        && expansions.containsField(Expansions.PAYMENT_METHOD)
+        && details.hasPaymentMethod()) {
+      methodWriter.writePaymentMethod(json.writeName("payment_method"), details.getPaymentMethod());
+    } else {
+      writeNullableString(
+          json, "payment_method", hasMethod ? details.getCheckout().getPaymentMethodId() : "");
+    }
+    json.writeRaw(NO_ERROR);
   }
 
   private void writeCharges(JsonGenerator json, PaymentSnapshot snapshot, Expansions expansions) {
@@ -134,7 +180,7 @@ public final class PaymentWriter {
           expansions.getNested(Expansions.CHARGES).getNested(Expansions.ITEMS);
       ListWriter.writeList(
           json.writeName(Expansions.CHARGES),
-          "/v1/charges?payment_intent=" + ObjectType.PAYMENT_INTENT.formatId(reference),
+          "/v1/charges?payment_intent=" + PaymentIntentIds.formatId(snapshot.payment()),
           hasCharge ? List.of(snapshot) : List.<PaymentSnapshot>of(),
           false,
           (itemJson, item) -> chargeWriter.writeCharge(itemJson, item, itemExpansions, null));
@@ -219,7 +265,7 @@ public final class PaymentWriter {
   }
 
   private static String getCaptureMethod(Operation payment, ObjectDetails details) {
-    if (payment.getKind() == OperationKind.AUTHORIZATION) {
+    if (PaymentParameters.isManualCapture(payment, details)) {
       return "manual";
     }
     return details.getIsCaptureAsync() ? "automatic_async" : "automatic";

@@ -31,7 +31,7 @@ public final class RefundWriter {
         .writeStringProperty("outcome", Operations.getOutcomeLabel(refund.getOutcome()))
         .writeNumberProperty("amount", PaymentUnits.getUnits(view).toApiUnits(refund.getAmount()))
         .writeStringProperty("currency", refund.getCurrency())
-        .writeStringProperty("payment_intent", ObjectType.PAYMENT_INTENT.formatId(paymentReference))
+        .writeStringProperty("payment_intent", PaymentIntentIds.formatId(view.getPayment()))
         .writeName(Expansions.CHARGE);
     if (chargeWriter == null) {
       json.writeString(ObjectType.CHARGE.formatId(paymentReference));

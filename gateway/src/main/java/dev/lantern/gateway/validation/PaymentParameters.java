@@ -1,13 +1,17 @@
 package dev.lantern.gateway.validation;
 
+import dev.lantern.common.money.Currencies;
 import dev.lantern.common.money.CurrencyDefinition;
 import dev.lantern.gateway.parameters.Parameters;
+import dev.lantern.gateway.proto.MetadataEntry;
 import dev.lantern.gateway.proto.ObjectDetails;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
 import java.util.List;
 import java.util.Set;
 
 /**
- * The validated parameters of a new PaymentIntent, except its payment method.
+ * The validated parameters of a PaymentIntent, except its payment method.
  *
  * @param amount in the API's units
  * @param details everything to be stored but the payment method
@@ -53,33 +57,76 @@ public record PaymentParameters(
 
   private static final int MAX_URL_LENGTH = 2_048;
 
-  /** Validates the top-level {@code parameters} of a request. */
+  /** Validates the top-level {@code parameters} of a request that creates a PaymentIntent. */
   public static PaymentParameters parsePayment(Parameters parameters) {
     parameters.requireKnownKeys(KEYS);
     long amount = parameters.requireInteger("amount");
-    CurrencyDefinition currency = Amounts.parseCurrency(parameters);
+    return applyParameters(
+        parameters, amount, Amounts.parseCurrency(parameters), false, ObjectDetails.newBuilder());
+  }
+
+  /**
+   * Returns the content of {@code latest} with the changes in {@code parameters}. An absent
+   * parameter keeps its value, and an empty one removes it. The card of an attempt is never kept.
+   */
+  public static PaymentParameters parseRevision(
+      Parameters parameters, Operation latest, ObjectDetails latestDetails) {
+    parameters.requireKnownKeys(KEYS);
+    CurrencyDefinition latestCurrency = Currencies.getCurrency(latest.getCurrency());
+    long amount =
+        parameters.containsKey("amount")
+            ? parameters.requireInteger("amount")
+            : latestCurrency.toApiUnits(latest.getAmount());
+    return applyParameters(
+        parameters,
+        amount,
+        parameters.containsKey("currency") ? Amounts.parseCurrency(parameters) : latestCurrency,
+        isManualCapture(latest, latestDetails),
+        latestDetails.toBuilder().clearPaymentMethod());
+  }
+
+  public static boolean isManualCapture(Operation content, ObjectDetails details) {
+    return content.getKind() == OperationKind.AUTHORIZATION
+        || details.getCheckout().getIsManualCapture();
+  }
+
+  private static PaymentParameters applyParameters(
+      Parameters parameters,
+      long amount,
+      CurrencyDefinition currency,
+      boolean wasManualCapture,
+      ObjectDetails.Builder details) {
     Amounts.checkPaymentAmount(amount, currency);
     boolean isManualCardCapture = PaymentOptions.parseManualCardCapture(parameters);
-    if (!parameters.getFlag("confirm")) {
-      throw parameters.createError(
-          "confirm", "it must be true, because a PaymentIntent is confirmed when it is created");
-    }
     validateIgnoredParameters(parameters);
     String captureMethod = parameters.findChoice("capture_method", CAPTURE_METHODS);
-    ObjectDetails.Builder details =
-        ObjectDetails.newBuilder()
-            .addAllMetadata(CommonParameters.parseMetadata(parameters))
-            .setDescription(parameters.getOptionalText("description", MAX_DESCRIPTION_LENGTH))
-            .setReceiptEmail(parameters.getOptionalText("receipt_email", MAX_EMAIL_LENGTH))
-            .setIsAmountConverted(currency.isConverted())
-            .setIsCaptureAsync("automatic_async".equals(captureMethod));
-    Parameters shipping = parameters.findObject("shipping");
-    if (shipping != null) {
-      details.setShipping(CommonParameters.parseContact(shipping, ContactFields.SHIPPING));
+    if (captureMethod != null) {
+      details.setIsCaptureAsync(captureMethod.equals("automatic_async"));
     }
+    applyMerchantFields(parameters, details.setIsAmountConverted(currency.isConverted()));
     CardUsageParameters.mergeUsage(parameters, details);
-    boolean isManualCapture = "manual".equals(captureMethod) || isManualCardCapture;
-    return new PaymentParameters(amount, currency, isManualCapture, details);
+    boolean isManualCapture =
+        captureMethod == null ? wasManualCapture : captureMethod.equals("manual");
+    return new PaymentParameters(amount, currency, isManualCapture || isManualCardCapture, details);
+  }
+
+  private static void applyMerchantFields(Parameters parameters, ObjectDetails.Builder details) {
+    if (parameters.containsKey("metadata")) {
+      List<MetadataEntry> metadata =
+          CommonParameters.mergeMetadata(parameters, details.getMetadataList());
+      details.clearMetadata().addAllMetadata(metadata);
+    }
+    if (parameters.containsKey("description")) {
+      details.setDescription(parameters.getOptionalText("description", MAX_DESCRIPTION_LENGTH));
+    }
+    if (parameters.containsKey("receipt_email")) {
+      details.setReceiptEmail(parameters.getOptionalText("receipt_email", MAX_EMAIL_LENGTH));
+    }
+    if (parameters.findObject("shipping") instanceof Parameters shipping) {
+      details.setShipping(CommonParameters.parseContact(shipping, ContactFields.SHIPPING));
+    } else if (parameters.containsKey("shipping")) {
+      details.clearShipping();
+    }
   }
 
   /** Checks what existing integrations send, and what has no effect on a card payment here. */

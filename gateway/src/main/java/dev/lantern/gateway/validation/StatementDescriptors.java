@@ -24,12 +24,19 @@ public final class StatementDescriptors {
    */
   public static void parseDescriptors(
       Parameters parameters, String merchantName, ObjectDetails.Builder details) {
-    String descriptor = parseText(parameters, DESCRIPTOR);
-    String suffix = parseText(parameters, SUFFIX);
-    if (descriptor.isEmpty() && suffix.isEmpty()) {
+    if (!parameters.containsKey(DESCRIPTOR) && !parameters.containsKey(SUFFIX)) {
       return;
     }
-    String text = convertToAscii(descriptor.isEmpty() ? merchantName : descriptor);
+    String descriptor =
+        parameters.containsKey(DESCRIPTOR)
+            ? parseText(parameters, DESCRIPTOR)
+            : details.getStatementDescriptor();
+    String suffix =
+        parameters.containsKey(SUFFIX)
+            ? parseText(parameters, SUFFIX)
+            : details.getStatementDescriptorSuffix();
+    String text =
+        convertToAscii(descriptor.isEmpty() && !suffix.isEmpty() ? merchantName : descriptor);
     if (!suffix.isEmpty()) {
       String prefix = truncateText(text, MAX_PREFIX_LENGTH);
       text = (prefix.isEmpty() ? "" : prefix + "* ") + convertToAscii(suffix);

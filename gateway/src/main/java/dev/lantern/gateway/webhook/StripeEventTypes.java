@@ -21,7 +21,6 @@ public final class StripeEventTypes {
           "charge.dispute.updated",
           "charge.pending",
           "charge.updated",
-          "payment_intent.created",
           "payment_intent.partially_funded",
           "payment_intent.processing",
           "payment_intent.requires_action");

@@ -42,7 +42,7 @@ final class ReusedKeyTest {
     "/v1/refunds, amount=%zz",
     "/v1/payment_intents, amount=%zz",
     "/v1/payment_methods, {}",
-    "/v1/payment_intents/ID/confirm, ''"
+    "/v1/payment_intents/ID/confirm, amount=1"
   })
   void invalidRequestGetsAnIdempotencyErrorOnlyIfItsKeyIsUsed(String path, String form) {
     gateway.startServing(1);
@@ -60,6 +60,7 @@ final class ReusedKeyTest {
   @CsvSource({
     "/v1/refunds, payment_intent=ID, ALREADY_REFUNDED",
     "/v1/payment_intents/ID/capture, '', UNEXPECTED_STATE",
+    "/v1/payment_intents/ID/confirm, '', PAYMENT_NOT_FOUND",
     "/v1/payment_intents/ID/cancel, '', PAYMENT_NOT_FOUND"
   })
   void rejectedRequestGetsAnIdempotencyErrorOnlyIfItsKeyIsUsed(

@@ -25,6 +25,7 @@ import dev.lantern.payments.merchants.proto.MerchantChanges;
 import dev.lantern.payments.merchants.proto.MerchantOptions;
 import dev.lantern.payments.merchants.proto.MerchantRecord;
 import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.Operation;
@@ -203,7 +204,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
     submittedAgeNanos = ageNanos;
     submissions.add(request);
     submittedCard = card;
-    if (followUpRejection != Rejection.NOT_REJECTED && Operations.isFollowUp(request.getKind())) {
+    if (followUpRejection != Rejection.NOT_REJECTED && Revisions.hasTarget(request)) {
       onAnswer.accept(new SubmissionResult.Rejected(followUpRejection));
       return;
     }

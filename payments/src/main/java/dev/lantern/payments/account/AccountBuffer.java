@@ -17,8 +17,10 @@ final class AccountBuffer {
   static final int FUNDS_SECTION = 0;
   static final int FIRST_TAIL_SECTION = 1;
 
-  /** The listings after REFUND_FAILED are {@link SubsetListings}, which have no tail. */
-  static final int SECTION_COUNT = FIRST_TAIL_SECTION + Listing.REFUND_FAILED_VALUE + 1;
+  /**
+   * The listings up to REFUND_FAILED, and PAYMENT_CREATED. The others are {@link SubsetListings}.
+   */
+  static final int SECTION_COUNT = FIRST_TAIL_SECTION + Listing.REFUND_FAILED_VALUE + 2;
 
   private static final int BOUNDARIES_OFFSET = Integer.BYTES;
   private static final int HEADER_BYTES = BOUNDARIES_OFFSET + (SECTION_COUNT + 1) * Integer.BYTES;

@@ -16,6 +16,8 @@ public final class MerchantAccount {
   private static final int LISTING_COUNT =
       AccountBuffer.SECTION_COUNT - AccountBuffer.FIRST_TAIL_SECTION;
 
+  private static final int CREATED_TAIL_INDEX = LISTING_COUNT - 1;
+
   /** The funds section has one row for each source: its id, then the amount. */
   private static final int AMOUNT_OFFSET = Integer.BYTES;
 
@@ -49,7 +51,8 @@ public final class MerchantAccount {
   }
 
   ListingTail getTail(Listing listing) {
-    return new ListingTail(buffer, listing.getNumber());
+    return new ListingTail(
+        buffer, listing == Listing.PAYMENT_CREATED ? CREATED_TAIL_INDEX : listing.getNumber());
   }
 
   /** Fills this empty account. */
@@ -75,7 +78,7 @@ public final class MerchantAccount {
         output.writeRawBytes(sources.getEncodedFields(buffer.getInt(row)));
         output.writeSInt64(StoredAccount.Funds.AMOUNT_FIELD_NUMBER, getAmount(row));
       }
-      for (int number = 0; number < LISTING_COUNT; number++) {
+      for (int number = 0; number < countStoredTails(); number++) {
         new ListingTail(buffer, number).writeField(output);
       }
     } catch (IOException e) {
@@ -93,10 +96,15 @@ public final class MerchantAccount {
           CodedOutputStream.computeUInt32Size(StoredAccount.FUNDS_FIELD_NUMBER, fundsSize)
               + fundsSize;
     }
-    for (int number = 0; number < LISTING_COUNT; number++) {
+    for (int number = 0; number < countStoredTails(); number++) {
       size += new ListingTail(buffer, number).computeFieldSize();
     }
     return size;
+  }
+
+  /** Format 3 has no PAYMENT_CREATED, and its replicas must store the same bytes. */
+  private int countStoredTails() {
+    return getTail(Listing.PAYMENT_CREATED).isEmpty() ? CREATED_TAIL_INDEX : LISTING_COUNT;
   }
 
   private int computeFundsSize(int row) {

@@ -9,11 +9,11 @@ import dev.lantern.payments.operation.CustomerChanges;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.BeginIntentResponse;
 import dev.lantern.payments.proto.Deferral;
 import dev.lantern.payments.proto.Operation;
-import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.OutcomeResponse;
@@ -114,14 +114,15 @@ final class OpenSubmission
     this.operation = request.toBuilder();
     this.card = card;
     this.condition = condition;
+    this.isKeyClaimed = condition instanceof ConcurrentClaim;
     this.onIntent = onIntent;
     this.onResult = onResult;
     this.submittedNanos = client.scheduler.getMonotonicNanos();
     this.arrivalNanos = submittedNanos - ageNanos;
     this.keyHash = client.keyHash.hashKey(request.getMerchant(), request.getIdempotencyKey());
     this.shard =
-        Operations.isFollowUp(request.getKind()) || CustomerChanges.hasTarget(request)
-            ? References.getShard(request.getPaymentReference())
+        Revisions.hasTarget(request) || CustomerChanges.hasTarget(request)
+            ? References.getShard(Revisions.getTargetReference(request))
             : KeyHash.getShard(keyHash, client.paymentShardCount);
   }
 
@@ -373,16 +374,8 @@ final class OpenSubmission
   /** Consumes the key in its own shard, so that no other endpoint or payment can use it. */
   private void claimKey() {
     endAttempt();
-    Operation claim =
-        Operation.newBuilder()
-            .setKind(OperationKind.KEY_CLAIM)
-            .setMerchant(operation.getMerchant())
-            .setIdempotencyKey(operation.getIdempotencyKey())
-            .setFingerprint(operation.getFingerprint())
-            .setPaymentReference(operation.getPaymentReference())
-            .build();
     client.submitOperation(
-        claim,
+        ConcurrentClaim.createClaim(operation),
         AuthorizeCall.getDefaultInstance(),
         client.scheduler.getMonotonicNanos() - arrivalNanos,
         /* onIntent= */ () -> {},

@@ -3,8 +3,10 @@ package dev.lantern.payments.client;
 import dev.lantern.payments.account.MerchantListings;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.ListCursor;
 import dev.lantern.payments.proto.ListOperations;
+import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.ReadOperations;
@@ -67,7 +69,7 @@ final class PageAssembler {
     Map<Long, OperationView> viewsByReference = new HashMap<>();
     for (OperationPage part : parts) {
       part.getViewsList()
-          .forEach(view -> viewsByReference.put(view.getOperation().getReference(), view));
+          .forEach(view -> viewsByReference.put(getListedReference(view.getOperation()), view));
     }
     OperationPage.Builder page = OperationPage.newBuilder();
     int byteCount = 0;
@@ -80,5 +82,10 @@ final class PageAssembler {
       byteCount += view.getSerializedSize();
     }
     return page.setHasMore(page.getViewsCount() < entryCount).build();
+  }
+
+  /** The entry of a PaymentIntent is read as its latest revision. */
+  private long getListedReference(Operation operation) {
+    return isEventListing ? operation.getReference() : Revisions.getRootReference(operation);
   }
 }

@@ -7,6 +7,8 @@ import dev.lantern.payments.acquirer.AcquirerRouter;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.operation.KeyHash;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.replication.gateway.Lease;
@@ -76,7 +78,20 @@ public final class PaymentClient implements OperationSubmitter {
       throw new IllegalArgumentException("kind=" + request.getKind() + " has no idempotency_key");
     }
     openSubmissionCount++;
-    new OpenSubmission(this, request, card, condition, ageNanos, onIntent, onResult).beginAttempt();
+    if (ConcurrentClaim.appliesTo(request) && !isKeyInTargetShard(request)) {
+      ConcurrentClaim claim = new ConcurrentClaim(condition, onResult);
+      submitOperation(
+          ConcurrentClaim.createClaim(request),
+          AuthorizeCall.getDefaultInstance(),
+          ageNanos,
+          /* onIntent= */ () -> {},
+          claim::acceptClaimResult);
+      new OpenSubmission(this, request, card, claim, ageNanos, onIntent, claim::acceptAttemptResult)
+          .beginAttempt();
+    } else {
+      new OpenSubmission(this, request, card, condition, ageNanos, onIntent, onResult)
+          .beginAttempt();
+    }
   }
 
   @Override
@@ -123,6 +138,12 @@ public final class PaymentClient implements OperationSubmitter {
 
   void recordAnswer() {
     openSubmissionCount--;
+  }
+
+  private boolean isKeyInTargetShard(Operation request) {
+    long hash = keyHash.hashKey(request.getMerchant(), request.getIdempotencyKey());
+    return KeyHash.getShard(hash, paymentShardCount)
+        == References.getShard(Revisions.getTargetReference(request));
   }
 
   private boolean lacksStreams(String acquirer) {

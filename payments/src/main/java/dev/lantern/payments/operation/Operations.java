@@ -193,9 +193,10 @@ public final class Operations {
 
   /** Returns the position of {@code operation} in the order of {@code listing}. */
   public static ListCursor getCursor(Operation operation, Listing listing) {
+    boolean isEvent = isEventListing(listing);
     return ListCursor.newBuilder()
-        .setTimeMs(isEventListing(listing) ? getDecidedAtMs(operation) : operation.getCreatedAtMs())
-        .setReference(operation.getReference())
+        .setTimeMs(isEvent ? getDecidedAtMs(operation) : Revisions.getRootCreatedAtMs(operation))
+        .setReference(isEvent ? operation.getReference() : Revisions.getRootReference(operation))
         .build();
   }
 

@@ -19,7 +19,7 @@ public enum PaymentStatus {
     if (payment.getOutcome() == Outcome.PENDING) {
       return PROCESSING;
     }
-    if (payment.getOutcome() != Outcome.APPROVED) {
+    if (Revisions.isUnpaid(payment)) {
       return state.getCancelReference() == 0 ? REQUIRES_PAYMENT_METHOD : CANCELED;
     }
     if (state.getCapturedAmount() > 0) {

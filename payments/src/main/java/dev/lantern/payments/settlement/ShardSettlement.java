@@ -32,6 +32,7 @@ import dev.lantern.payments.settlement.proto.SettlementImage;
 import dev.lantern.payments.settlement.proto.Verdict;
 import dev.lantern.payments.shard.SettlementLeader;
 import dev.lantern.payments.shard.SettlementState;
+import dev.lantern.payments.shard.SettlementState.LostCapture;
 import dev.lantern.payments.shard.ShardLeader;
 import dev.lantern.payments.shard.ShardState;
 import java.util.Collection;
@@ -249,6 +250,13 @@ public final class ShardSettlement implements SettlementState {
         && profiles.isConfigured(payment.getAcquirer())
         && !new CutoffSchedule(profiles.getProfile(payment.getAcquirer())).hasList()
         && isKnownToLostHistory(paymentReference);
+  }
+
+  @Override
+  public boolean mayLackTransactions(boolean isHeld) {
+    return isHeld
+        || getSearchProgress().isSearching()
+        || !exceptions.loadUnrecordedTransactions().isEmpty();
   }
 
   SearchProgress getSearchProgress() {

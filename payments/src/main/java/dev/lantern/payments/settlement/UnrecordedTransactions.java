@@ -63,6 +63,10 @@ final class UnrecordedTransactions {
     keylessEntries.remove(createEntry(exception));
   }
 
+  boolean isEmpty() {
+    return exceptionsByReference.isEmpty();
+  }
+
   List<SettlementException> findExceptions(long reference) {
     return exceptionsByReference.getOrDefault(reference, List.of());
   }

@@ -4,6 +4,7 @@ import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.CustomerChanges;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.BeginIntentResponse.Status;
 import dev.lantern.payments.proto.Operation;
@@ -23,6 +24,7 @@ final class IntentAdmission {
   private final Leadership leadership;
   private final InDoubtTracker inDoubtTracker;
   private final SettlementLeader settlement;
+  private final RevisionAdmission revisions;
   private final int paymentShardCount;
   private Set<String> fullCurrencies = Set.of();
 
@@ -36,6 +38,7 @@ final class IntentAdmission {
     this.leadership = leadership;
     this.inDoubtTracker = inDoubtTracker;
     this.settlement = settlement;
+    this.revisions = new RevisionAdmission(state, leadership);
     this.paymentShardCount = paymentShardCount;
   }
 
@@ -48,11 +51,16 @@ final class IntentAdmission {
   }
 
   Admission checkAdmission(Operation request) {
-    Admission admission =
-        state
-            .getLifecycle()
-            .checkAdmission(request, leadership.getClusterView().getFormatVersion());
-    if (dependsOnGap(request, admission)) {
+    Admission admission = revisions.resolveRequest(request);
+    Operation resolved = request;
+    if (admission instanceof Admission.Admitted(Operation candidate)) {
+      resolved = candidate;
+      admission =
+          state
+              .getLifecycle()
+              .checkAdmission(resolved, leadership.getClusterView().getFormatVersion());
+    }
+    if (dependsOnGap(resolved, admission)) {
       return new Admission.Busy();
     }
     if (!(admission instanceof Admission.Admitted(Operation admitted))) {
@@ -72,10 +80,10 @@ final class IntentAdmission {
 
   /** Returns whether the search of a gap, or an adoption, can change {@code admission} (S5). */
   private boolean dependsOnGap(Operation request, Admission admission) {
-    if (!Operations.isFollowUp(request.getKind()) || Attempts.hasParent(request)) {
+    if (!Revisions.hasTarget(request) || Attempts.hasParent(request)) {
       return false;
     }
-    long reference = request.getPaymentReference();
+    long reference = Revisions.getTargetReference(request);
     SettlementState settlementState = state.getSettlement();
     return admission.equals(new Admission.Rejected(Rejection.PAYMENT_NOT_FOUND))
         ? settlementState.mayBeLost(reference, leadership.getClusterView().getRecoveryHold())

@@ -248,6 +248,7 @@ final class IntentService {
         }
       }
       case Admission.Busy() -> responder.accept(createRefusal(Status.PAYMENT_BUSY));
+      case Admission.Stale() -> responder.accept(createRefusal(Status.STALE_REVISION));
     }
   }
 
@@ -278,6 +279,15 @@ final class IntentService {
 
   private void proposeIntent(
       BeginIntent begin, long slot, Operation admitted, Consumer<Message> responder) {
+    // Requests with different keys exclude each other through the slot of their revision (P10).
+    long revisionSlot =
+        admitted.hasRevision()
+            ? state.getLifecycle().getRevisions().findSlot(admitted.getRevision())
+            : slot;
+    if (revisionSlot != slot
+        && deferWhileProposed(revisionSlot, () -> serveRequest(begin, responder, false))) {
+      return;
+    }
     boolean isDeferred = admission.mustDefer(admitted);
     boolean hasBacklog =
         admission.isDeferrable(admitted)
@@ -289,15 +299,24 @@ final class IntentService {
     }
     List<Runnable> waiters = new ArrayList<>(0);
     waitersByProposedSlot.put(slot, waiters);
+    IntentCommand.Builder command =
+        IntentCommand.newBuilder()
+            .setRequest(
+                addHostTime(
+                    selectJournaledRequest(begin.getOperation(), admitted), admitted.getAcquirer()))
+            .setKeySlot(slot)
+            .setIsDeferred(isDeferred);
+    if (admitted.hasRevision()) {
+      waitersByProposedSlot.put(revisionSlot, waiters);
+      command.setRevisionSlot(revisionSlot);
+    }
     proposer.proposeCommand(
-        ShardCommand.newBuilder()
-            .setIntent(
-                IntentCommand.newBuilder()
-                    .setRequest(addHostTime(begin.getOperation(), admitted.getAcquirer()))
-                    .setKeySlot(slot)
-                    .setIsDeferred(isDeferred)),
+        ShardCommand.newBuilder().setIntent(command),
         operation -> {
           waitersByProposedSlot.remove(slot);
+          if (revisionSlot != slot) {
+            waitersByProposedSlot.remove(revisionSlot);
+          }
           detailQuota.recordApplied(charge, operation);
           if (operation == null) {
             // It lost to an earlier proposal. The commit itself confirmed leadership.
@@ -311,6 +330,16 @@ final class IntentService {
           }
           waiters.forEach(Runnable::run);
         });
+  }
+
+  /** Replicas admit a request again, but only the leader looks up revisions. */
+  private static Operation selectJournaledRequest(Operation request, Operation admitted) {
+    if (admitted.hasRevision()) {
+      return admitted;
+    }
+    return request.getPaymentReference() == admitted.getPaymentReference()
+        ? request
+        : request.toBuilder().setPaymentReference(admitted.getPaymentReference()).build();
   }
 
   private Operation addHostTime(Operation request, String acquirer) {

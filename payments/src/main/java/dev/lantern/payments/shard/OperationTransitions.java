@@ -4,6 +4,7 @@ import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.Decision;
 import dev.lantern.payments.proto.Deferral;
 import dev.lantern.payments.proto.IntentCommand;
@@ -54,7 +55,11 @@ final class OperationTransitions {
     if (command.getIsDeferred()) {
       request.clearAttemptId().setDeferral(Deferral.getDefaultInstance());
     }
-    return createIntent(request, command.getKeySlot());
+    Operation intent = createIntent(request, command.getKeySlot());
+    if (intent.hasRevision()) {
+      operations.indexKey(command.getRevisionSlot(), intent.getReference());
+    }
+    return intent;
   }
 
   Operation createIntent(Operation.Builder request, long keySlot) {
@@ -71,17 +76,17 @@ final class OperationTransitions {
     if (!intent.getIdempotencyKey().isEmpty()) {
       operations.indexKey(keySlot, intent.getReference());
     }
+    listIntent(intent);
     if (!Operations.isExternal(kind)) {
       return decideOperation(intent, Outcome.APPROVED, Decision.getDefaultInstance());
     }
     operations.addIntent(intent);
     lifecycle.recordIntent(intent);
-    listIntent(intent);
     return intent;
   }
 
   void listIntent(Operation intent) {
-    if (Operations.isPayment(intent.getKind())) {
+    if (Revisions.isRoot(intent)) {
       addToListing(intent, Listing.PAYMENTS);
     } else if (intent.getKind() == OperationKind.REFUND && !Attempts.hasParent(intent)) {
       addToListing(intent, Listing.REFUNDS);
@@ -166,7 +171,7 @@ final class OperationTransitions {
    */
   private boolean concernsSettlement(Operation operation) {
     if (operation.getKind() == OperationKind.CANCEL) {
-      return !Operations.isUnsuccessful(operations.getOperation(operation.getPaymentReference()));
+      return !operation.hasRevision();
     }
     return operation.getDecision().getAttemptReference() == 0
         && !(operation.getKind() == OperationKind.CAPTURE

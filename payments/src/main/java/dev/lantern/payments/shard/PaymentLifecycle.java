@@ -41,11 +41,15 @@ final class PaymentLifecycle {
 
     /** The answer depends on a pending capture or refund. */
     record Busy() implements Admission {}
+
+    /** The request is a revision that does not follow the latest one. */
+    record Stale() implements Admission {}
   }
 
   private final ShardStorage storage;
   private final OperationTable operations;
   private final CustomerTable customers;
+  private final RevisionIndex revisions;
   private final Function<Operation, LostCapture> lostCaptureFinder;
 
   PaymentLifecycle(
@@ -55,7 +59,12 @@ final class PaymentLifecycle {
     this.lostCaptureFinder = lostCaptureFinder;
     this.storage = storage;
     this.operations = operations;
+    this.revisions = new RevisionIndex(storage, operations);
     this.customers = new CustomerTable(storage);
+  }
+
+  RevisionIndex getRevisions() {
+    return revisions;
   }
 
   CustomerTable getCustomers() {
@@ -67,7 +76,7 @@ final class PaymentLifecycle {
     if (request.getKind() == OperationKind.CUSTOMER_CHANGE && !customers.permitsChange(request)) {
       return new Admission.Rejected(Rejection.STALE_CHANGE);
     }
-    if (!Operations.isFollowUp(request.getKind())) {
+    if (!Operations.isFollowUp(request.getKind()) || request.hasRevision()) {
       return new Admission.Admitted(request);
     }
     if (Attempts.hasParent(request)) {
@@ -88,29 +97,10 @@ final class PaymentLifecycle {
         || repeatsAdoptedCapture(request, payment, state)) {
       return new Admission.Rejected(Rejection.KEY_ADOPTED);
     }
-    if (Operations.isUnsuccessful(payment)) {
-      return checkUnsuccessfulPayment(request, payment, state, formatVersion);
-    }
     if (payment.getOutcome() != Outcome.APPROVED || state.getCancelReference() != 0) {
       return new Admission.Rejected(Rejection.UNEXPECTED_STATE);
     }
     return checkApprovedPayment(request, payment, state, formatVersion);
-  }
-
-  /** It can only be canceled, which releases nothing and so names no transaction. */
-  private static Admission checkUnsuccessfulPayment(
-      Operation request, Operation payment, PaymentState state, int formatVersion) {
-    if (request.getKind() != OperationKind.CANCEL
-        || state.getCancelReference() != 0
-        || formatVersion < FormatVersions.FORMAT_4) {
-      return new Admission.Rejected(Rejection.UNEXPECTED_STATE);
-    }
-    return new Admission.Admitted(
-        request.toBuilder()
-            .setAmount(payment.getAmount())
-            .setCurrency(payment.getCurrency())
-            .setAcquirer(payment.getAcquirer())
-            .build());
   }
 
   private Admission checkApprovedPayment(
@@ -271,7 +261,9 @@ final class PaymentLifecycle {
   }
 
   void recordDecision(Operation operation, int formatVersion) {
-    if (Attempts.hasParent(operation)) {
+    // The cancellation of a PaymentIntent is found as its latest revision, and changes no attempt.
+    if (Attempts.hasParent(operation)
+        || (operation.hasRevision() && operation.getAcquirer().isEmpty())) {
       return;
     }
     boolean isApproved = operation.getOutcome() == Outcome.APPROVED;

@@ -5,6 +5,7 @@ import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.EventBatch;
 import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.FindOperationResponse;
@@ -90,7 +91,11 @@ final class QueryService {
       }
       Operation operation = state.findOperation(reference);
       if (operation != null) {
-        OperationView view = createView(operation, query.getAsEvents());
+        OperationView view =
+            query.getAsEvents()
+                ? createView(operation, true)
+                : createContentView(
+                    state.getLifecycle().getRevisions().findLatestRevision(operation), false);
         page.addViews(view);
         byteCount += view.getSerializedSize();
       }
@@ -124,9 +129,12 @@ final class QueryService {
           : holder;
     }
     Operation operation = state.findOperation(query.getReference());
-    return operation != null && (merchant == 0 || isVisibleTo(merchant, operation))
-        ? operation
-        : null;
+    if (operation == null || (merchant != 0 && !isVisibleTo(merchant, operation))) {
+      return null;
+    }
+    return query.getFindsLatestRevision()
+        ? state.getLifecycle().getRevisions().findLatestRevision(operation)
+        : operation;
   }
 
   private @Nullable Operation findKeyHolder(FindOperation query) {
@@ -162,8 +170,12 @@ final class QueryService {
   private static boolean isImmutable(FindOperation query, Operation operation) {
     return operation.getKind() == OperationKind.PAYMENT_METHOD
         || operation.getKind() == OperationKind.KEY_CLAIM
-        || (query.getAsEvent()
-            && (query.getReadsIntentOnly() || operation.getOutcome() != Outcome.PENDING));
+        || (query.getAsEvent() && (query.getReadsIntentOnly() || isFinal(query, operation)));
+  }
+
+  private static boolean isFinal(FindOperation query, Operation operation) {
+    return operation.getOutcome() != Outcome.PENDING
+        && !(query.getFindsLatestRevision() && Revisions.isUnpaid(operation));
   }
 
   private FindOperationResponse describeOperation(
@@ -171,7 +183,10 @@ final class QueryService {
     if (operation == null) {
       return FindOperationResponse.newBuilder().setMayBeLost(mayBeLost(query)).build();
     }
-    OperationView view = createView(operation, query.getAsEvent());
+    OperationView view =
+        query.getFindsLatestRevision()
+            ? createContentView(operation, query.getAsEvent())
+            : createView(operation, query.getAsEvent());
     FindOperationResponse.Builder response =
         FindOperationResponse.newBuilder()
             .setView(view)
@@ -187,6 +202,15 @@ final class QueryService {
       response.addAllFollowUps(state.getLifecycle().getFollowUps(view.getState()));
     }
     return response.build();
+  }
+
+  /** A cancellation has no content, so its PaymentIntent shows the revision before it. */
+  private OperationView createContentView(Operation latest, boolean isEvent) {
+    if (latest.getKind() != OperationKind.CANCEL || !latest.hasRevision()) {
+      return createView(latest, isEvent);
+    }
+    OperationView view = createView(latest, true);
+    return view.toBuilder().setOperation(view.getPayment()).clearPayment().build();
   }
 
   private OperationView createView(Operation operation, boolean isEvent) {

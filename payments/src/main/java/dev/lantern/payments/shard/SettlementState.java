@@ -101,6 +101,11 @@ public interface SettlementState {
     return false;
   }
 
+  /** Returns whether a lost history may have a transaction that no operator has decided yet. */
+  default boolean mayLackTransactions(boolean isHeld) {
+    return false;
+  }
+
   /** Returns whether the acquirer has yet to settle {@code approval}, which its batch lacked. */
   default boolean isMissingFromReports(Operation approval) {
     return false;

@@ -11,6 +11,7 @@ import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.PaymentStatus;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.ExportPage;
 import dev.lantern.payments.proto.ExportPage.FollowUps;
 import dev.lantern.payments.proto.Operation;
@@ -109,6 +110,9 @@ public final class LedgerExport {
         followUps.hasState() ? followUps.getState() : Operations.createView(payment).getState();
     json.writeStartObject();
     writeOperation(json, "pi_", applyCapturedTransactionId(payment, followUps));
+    if (payment.hasRevision()) {
+      json.writeNumberProperty("revision", payment.getRevision().getNumber());
+    }
     json.writeStringProperty("merchant_id", MerchantIds.formatId(payment.getMerchant()))
         .writeStringProperty("currency", payment.getCurrency())
         .writeStringProperty("acquirer", payment.getAcquirer())
@@ -153,7 +157,8 @@ public final class LedgerExport {
   }
 
   private static void writeOperation(JsonGenerator json, String idPrefix, Operation operation) {
-    json.writeStringProperty("id", References.formatId(idPrefix, operation.getReference()))
+    json.writeStringProperty(
+            "id", References.formatId(idPrefix, Revisions.getRootReference(operation)))
         .writeStringProperty(
             "idempotency_key", KeyEncodings.decodeKey(operation.getIdempotencyKey()))
         .writeNumberProperty("amount", operation.getAmount())
