@@ -5,6 +5,8 @@ import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.ConfigurationFile;
 import dev.lantern.common.transport.PeerDirectory;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +51,12 @@ final class ConfigurationWatcher {
         throw new OperationException(
             "role, location and worker_count of node " + node.name() + " cannot change");
       }
+    }
+    List<String> newWitnesses = new ArrayList<>(updated.toTopology().getWitnessNames());
+    newWitnesses.removeAll(current.toTopology().getWitnessNames());
+    if (newWitnesses.size() > 1) {
+      throw new OperationException(
+          "the witnesses " + newWitnesses + " are new; replace one witness at a time");
     }
     if (!updated.nodes().equals(current.nodes())) {
       configuration = current.withNodes(updated.nodes());

@@ -93,7 +93,7 @@ public final class WitnessLink {
     diskWaitNanos = source;
   }
 
-  public int getMajorityCount() {
+  private int getMajorityCount() {
     return topology.getWitnessNames().size() / 2 + 1;
   }
 

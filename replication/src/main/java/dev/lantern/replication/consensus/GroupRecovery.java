@@ -7,6 +7,7 @@ import dev.lantern.replication.cluster.ClusterRecords;
 import dev.lantern.replication.proto.GroupRecoveryRequest;
 import dev.lantern.replication.proto.GroupRecoveryResponse;
 import dev.lantern.replication.proto.WitnessRecord;
+import dev.lantern.replication.proto.WitnessState;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -29,18 +29,23 @@ final class GroupRecovery {
   private final Network network;
   private final Acceptor acceptor;
   private final long nonce;
-  private final Supplier<List<Address>> peers;
+  private final GroupMembership membership;
   private final Set<Address> mergedPeers = new HashSet<>();
   private final Map<Address, GroupRecoveryResponse> responsesByPeer = new HashMap<>();
   private final long initialClusterId;
+
+  /** The configuration that the {@link #mergedPeers} had when they responded. */
+  private List<String> mergedWitnesses;
+
   private boolean isComplete;
 
-  GroupRecovery(Network network, Acceptor acceptor, Supplier<List<Address>> peers, long nonce) {
+  GroupRecovery(Network network, Acceptor acceptor, GroupMembership membership, long nonce) {
     this.network = network;
     this.acceptor = acceptor;
     this.nonce = nonce;
     this.initialClusterId = getClusterId(acceptor.getRecord());
-    this.peers = peers;
+    this.membership = membership;
+    this.mergedWitnesses = membership.listConfiguredNames();
     network.register(GroupRecoveryRequest.getDefaultInstance(), this::handleRequest);
     network.register(GroupRecoveryResponse.getDefaultInstance(), this::handleResponse);
   }
@@ -55,6 +60,10 @@ final class GroupRecovery {
     if (!missingPeers.isEmpty()) {
       return "it restarted and waits for " + missingPeers.stream().map(Address::node).toList();
     }
+    if (!membership.canSucceed(getState())) {
+      return "its configuration has the witnesses %s, and the cluster has %s; replace one witness at a time"
+          .formatted(membership.listConfiguredNames(), getState().getWitnessesList());
+    }
     return acceptor.getRecord().hasAccepted()
         ? "it waits for its disk"
         : "no witness has a state file; if the stores have data, see 'lantern cluster"
@@ -63,23 +72,40 @@ final class GroupRecovery {
 
   /** Completes the recovery if possible, and otherwise repeats the unanswered requests. */
   void advanceRecovery() {
+    restartIfReconfigured();
     List<Address> missingPeers = listMissingPeers();
-    boolean hasState = acceptor.getRecord().hasAccepted();
+    boolean hasState = acceptor.getRecord().hasAccepted() && membership.canSucceed(getState());
     isComplete = missingPeers.isEmpty() && hasState && acceptor.isRecordDurable();
     GroupRecoveryRequest request = GroupRecoveryRequest.newBuilder().setNonce(nonce).build();
     // Without any state, one of the peers may yet be initialized and restarted.
-    (hasState ? missingPeers : peers.get()).forEach(peer -> network.send(peer, request));
+    (hasState ? missingPeers : membership.listConfiguredPeers())
+        .forEach(peer -> network.send(peer, request));
+  }
+
+  private void restartIfReconfigured() {
+    List<String> witnesses = membership.listConfiguredNames();
+    if (!witnesses.equals(mergedWitnesses)) {
+      mergedWitnesses = witnesses;
+      mergedPeers.clear();
+    }
+  }
+
+  private WitnessState getState() {
+    return acceptor.getRecord().getAccepted().getState();
   }
 
   private List<Address> listMissingPeers() {
-    return peers.get().stream().filter(peer -> !mergedPeers.contains(peer)).toList();
+    return membership.listConfiguredPeers().stream()
+        .filter(peer -> !mergedPeers.contains(peer))
+        .toList();
   }
 
   private void handleRequest(Address source, GroupRecoveryRequest request) {
     // A witness with a new name must not vote while this one still counts its predecessor.
-    if (!peers.get().contains(source)) {
+    if (!membership.listConfiguredPeers().contains(source)) {
       return;
     }
+    membership.admitPeer(source);
     network.send(
         source,
         GroupRecoveryResponse.newBuilder()
@@ -87,6 +113,7 @@ final class GroupRecovery {
             .setRecord(acceptor.getRecord())
             .setIsRecovered(isComplete)
             .setInitialClusterId(initialClusterId)
+            .addAllWitnesses(membership.listConfiguredNames())
             .build());
   }
 
@@ -98,12 +125,17 @@ final class GroupRecovery {
     if (isComplete || response.getNonce() != nonce) {
       return;
     }
+    restartIfReconfigured();
+    // A peer with another configuration may still count a witness that this one has dropped.
+    if (response.getWitnessesCount() > 0 && !response.getWitnessesList().equals(mergedWitnesses)) {
+      return;
+    }
     responsesByPeer.put(source, response);
     // Another cluster's terms can be higher, and its state would replace the group's.
     if (areOfDifferentClusters(acceptor.getRecord(), response.getRecord())) {
       long groupClusterId = findGroupClusterId(response);
       if (groupClusterId == 0) {
-        if (!responsesByPeer.keySet().containsAll(peers.get())) {
+        if (!responsesByPeer.keySet().containsAll(membership.listConfiguredPeers())) {
           return;
         }
       } else if (groupClusterId == getClusterId(response.getRecord())) {
@@ -115,6 +147,7 @@ final class GroupRecovery {
       }
     }
     mergedPeers.add(source);
+    membership.admitPeer(source);
     acceptor.promiseTerm(response.getRecord().getPromisedTerm());
     acceptor.mergeProposal(response.getRecord().getAccepted());
   }
@@ -138,7 +171,10 @@ final class GroupRecovery {
    */
   private long findGroupClusterId(GroupRecoveryResponse lastResponse) {
     List<GroupRecoveryResponse> responses =
-        peers.get().stream().map(responsesByPeer::get).filter(Objects::nonNull).toList();
+        membership.listConfiguredPeers().stream()
+            .map(responsesByPeer::get)
+            .filter(Objects::nonNull)
+            .toList();
     List<Long> initialIds =
         Stream.concat(
                 Stream.of(initialClusterId),

@@ -11,14 +11,12 @@ import dev.lantern.replication.proto.GroupVoteRequest;
 import dev.lantern.replication.proto.Proposal;
 import dev.lantern.replication.proto.WitnessState;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +35,6 @@ public final class WitnessGroup {
   private static final int MAX_ELECTION_TICKS = 9;
   // A leader that no follower answers steps down late: it is harmless, and they may just be slow.
   private static final int STEP_DOWN_TICKS = 20;
-  private static final int PEER_COUNT = 2;
   // For each peer that should lead in preference, so that its election usually ends first.
   private static final int PRECEDENCE_TICKS = 4;
 
@@ -50,7 +47,7 @@ public final class WitnessGroup {
 
   private final Scheduler scheduler;
   private final Network network;
-  private final Supplier<List<Address>> peers;
+  private final GroupMembership membership;
   private final Predicate<Address> hasPrecedence;
   private final Consumer<WitnessState> onCommit;
   private final Acceptor acceptor;
@@ -69,27 +66,24 @@ public final class WitnessGroup {
   private long deliveredTerm;
 
   /**
-   * {@code onCommit} receives committed states in increasing revision order, with gaps. A stopped
-   * member in {@code peers} may be replaced, which equals the loss of its disk. A peer that {@code
-   * hasPrecedence} gets the first turn in an election.
+   * {@code onCommit} receives committed states in increasing revision order, with gaps. A peer that
+   * {@code hasPrecedence} gets the first turn in an election.
    */
   public WitnessGroup(
       Scheduler scheduler,
       Network network,
-      Supplier<List<Address>> peers,
+      GroupMembership membership,
       Predicate<Address> hasPrecedence,
       WitnessDisk disk,
       Consumer<WitnessState> onCommit) {
-    if (peers.get().size() != PEER_COUNT) {
-      throw new IllegalArgumentException("Expected 3 witnesses, found " + (peers.get().size() + 1));
-    }
     this.scheduler = scheduler;
     this.network = network;
-    this.peers = peers;
+    this.membership = membership;
     this.hasPrecedence = hasPrecedence;
     this.onCommit = onCommit;
     this.acceptor = new Acceptor(disk, this::handleDurableWrite);
-    this.recovery = new GroupRecovery(network, acceptor, peers, scheduler.getRandom().nextLong());
+    this.recovery =
+        new GroupRecovery(network, acceptor, membership, scheduler.getRandom().nextLong());
     registerHandler(GroupVoteRequest.getDefaultInstance(), this::handleVoteRequest);
     registerHandler(GroupVote.getDefaultInstance(), this::handleVote);
     registerHandler(GroupAppend.getDefaultInstance(), this::handleAppend);
@@ -154,7 +148,7 @@ public final class WitnessGroup {
     network.register(
         prototype,
         (source, message) -> {
-          if (recovery.isComplete() && peers.get().contains(source)) {
+          if (recovery.isComplete() && membership.isPeer(source)) {
             handler.accept(source, message);
           }
         });
@@ -176,7 +170,10 @@ public final class WitnessGroup {
 
   private long getElectionTimeoutTicks() {
     long precedingCount =
-        peers.get().stream().filter(peer -> !peer.equals(leader)).filter(hasPrecedence).count();
+        membership.listPeers().stream()
+            .filter(peer -> !peer.equals(leader))
+            .filter(hasPrecedence)
+            .count();
     return electionTickCount + PRECEDENCE_TICKS * precedingCount;
   }
 
@@ -190,7 +187,7 @@ public final class WitnessGroup {
   private void requestVotes(long term, boolean isPreVote) {
     GroupVoteRequest request =
         GroupVoteRequest.newBuilder().setTerm(term).setIsPreVote(isPreVote).build();
-    peers.get().forEach(peer -> network.send(peer, request));
+    membership.listPeers().forEach(peer -> network.send(peer, request));
   }
 
   private void handleVoteRequest(Address source, GroupVoteRequest request) {
@@ -238,7 +235,7 @@ public final class WitnessGroup {
   }
 
   private void sendAppends() {
-    for (Address peer : peers.get()) {
+    for (Address peer : membership.listPeers()) {
       GroupAppend.Builder append = createHeartbeat();
       GroupAppendResponse response = responsesByPeer.get(peer);
       if (response == null || response.getAcceptedRevision() < acceptor.getAcceptedRevision()) {
@@ -309,6 +306,8 @@ public final class WitnessGroup {
 
   private void advanceCommit() {
     long revision = acceptor.getAcceptedRevision();
+    // A witness that has been dropped since it responded belongs to no majority.
+    responsesByPeer.keySet().removeIf(peer -> !membership.isPeer(peer));
     long durableCount =
         responsesByPeer.values().stream().filter(r -> r.getDurableRevision() == revision).count()
             + (acceptor.getDurableRevision() == revision ? 1 : 0);

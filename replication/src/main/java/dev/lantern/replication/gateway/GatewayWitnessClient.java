@@ -15,10 +15,7 @@ import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.NodeReportResponse;
 import dev.lantern.replication.proto.StoreProbe;
 import dev.lantern.replication.proto.StoreProbeResponse;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -46,7 +43,7 @@ public final class GatewayWitnessClient {
   private final WitnessLink link;
   private final Lease lease;
   private final ResponseTracker storeResponses = new ResponseTracker(MAX_UNANSWERED_PROBE_PERIODS);
-  private final Map<String, Long> shareExpiryNanosByWitness = new HashMap<>();
+  private final LeaseShares shares = new LeaseShares();
   private int nextStoreIndex;
   private long shareEpoch;
   // Shares of epochs up to revokedEpoch are ignored; stoppedEpoch follows once the loops agree.
@@ -184,24 +181,15 @@ public final class GatewayWitnessClient {
     }
     if (epoch > shareEpoch) {
       shareEpoch = epoch;
-      shareExpiryNanosByWitness.clear();
+      shares.clear();
     }
-    shareExpiryNanosByWitness.merge(
-        witness,
-        response.getSentNanos() + response.getLeaseNanos(),
-        (first, second) -> first - second > 0 ? first : second);
-    long nowNanos = scheduler.getMonotonicNanos();
-    long[] remainingNanos = new long[shareExpiryNanosByWitness.size()];
-    int shareIndex = 0;
-    for (long expiryNanos : shareExpiryNanosByWitness.values()) {
-      remainingNanos[shareIndex++] = expiryNanos - nowNanos;
-    }
-    Arrays.sort(remainingNanos);
-    int majorityIndex = remainingNanos.length - link.getMajorityCount();
-    if (majorityIndex >= 0) {
-      lease.renew(epoch, nowNanos + remainingNanos[majorityIndex]);
-      refreshMode();
-    }
+    shares.addShare(witness, response);
+    shares
+        .findExpiryNanos()
+        .ifPresent(expiryNanos -> {
+          lease.renew(epoch, expiryNanos);
+          refreshMode();
+        });
   }
 
   private void refreshMode() {

@@ -100,6 +100,15 @@ final class CandidateSelector {
     return shard.getInSyncList().contains(getProcess(node));
   }
 
+  /** Returns whether a member outside {@code site} has not restarted since it joined its set. */
+  boolean hasContinuousMemberOutside(ClusterView view, Location site) {
+    return view.getShardsList().stream()
+        .flatMap(shard -> shard.getInSyncList().stream())
+        .anyMatch(member ->
+            topology.getNode(member.getNode()).location() != site
+                && member.equals(getProcess(member.getNode())));
+  }
+
   boolean hasLiveLogReplica() {
     for (Topology.Node node : topology.getNodes(Role.LOG_REPLICA)) {
       if (health.getProcessCondition(node.name()) != NodeCondition.FAILED) {

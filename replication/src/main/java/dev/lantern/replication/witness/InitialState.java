@@ -96,6 +96,7 @@ public final class InitialState {
   static WitnessState createState(Topology topology, int replicasPerSite) {
     int paymentShardCount = topology.getPaymentShardCount();
     WitnessState.Builder state = WitnessState.newBuilder().setReplicasPerSite(replicasPerSite);
+    state.addAllWitnesses(topology.getWitnessNames().stream().sorted().toList());
     ClusterView.Builder view =
         state.getViewBuilder().setRevision(1).setEpoch(1).setActiveSite(Location.A.getLabel());
     view.setFormatVersion(ClusterFormat.CURRENT);

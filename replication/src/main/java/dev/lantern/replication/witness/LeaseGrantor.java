@@ -2,12 +2,14 @@ package dev.lantern.replication.witness;
 
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.consensus.GroupMembership;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EpochPhase;
 import dev.lantern.replication.proto.NodeReport;
 import dev.lantern.replication.proto.NodeReportResponse;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -28,20 +30,26 @@ final class LeaseGrantor {
 
   private final Scheduler scheduler;
   private final Topology topology;
+  private final GroupMembership membership;
   private final String witness;
   private final long leaseNanos;
   private final long guardNanos;
-  // An earlier incarnation of this witness may have granted shares just before this one started.
-  private final long unknownSharesEndNanos;
   private final Map<Holder, Share> sharesByHolder = new HashMap<>();
+  // An earlier incarnation, or a predecessor, may have granted shares until this witness recovered.
+  private OptionalLong unknownSharesEndNanos = OptionalLong.empty();
 
-  LeaseGrantor(Scheduler scheduler, Topology topology, String witness, WitnessTimings timings) {
+  LeaseGrantor(
+      Scheduler scheduler,
+      Topology topology,
+      GroupMembership membership,
+      String witness,
+      WitnessTimings timings) {
     this.scheduler = scheduler;
     this.topology = topology;
+    this.membership = membership;
     this.witness = witness;
     this.leaseNanos = timings.lease().toNanos();
     this.guardNanos = leaseNanos + leaseNanos / DRIFT_DIVISOR + FIXED_MARGIN_NANOS;
-    this.unknownSharesEndNanos = scheduler.getMonotonicNanos() + guardNanos;
   }
 
   /** Returns the response to {@code report}, with a share if the committed view permits one. */
@@ -64,19 +72,28 @@ final class LeaseGrantor {
         && !report.getSilentWitnessesList().contains(witness)) {
       sharesByHolder.put(
           holder, new Share(view.getEpoch(), scheduler.getMonotonicNanos() + guardNanos));
-      response.setGrantedEpoch(view.getEpoch()).setLeaseNanos(leaseNanos);
+      response
+          .setGrantedEpoch(view.getEpoch())
+          .setLeaseNanos(leaseNanos)
+          .addAllWitnesses(membership.listMembers());
     }
     return response.build();
   }
 
-  /** Returns the epoch of {@code view} if it is revoked and no share remains, and 0 otherwise. */
+  /**
+   * Returns the epoch of {@code view} if it is revoked and no share remains, and 0 otherwise.
+   * Called once a tick, from when this witness has recovered.
+   */
   long findEndedEpoch(ClusterView view) {
     long nowNanos = scheduler.getMonotonicNanos();
+    if (unknownSharesEndNanos.isEmpty()) {
+      unknownSharesEndNanos = OptionalLong.of(nowNanos + guardNanos);
+    }
     sharesByHolder.values().removeIf(share -> nowNanos - share.endNanos() >= 0);
     boolean hasEnded =
         view.getPhase() == EpochPhase.EPOCH_PHASE_REVOKING
             && sharesByHolder.isEmpty()
-            && nowNanos - unknownSharesEndNanos >= 0;
+            && nowNanos - unknownSharesEndNanos.getAsLong() >= 0;
     return hasEnded ? view.getEpoch() : 0;
   }
 }

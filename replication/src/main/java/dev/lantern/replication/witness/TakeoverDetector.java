@@ -22,6 +22,9 @@ final class TakeoverDetector {
   /** How long a witness that has just started waits for the active site to start as well. */
   private static final long STARTUP_GRACE_MILLIS = 20_000;
 
+  /** The same, if other nodes have run throughout: the active site only has to reconnect. */
+  private static final long RECONNECTION_GRACE_MILLIS = 3000;
+
   /** A stall of unknown cause may follow the epoch, so it justifies few takeovers. */
   private static final long STALL_TAKEOVER_INTERVAL_MILLIS = 60_000;
 
@@ -82,8 +85,11 @@ final class TakeoverDetector {
             .map(Sample::assessment)
             .reduce(SiteAssessment::intersectWith)
             .orElseThrow();
-    hasActiveSiteStarted |=
-        nowMillis >= STARTUP_GRACE_MILLIS
+    hasActiveSiteStarted =
+        hasActiveSiteStarted
+            || nowMillis >= STARTUP_GRACE_MILLIS
+            || (nowMillis >= RECONNECTION_GRACE_MILLIS
+                && selector.hasContinuousMemberOutside(view, activeSite))
             || (active.hasGateways()
                 && active.acquirerCount() > 0
                 && active.isIngressReachable()

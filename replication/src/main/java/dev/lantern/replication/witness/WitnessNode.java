@@ -8,6 +8,7 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.cluster.ClusterFormat;
+import dev.lantern.replication.consensus.GroupMembership;
 import dev.lantern.replication.consensus.WitnessDisk;
 import dev.lantern.replication.consensus.WitnessGroup;
 import dev.lantern.replication.proto.ClusterView;
@@ -51,6 +52,7 @@ public final class WitnessNode {
   private final Network network;
   private final Topology topology;
   private final Consumer<String> eventLog;
+  private final GroupMembership membership;
   private final ClusterHealth health;
   private final ClusterController controller;
   private final LeaseGrantor grantor;
@@ -82,16 +84,20 @@ public final class WitnessNode {
     this.network = network;
     this.topology = topology;
     this.eventLog = eventLog;
+    this.membership =
+        new GroupMembership(network.getLocalAddress().node(), topology::getWitnessNames);
     this.health = new ClusterHealth(topology);
     this.controller = new ClusterController(topology, health, timings, eventLog);
-    this.grantor = new LeaseGrantor(scheduler, topology, network.getLocalAddress().node(), timings);
+    this.grantor =
+        new LeaseGrantor(
+            scheduler, topology, membership, network.getLocalAddress().node(), timings);
     this.clocks = new ClockQuorum(scheduler, topology, network.getLocalAddress().node());
     this.settings = new SettingsPolicy(topology, health);
     this.publisher = new ViewPublisher(scheduler, network, topology);
     this.placement = new WitnessLeaderPlacement(topology, health, network.getLocalAddress().node());
     this.group =
         new WitnessGroup(
-            scheduler, network, this::listPeers, this::hasPrecedence, disk, this::handleCommit);
+            scheduler, network, membership, this::hasPrecedence, disk, this::handleCommit);
     this.lastTickNanos = scheduler.getMonotonicNanos();
     network.register(NodeReport.getDefaultInstance(), this::handleReport);
     network.register(EdgeReport.getDefaultInstance(), this::handleEdgeReport);
@@ -153,19 +159,6 @@ public final class WitnessNode {
     } else {
       queuedCommands.add(new QueuedCommand(command, onResult));
     }
-  }
-
-  private List<Address> listPeers() {
-    return topology.getWitnessNames().stream()
-        .map(Address::ofControlLoop)
-        .filter(this::isPeer)
-        .toList();
-  }
-
-  private boolean isPeer(Address address) {
-    return address.loopIndex() == 0
-        && topology.getWitnessNames().contains(address.node())
-        && !address.equals(network.getLocalAddress());
   }
 
   private boolean hasPrecedence(Address peer) {
@@ -240,18 +233,18 @@ public final class WitnessNode {
     placement.describeLinks(builder);
     WitnessObservation observation = builder.build();
     health.recordObservation(network.getLocalAddress().node(), observation);
-    listPeers().forEach(peer -> network.send(peer, observation));
+    membership.listPeers().forEach(peer -> network.send(peer, observation));
   }
 
   private void handleObservation(Address source, WitnessObservation observation) {
-    if (isPeer(source)) {
+    if (membership.isPeer(source)) {
       health.recordObservation(source.node(), observation);
       placement.recordObservation(source.node(), observation);
     }
   }
 
   private void handleReport(Address source, NodeReport report) {
-    boolean isRelayed = isPeer(source);
+    boolean isRelayed = membership.isPeer(source);
     if (topology.findNode(report.getNode()).isEmpty()
         || !(isRelayed || source.node().equals(report.getNode()))) {
       return;
@@ -300,7 +293,7 @@ public final class WitnessNode {
     relayToLeader(report);
     for (String witness : report.getSilentWitnessesList()) {
       Address peer = Address.ofControlLoop(witness);
-      if (isPeer(peer) && !group.findLeader().equals(Optional.of(peer))) {
+      if (membership.isPeer(peer) && !group.findLeader().equals(Optional.of(peer))) {
         network.send(peer, report);
       }
     }
@@ -325,7 +318,7 @@ public final class WitnessNode {
 
   private void handleChange(Address source, MembershipChange change) {
     if (!group.isLeader()) {
-      if (!isPeer(source)) {
+      if (!membership.isPeer(source)) {
         relayToLeader(change);
       }
     } else if (Integer.compareUnsigned(change.getShard(), topology.getPaymentShardCount()) <= 0) {
@@ -338,7 +331,10 @@ public final class WitnessNode {
   }
 
   private void relayToLeader(Message message) {
-    group.findLeader().filter(this::isPeer).ifPresent(leader -> network.send(leader, message));
+    group
+        .findLeader()
+        .filter(membership::isPeer)
+        .ifPresent(leader -> network.send(leader, message));
   }
 
   private void handleCommit(WitnessState committed) {
@@ -371,12 +367,23 @@ public final class WitnessNode {
       applyCommands(next);
       settings.updateSettings(next.getViewBuilder());
       settings.updateReplicaCount(next);
+      recordWitnesses(next);
       if (new FormatUpgrade(topology, health).raiseVersion(next.getViewBuilder())) {
         eventLog.accept("Every node runs this release: formatVersion=" + ClusterFormat.CURRENT);
       }
     }
     if (!proposedCommands.isEmpty() || !next.build().equals(state)) {
       group.proposeState(ClusterController.stampRevision(state, next));
+    }
+  }
+
+  /** Ends the replacement of a witness, so that the next one can start (W4). */
+  private void recordWitnesses(WitnessState.Builder next) {
+    List<String> witnesses = membership.listConfiguredNames();
+    if (!witnesses.equals(next.getWitnessesList())
+        && witnesses.stream().allMatch(health::isWitnessVoting)) {
+      next.clearWitnesses().addAllWitnesses(witnesses);
+      eventLog.accept("The witnesses have changed: witnesses=" + witnesses);
     }
   }
 

@@ -46,7 +46,11 @@ final class ModelGateway implements GatewayHost {
     Executor workerLoop = task -> process.schedule(workerDelayNanos, task);
     this.client =
         new GatewayWitnessClient(
-            process, process.getNetwork(0), cluster.topology, List.of(workerLoop), this);
+            process,
+            process.getNetwork(0),
+            cluster.getTopology(process.getNetwork(0).getLocalAddress().node()),
+            List.of(workerLoop),
+            this);
   }
 
   @Override

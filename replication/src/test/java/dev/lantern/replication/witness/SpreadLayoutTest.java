@@ -64,6 +64,20 @@ class SpreadLayoutTest {
         .isFalse();
   }
 
+  @Test
+  void takesOverWithoutAnOperatorJustAfterTheThirdLocationHasRestarted() {
+    killThirdLocation();
+    cluster.runFor(2000);
+    cluster.startNodes(THIRD_WITNESS);
+    cluster.startNodes("log-replica");
+    cluster.waitUntil(() -> cluster.getWitness(THIRD_WITNESS).getView().getRevision() > 0, 500);
+
+    cluster.killNodes("a-");
+
+    cluster.waitUntilServing("b", 5000);
+    assertThat(cluster.getView().getRecoveryHold()).isFalse();
+  }
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void takesOverAsFastAsTheDefaultLayout(long seed) {

@@ -54,6 +54,9 @@ final class WitnessCluster {
   /** Keeps the leaders from fencing a retiring acquirer. */
   boolean hasUncommittedRefund;
 
+  /** The witnesses and gateways that have a configuration file of their own. */
+  final Map<String, Topology> topologiesByNode = new HashMap<>();
+
   double lossProbability;
   double delayProbability;
   long sentByteCount;
@@ -116,6 +119,10 @@ final class WitnessCluster {
     }
     addNodes(nodes, Role.LOG_REPLICA, Location.THIRD, 2);
     return new Topology(nodes, paymentShardCount);
+  }
+
+  Topology getTopology(String node) {
+    return topologiesByNode.getOrDefault(node, topology);
   }
 
   List<String> findNodes(String prefix) {
@@ -304,7 +311,7 @@ final class WitnessCluster {
   }
 
   private void startNode(String node) {
-    startNode(node, topology);
+    startNode(node, getTopology(node));
   }
 
   /** Starts {@code node} with {@code witnessTopology} as its configuration, if it is a witness. */

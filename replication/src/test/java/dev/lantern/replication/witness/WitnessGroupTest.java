@@ -92,6 +92,15 @@ class WitnessGroupTest {
   }
 
   @Test
+  void takesOverSoonFromASiteThatWasLostWhileTheWitnessesRestarted() {
+    cluster.killNodes("witness");
+    cluster.killNodes("a-");
+    cluster.startNodes("witness");
+
+    cluster.waitUntilServing("b", 5000);
+  }
+
+  @Test
   void doesNotStartWithoutInitialization() {
     WitnessCluster emptyCluster = new WitnessCluster(1, 3, 12);
     emptyCluster.getWitnessDisk("witness-1").erase();
