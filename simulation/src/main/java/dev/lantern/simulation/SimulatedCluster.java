@@ -3,6 +3,7 @@ package dev.lantern.simulation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.common.config.WitnessLayout;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
@@ -40,6 +41,7 @@ import dev.lantern.simulation.machine.ReplicaMachine;
 import dev.lantern.simulation.machine.WitnessMachine;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -67,6 +69,9 @@ final class SimulatedCluster {
     /** Edges are in front of the gateways, and the system shard is almost idle. */
     EDGE
   }
+
+  /** From this seed up, there is one witness at each location. */
+  static final long FIRST_SPREAD_SEED = 1_000_000_000;
 
   private final SimulatedWorld world;
   private final Purpose purpose;
@@ -369,7 +374,12 @@ final class SimulatedCluster {
       addNodes(nodes, Role.STORE, site, storeCount);
       addNodes(nodes, Role.GATEWAY, site, gatewayCount);
     }
-    addNodes(nodes, Role.WITNESS, Location.THIRD, 3);
+    WitnessLayout layout =
+        world.getSeed() >= FIRST_SPREAD_SEED ? WitnessLayout.SPREAD : WitnessLayout.THIRD;
+    for (Location location : Location.values()) {
+      addNodes(
+          nodes, Role.WITNESS, location, Collections.frequency(layout.getLocations(), location));
+    }
     addNodes(nodes, Role.LOG_REPLICA, Location.THIRD, random.nextInt(1, 3));
     addNodes(nodes, Role.EDGE, Location.THIRD, purpose == Purpose.EDGE ? random.nextInt(2, 4) : 0);
     return new Topology(nodes, paymentShardCount.getAsInt());

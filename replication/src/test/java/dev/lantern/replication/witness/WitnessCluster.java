@@ -42,7 +42,7 @@ final class WitnessCluster {
   final List<String> events = new ArrayList<>();
   final List<BiPredicate<String, String>> cuts = new ArrayList<>();
 
-  /** The nodes whose reports arrive as release 0.1.0 sends them. */
+  /** The nodes whose reports arrive as release 0.3.0 sends them. */
   final Set<String> oldReleaseNodes = new HashSet<>();
 
   /** What each node runs with. A node without an entry reports no settings. */
