@@ -92,7 +92,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"gateway"})
+  @ValueSource(strings = {"gateway", "payments"})
   void moduleHasNoPackageCycle(String module) {
     slices().matching("dev.lantern." + module + ".(**)").should().beFreeOfCycles().check(CLASSES);
   }

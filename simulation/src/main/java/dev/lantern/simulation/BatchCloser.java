@@ -2,7 +2,7 @@ package dev.lantern.simulation;
 
 import com.google.protobuf.Empty;
 import dev.lantern.common.config.AcquirerProfile;
-import dev.lantern.payments.settlement.Transactions;
+import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;

@@ -11,7 +11,6 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationPage;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ReadOperations;
-import dev.lantern.payments.settlement.OperatorRemedies;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ExceptionPage;
@@ -22,6 +21,7 @@ import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.settlement.tables.ExceptionActions;
 import dev.lantern.simulation.acquirer.ModelAcquirer;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import dev.lantern.simulation.check.FaultHistory;
@@ -113,7 +113,7 @@ final class SimulatedOperator {
   /** Fails each suspended operation that its merchant saw fail, and resumes the others. */
   void decideSuspensions() {
     for (SettlementException exception : readExceptions()) {
-      if (OperatorRemedies.isSuspension(exception.getKey().getKind()) && !exception.getIsClosed()) {
+      if (ExceptionActions.isSuspension(exception.getKey().getKind()) && !exception.getIsClosed()) {
         long reference = exception.getKey().getSubject();
         boolean hasFailed =
             cluster.getPaymentChecker().getFinalOperations().stream()

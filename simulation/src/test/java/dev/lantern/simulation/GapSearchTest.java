@@ -14,13 +14,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
 import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.ListEntries;
 import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
-import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ExceptionResolution;

@@ -17,12 +17,12 @@ import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
-import dev.lantern.payments.settlement.OperatorRemedies;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.settlement.tables.ExceptionActions;
 import dev.lantern.simulation.acquirer.ModelAcquirer.Mode;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import java.time.Duration;
@@ -78,7 +78,7 @@ class PendingCaptureAtGapTest {
     for (Action action : List.of(Action.MARK_FAILED, Action.ADOPT)) {
       List<SettlementException> exceptions =
           findOpenExceptions(listingFixture).stream()
-              .filter(exception -> OperatorRemedies.listActions(exception).contains(action))
+              .filter(exception -> ExceptionActions.listActions(exception).contains(action))
               .toList();
       assertThat(exceptions).as("%s", action).hasSize(1);
       assertThat(resolveException(listingFixture, exceptions.getFirst(), action)).isEmpty();

@@ -119,7 +119,7 @@ enum PlantedBug {
       "permanent_rejections,outage",
       "every stray is voided",
       new Edit(
-          "payments.settlement.StuckItems",
+          "payments.settlement.tables.StuckItems",
           "if (findVoid(createKey(entry)).isPresent()) {",
           "if (false) {")),
 
@@ -135,23 +135,25 @@ enum PlantedBug {
       "outage",
       "a stray is voided before the cutoff|a close settles no stray that can be voided",
       new Edit(
-          "payments.closing.BatchSubmission",
-          "this.isListClean = !schedule.hasList();",
-          "this.isListClean = true;")),
+          "payments.closing.ListPasses",
+          "this.listState = schedule.hasList() ? ListState.UNREAD : ListState.NO_LIST;",
+          "this.listState = ListState.NO_LIST;")),
 
   ADMIT_THE_RETRY_OF_A_LOST_OPERATION(
       "restore",
       "the retry of a lost (refund is not paid|capture is not declined)",
       new Edit(
-          "payments.shard.IntentService", "settlement.mayRepeatLostOperation(admitted)", "false")),
+          "payments.shard.IntentAdmission",
+          "settlement.mayRepeatLostOperation(admitted)",
+          "false")),
 
   VOID_THE_GAP_AUTOMATICALLY(
       "restore",
       "no approval is voided",
       new Edit(
           "payments.settlement.AutomaticRemedies",
-          "settlement.reserveReference(acquirer, line.getReference());",
-          "settlement.reserveReference(acquirer, line.getReference()); settlement.voidUnrecordedTransaction(acquirer, line);"));
+          "new LostReferences(tables).reserveReference(acquirer, line.getReference());",
+          "new LostReferences(tables).reserveReference(acquirer, line.getReference()); new dev.lantern.payments.settlement.tables.StrayVoids(tables).voidUnrecordedTransaction(acquirer, line);"));
 
   /**
    * Replaces the only occurrence of {@code original} in the class {@code dev.lantern.className}.

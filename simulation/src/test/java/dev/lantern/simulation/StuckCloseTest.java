@@ -16,11 +16,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Empty;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.proto.GetShardStatistics;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.ShardStatistics;
-import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.ExceptionKind;

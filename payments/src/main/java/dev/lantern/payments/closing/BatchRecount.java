@@ -1,8 +1,8 @@
 package dev.lantern.payments.closing;
 
+import dev.lantern.payments.batch.RunningTotals;
+import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.resolution.AcquirerSession;
-import dev.lantern.payments.settlement.RunningTotals;
-import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.SettledBatch;

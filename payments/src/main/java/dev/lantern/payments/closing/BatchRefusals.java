@@ -2,11 +2,11 @@ package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
+import dev.lantern.payments.batch.BatchProgress;
+import dev.lantern.payments.batch.CutoffSchedule;
+import dev.lantern.payments.batch.RefusedBatches;
+import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.resolution.AcquirerSession;
-import dev.lantern.payments.settlement.BatchProgress;
-import dev.lantern.payments.settlement.CutoffSchedule;
-import dev.lantern.payments.settlement.RefusedBatches;
-import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.CloseBatchCall;
+import dev.lantern.payments.batch.BatchProgress;
+import dev.lantern.payments.batch.RunningTotals;
 import dev.lantern.payments.resolution.AcquirerSession;
-import dev.lantern.payments.settlement.BatchProgress;
-import dev.lantern.payments.settlement.RunningTotals;
 import dev.lantern.payments.settlement.proto.Digest;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.UploadCheckpoint;

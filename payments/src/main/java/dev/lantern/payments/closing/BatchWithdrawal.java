@@ -1,8 +1,8 @@
 package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.batch.BatchProgress;
 import dev.lantern.payments.resolution.AcquirerSession;
-import dev.lantern.payments.settlement.BatchProgress;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import java.util.Set;
 import java.util.function.Consumer;

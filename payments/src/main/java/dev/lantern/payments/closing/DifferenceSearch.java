@@ -2,10 +2,10 @@ package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
+import dev.lantern.payments.batch.RunningTotals;
+import dev.lantern.payments.batch.Transactions;
+import dev.lantern.payments.batch.VerdictRules;
 import dev.lantern.payments.resolution.AcquirerSession;
-import dev.lantern.payments.settlement.RunningTotals;
-import dev.lantern.payments.settlement.Transactions;
-import dev.lantern.payments.settlement.VerdictRules;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.RecordDifferences;
 import dev.lantern.payments.settlement.proto.SettlementException;

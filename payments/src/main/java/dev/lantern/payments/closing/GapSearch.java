@@ -1,6 +1,6 @@
 package dev.lantern.payments.closing;
 
-import static dev.lantern.payments.settlement.JournalGaps.MAX_MISS_COUNT;
+import static dev.lantern.payments.settlement.tables.JournalGaps.MAX_MISS_COUNT;
 
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.payments.acquirer.AcquirerReferences;
@@ -9,17 +9,17 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.InquireCall;
+import dev.lantern.payments.batch.BatchProgress;
+import dev.lantern.payments.batch.CutoffSchedule;
+import dev.lantern.payments.batch.VerdictRules;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.resolution.AcquirerSession;
-import dev.lantern.payments.settlement.BatchProgress;
-import dev.lantern.payments.settlement.CutoffSchedule;
-import dev.lantern.payments.settlement.JournalGaps;
-import dev.lantern.payments.settlement.VerdictRules;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.FindKnownSequences;
 import dev.lantern.payments.settlement.proto.GapRange;
 import dev.lantern.payments.settlement.proto.KnownSequences;
+import dev.lantern.payments.settlement.tables.JournalGaps;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

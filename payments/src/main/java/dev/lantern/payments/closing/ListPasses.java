@@ -1,9 +1,9 @@
 package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.BatchTotal;
+import dev.lantern.payments.batch.BatchProgress;
+import dev.lantern.payments.batch.CutoffSchedule;
 import dev.lantern.payments.resolution.AcquirerSession;
-import dev.lantern.payments.settlement.BatchProgress;
-import dev.lantern.payments.settlement.CutoffSchedule;
 import dev.lantern.payments.settlement.proto.BatchStatus;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,8 +1,8 @@
 package dev.lantern.payments.closing;
 
+import dev.lantern.payments.batch.RunningTotals;
 import dev.lantern.payments.resolution.AcquirerSession;
 import dev.lantern.payments.resolution.Backoff;
-import dev.lantern.payments.settlement.RunningTotals;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import java.time.Duration;
 import java.util.List;

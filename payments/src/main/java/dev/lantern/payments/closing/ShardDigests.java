@@ -1,9 +1,9 @@
 package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
-import dev.lantern.payments.settlement.BatchProgress;
-import dev.lantern.payments.settlement.RunningDigest;
-import dev.lantern.payments.settlement.Transactions;
+import dev.lantern.payments.batch.BatchProgress;
+import dev.lantern.payments.batch.RunningDigest;
+import dev.lantern.payments.batch.Transactions;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

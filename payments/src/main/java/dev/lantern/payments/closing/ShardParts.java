@@ -1,9 +1,9 @@
 package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.batch.RunningDigest;
+import dev.lantern.payments.batch.RunningTotals;
 import dev.lantern.payments.resolution.AcquirerSession;
-import dev.lantern.payments.settlement.RunningDigest;
-import dev.lantern.payments.settlement.RunningTotals;
 import dev.lantern.payments.settlement.proto.BatchPage;
 import dev.lantern.payments.settlement.proto.UploadCheckpoint;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package dev.lantern.payments.closing;
 
 import com.google.protobuf.Empty;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.batch.BatchProgress;
+import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.resolution.AcquirerSession;
-import dev.lantern.payments.settlement.BatchProgress;
-import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchPage;
 import dev.lantern.payments.settlement.proto.BatchStatus;

@@ -1,9 +1,9 @@
 package dev.lantern.payments.closing;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.batch.BatchProgress;
+import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.resolution.AcquirerSession;
-import dev.lantern.payments.settlement.BatchProgress;
-import dev.lantern.payments.settlement.Transactions;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.SettledBatch;

@@ -1,8 +1,8 @@
 package dev.lantern.payments.closing;
 
+import dev.lantern.payments.batch.BatchProgress;
+import dev.lantern.payments.batch.CutoffSchedule;
 import dev.lantern.payments.resolution.AcquirerSession;
-import dev.lantern.payments.settlement.BatchProgress;
-import dev.lantern.payments.settlement.CutoffSchedule;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
 import java.util.concurrent.TimeUnit;

@@ -2,9 +2,12 @@ package dev.lantern.payments.settlement;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.batch.Transactions;
+import dev.lantern.payments.batch.VerdictRules;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.resolution.proto.VoidEntry;
+import dev.lantern.payments.restore.ConcealedCaptures;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.ExceptionPage;
@@ -13,6 +16,12 @@ import dev.lantern.payments.settlement.proto.RecordDifferences;
 import dev.lantern.payments.settlement.proto.RefundAttempt;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.settlement.tables.ExceptionTable;
+import dev.lantern.payments.settlement.tables.LostReferences;
+import dev.lantern.payments.settlement.tables.SettlementTables;
+import dev.lantern.payments.settlement.tables.ShardBatches;
+import dev.lantern.payments.settlement.tables.TransactionChecker;
+import dev.lantern.payments.settlement.tables.WithheldVoids;
 import dev.lantern.payments.shard.ShardState;
 import java.util.Objects;
 import java.util.Set;
@@ -22,13 +31,13 @@ import org.jspecify.annotations.Nullable;
  * Applies the differences that a gateway found, and decides in journal order which of them need no
  * operator (S4, S5). Every command may be applied more than once.
  */
-record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) {
+record AutomaticRemedies(SettlementTables tables, ExceptionTable exceptions) {
   private static final Set<Remedy> FINAL_REMEDIES =
       Set.of(Remedy.ADOPTED, Remedy.RESUBMITTED, Remedy.SETTLED_IN_OTHER_BATCH);
 
   void recordDifferences(RecordDifferences command) {
     for (SettlementException exception : command.getExceptionsList()) {
-      ShardBatches batches = settlement.openBatches(exception.getKey().getAcquirer());
+      ShardBatches batches = tables.openBatches(exception.getKey().getAcquirer());
       if (exception.getBatchId() != 0 && exception.getBatchId() != batches.getOldestBatchId()) {
         continue;
       }
@@ -112,7 +121,7 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
       return Remedy.ADOPTED;
     }
     if (kind == ExceptionKind.UNEXPECTED_IN_REPORT) {
-      settlement.getConcealedCaptures().recordListing(exception);
+      new ConcealedCaptures(tables).recordListing(exception);
     }
     if (kind == ExceptionKind.STRAY_REFUND) {
       adoptQueuedRefund(exception.getTransaction());
@@ -132,7 +141,7 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
 
   /** A capture that waits for another attempt has settled, so a later batch must not list it. */
   private boolean adoptQueuedCapture(SettlementException exception, ShardBatches batches) {
-    ShardState shard = settlement.getShardState();
+    ShardState shard = tables.getShardState();
     AcquirerTransaction line = exception.getTransaction();
     Operation payment = shard.findOperation(line.getReference());
     Operation capture =
@@ -154,7 +163,7 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
    * closes the exception.
    */
   private void adoptQueuedRefund(AcquirerTransaction line) {
-    ShardState shard = settlement.getShardState();
+    ShardState shard = tables.getShardState();
     Operation attempt = shard.findOperation(line.getReference());
     if (attempt != null && attempt.getAmount() == line.getAmount()) {
       shard.adoptRefund(line.getReference(), line.getTransactionId());
@@ -171,7 +180,7 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
       SettlementException listing =
           Objects.requireNonNull(
               exceptions.findException(missing.getKey().toBuilder().setKind(kind).build()));
-      settlement
+      tables
           .openBatches(missing.getKey().getAcquirer())
           .moveAdoptedRefund(missing.getTransaction(), listing.getBatchId());
     }
@@ -209,12 +218,13 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
       SettlementException exception, @Nullable SettlementException existing) {
     String acquirer = exception.getKey().getAcquirer();
     AcquirerTransaction line = exception.getTransaction();
-    if (!VerdictRules.isUnrecorded(settlement.checkTransaction(acquirer, line, true))) {
-      settlement.getConcealedCaptures().recordListing(exception);
+    if (!VerdictRules.isUnrecorded(
+        new TransactionChecker(tables).checkTransaction(acquirer, line, true))) {
+      new ConcealedCaptures(tables).recordListing(exception);
       return;
     }
-    settlement.reserveReference(acquirer, line.getReference());
-    settlement.getWithheldVoids().recordListing(acquirer, line);
+    new LostReferences(tables).reserveReference(acquirer, line.getReference());
+    new WithheldVoids(tables).recordListing(acquirer, line);
     if (existing == null
         || existing.getRemedy() == Remedy.ADOPTED
         || existing.getRemedy() == Remedy.RESOLVED) {
@@ -235,7 +245,7 @@ record AutomaticRemedies(ShardSettlement settlement, ExceptionTable exceptions) 
       return exception.setRemedy(Remedy.VOID_TOO_LATE);
     }
     boolean mayBeRefunded =
-        settlement.getShardState().hasFormat3() && settlement.precedesGap(line.getReference());
+        tables.getShardState().hasFormat3() && tables.precedesGap(line.getReference());
     return exception.setRemedy(mayBeRefunded ? Remedy.REFUND_WITHHELD : Remedy.REFUND_PENDING);
   }
 }

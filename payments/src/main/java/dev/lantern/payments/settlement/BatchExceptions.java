@@ -1,10 +1,14 @@
 package dev.lantern.payments.settlement;
 
+import dev.lantern.payments.batch.RefusedBatches;
+import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.settlement.tables.ExceptionTable;
+import dev.lantern.payments.settlement.tables.ShardBatches;
 import dev.lantern.payments.shard.ShardState;
 
 /** Keeps the exceptions about a whole batch open for as long as that batch is stuck (S6). */

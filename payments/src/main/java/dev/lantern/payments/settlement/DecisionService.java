@@ -5,12 +5,16 @@ import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.operation.KeyEncodings;
+import dev.lantern.payments.restore.Adoptions;
+import dev.lantern.payments.restore.LostHistory;
+import dev.lantern.payments.restore.SearchProgress;
 import dev.lantern.payments.settlement.proto.EndSearch;
 import dev.lantern.payments.settlement.proto.ExceptionResolution;
 import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.SearchReference;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.settlement.tables.SettlementTables;
 import dev.lantern.payments.shard.ShardLeader;
 import dev.lantern.replication.proto.ClusterView;
 import java.util.ArrayList;
@@ -28,7 +32,8 @@ final class DecisionService {
   private static final int ADOPTIONS_PER_STEP = 32;
 
   private final Scheduler scheduler;
-  private final ShardSettlement state;
+  private final SettlementTables tables;
+  private final OperatorRemedies operatorRemedies;
   private final ShardLeader leader;
 
   /** The keys of the uncommitted adoptions, in UTF-8. */
@@ -38,9 +43,14 @@ final class DecisionService {
   private boolean isSearchEndProposed;
   private Cancellable timer;
 
-  DecisionService(Scheduler scheduler, ShardSettlement state, ShardLeader leader) {
+  DecisionService(
+      Scheduler scheduler,
+      SettlementTables tables,
+      OperatorRemedies operatorRemedies,
+      ShardLeader leader) {
     this.scheduler = scheduler;
-    this.state = state;
+    this.tables = tables;
+    this.operatorRemedies = operatorRemedies;
     this.leader = leader;
     this.timer = scheduler.schedule(PASS_INTERVAL_NANOS, () -> resumeAdoptions(0));
     leader
@@ -67,13 +77,13 @@ final class DecisionService {
         SettlementCommand.newBuilder().setResolveException(request).build().toByteString(),
         () -> {
           proposedKeys.remove(key);
-          onApplied.accept(state.getOperatorRemedies().getLastRefusal());
+          onApplied.accept(operatorRemedies.getLastRefusal());
         });
   }
 
   private void handleSearch(SearchReference request, Consumer<Message> responder) {
     ExceptionResolution.Builder resolution = ExceptionResolution.newBuilder();
-    if (!state.mayBeLost(request.getReference(), /* isHeld= */ true)) {
+    if (!new LostHistory(tables).mayBeLost(request.getReference(), /* isHeld= */ true)) {
       responder.accept(resolution.setRefusal("the ledger has it, or it is in no gap").build());
     } else {
       leader.proposeCommand(
@@ -90,7 +100,7 @@ final class DecisionService {
     ClusterView view = leader.getLeadership().getClusterView();
     if (!isSearchEndProposed
         && !view.getRecoveryHold()
-        && state.getSearchProgress().findUnrecordedEnd() instanceof EndSearch end) {
+        && new SearchProgress(tables).findUnrecordedEnd() instanceof EndSearch end) {
       isSearchEndProposed = true;
       leader.proposeCommand(
           SettlementCommand.newBuilder().setEndSearch(end).build().toByteString(),
@@ -105,9 +115,10 @@ final class DecisionService {
       return;
     }
     List<SettlementException> exceptions =
-        state.getExceptions().findPendingAdoptions(firstReference, ADOPTIONS_PER_STEP);
+        tables.getExceptions().findPendingAdoptions(firstReference, ADOPTIONS_PER_STEP);
     exceptions.stream()
-        .filter(exception -> !state.getAdoptions().mustPostpone(exception, exception.getAdoption()))
+        .filter(
+            exception -> !new Adoptions(tables).mustPostpone(exception, exception.getAdoption()))
         .forEach(this::resumeAdoption);
     boolean isLastStep = exceptions.size() < ADOPTIONS_PER_STEP;
     long nextReference = isLastStep ? 0 : exceptions.getLast().getTransaction().getReference() + 1;

@@ -6,6 +6,7 @@ import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.batch.VerdictRules;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.resolution.LeaderContext;
 import dev.lantern.payments.resolution.SingleInquiry;
@@ -13,6 +14,8 @@ import dev.lantern.payments.resolution.proto.CallRank;
 import dev.lantern.payments.settlement.proto.CheckTransactions;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.StartInquiryRound;
+import dev.lantern.payments.settlement.tables.SettlementTables;
+import dev.lantern.payments.settlement.tables.TransactionChecker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -48,15 +51,15 @@ final class DuplicateInquiries {
   private record QueuedPayment(Operation payment, int failureCount, long answerCount) {}
 
   private final LeaderContext context;
-  private final ShardSettlement state;
+  private final SettlementTables tables;
   private final Consumer<SettlementCommand> proposer;
   private final Map<String, Sweep> sweepsByAcquirer = new HashMap<>();
 
   /** {@code proposer} must drop a void during a recovery hold. */
   DuplicateInquiries(
-      LeaderContext context, ShardSettlement state, Consumer<SettlementCommand> proposer) {
+      LeaderContext context, SettlementTables tables, Consumer<SettlementCommand> proposer) {
     this.context = context;
-    this.state = state;
+    this.tables = tables;
     this.proposer = proposer;
   }
 
@@ -82,7 +85,7 @@ final class DuplicateInquiries {
   /** The journal's time stays ahead after the clocks have been corrected. */
   private long getNowMs() {
     return Math.max(
-        context.scheduler().getWallClockMillis(), state.getShardState().getJournalTimeMs());
+        context.scheduler().getWallClockMillis(), tables.getShardState().getJournalTimeMs());
   }
 
   private final class Sweep {
@@ -99,7 +102,7 @@ final class DuplicateInquiries {
           (profile.maxRequestAgeMs() == 0 ? DEFAULT_COPY_DELAY_MS : profile.maxRequestAgeMs())
               + profile.getCallTimeoutMs()
               + profile.recovery().visibilityLagMs();
-      this.cursor = new PaymentCursor(state.getShardState(), acquirer, getNowMs() - LOOKBACK_MS);
+      this.cursor = new PaymentCursor(tables.getShardState(), acquirer, getNowMs() - LOOKBACK_MS);
     }
 
     private boolean isCurrent() {
@@ -169,7 +172,9 @@ final class DuplicateInquiries {
       List<AcquirerTransaction> strays =
           lines.stream()
               .filter(line -> line.getReference() == payment.getReference())
-              .filter(line -> VerdictRules.isStray(state.checkTransaction(acquirer, line, true)))
+              .filter(line ->
+                  VerdictRules.isStray(
+                      new TransactionChecker(tables).checkTransaction(acquirer, line, true)))
               .toList();
       if (!strays.isEmpty()) {
         proposer.accept(

@@ -1,10 +1,19 @@
 package dev.lantern.payments.settlement;
 
+import static dev.lantern.payments.settlement.tables.ExceptionActions.NO_REFUSAL;
+
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.batch.RefusedBatches;
+import dev.lantern.payments.batch.Transactions;
+import dev.lantern.payments.batch.VerdictRules;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.resolution.proto.VoidResult;
+import dev.lantern.payments.restore.Adoptions;
+import dev.lantern.payments.restore.PreGapRefunds;
+import dev.lantern.payments.restore.SuspendedCaptures;
+import dev.lantern.payments.restore.SuspendedRefunds;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
@@ -12,85 +21,35 @@ import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.Verdict;
+import dev.lantern.payments.settlement.tables.ExceptionActions;
+import dev.lantern.payments.settlement.tables.ExceptionTable;
+import dev.lantern.payments.settlement.tables.SettlementTables;
+import dev.lantern.payments.settlement.tables.ShardBatches;
+import dev.lantern.payments.settlement.tables.StrayVoids;
+import dev.lantern.payments.settlement.tables.TransactionChecker;
+import dev.lantern.payments.settlement.tables.WithheldVoids;
 import dev.lantern.payments.shard.ShardState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 
 /**
  * Applies operators' decisions about exceptions (S5). Each is checked in journal order, and a
  * repeated one succeeds without a further effect.
  */
-public final class OperatorRemedies {
-  static final String NO_REFUSAL = "";
-
-  private final ShardSettlement settlement;
+final class OperatorRemedies {
+  private final SettlementTables tables;
   private final ShardState shard;
   private final ExceptionTable exceptions;
+  private final Consumer<VoidResult> voidResultApplier;
   private String lastRefusal = NO_REFUSAL;
 
-  OperatorRemedies(ShardSettlement settlement, ShardState shard, ExceptionTable exceptions) {
-    this.settlement = settlement;
-    this.shard = shard;
-    this.exceptions = exceptions;
-  }
-
-  /** Returns the actions that the kind and state of {@code exception} allow. */
-  public static List<Action> listActions(SettlementException exception) {
-    if (exception.getIsClosed()) {
-      return List.of();
-    }
-    ExceptionKind kind = exception.getKey().getKind();
-    Remedy remedy = exception.getRemedy();
-    if (kind == ExceptionKind.REFUND_UNRESOLVED) {
-      return List.of(Action.MARK_FAILED);
-    }
-    if (isSuspension(kind)) {
-      return List.of(Action.RESUBMIT, Action.MARK_FAILED);
-    }
-    if (kind == ExceptionKind.MISSING_FROM_REPORT) {
-      return List.of(Action.RESUBMIT);
-    }
-    if (kind == ExceptionKind.BATCH_REFUSED) {
-      return List.of(Action.RESUBMIT, Action.MARK_APPROVED);
-    }
-    if (blocksBatch(kind)) {
-      return List.of(Action.MARK_APPROVED);
-    }
-    if (kind == ExceptionKind.VOID_REFUSED || kind == ExceptionKind.CAPTURE_UNRESOLVED) {
-      return List.of(Action.MARK_APPROVED, Action.MARK_FAILED);
-    }
-    if (kind == ExceptionKind.VOID_WITHHELD) {
-      return List.of(Action.ADOPT, Action.VOID);
-    }
-    if (remedy == Remedy.ADOPTION_PENDING) {
-      return List.of(Action.ADOPT);
-    }
-    if (remedy == Remedy.REFUND_FAILED || remedy == Remedy.REFUND_WITHHELD) {
-      return List.of(Action.VOID);
-    }
-    if (kind != ExceptionKind.UNRECORDED_TRANSACTION
-        || (remedy != Remedy.NO_REMEDY && remedy != Remedy.VOID_TOO_LATE)) {
-      return List.of();
-    }
-    AcquirerTransaction line = exception.getTransaction();
-    if (!Transactions.isRefund(line)) {
-      return List.of(Action.ADOPT, Action.VOID);
-    }
-    return line.getIsSettled()
-        ? List.of(Action.ADOPT, Action.MARK_APPROVED)
-        : List.of(Action.ADOPT, Action.VOID, Action.MARK_APPROVED);
-  }
-
-  /** Returns whether only an action or its completion can close the open {@code exception}. */
-  public static boolean needsDecision(SettlementException exception) {
-    return exception.getRemedy() == Remedy.ADOPTION_PENDING
-        || isSuspension(exception.getKey().getKind());
-  }
-
-  /** Returns whether an exception of {@code kind} keeps a pending operation from being sent. */
-  public static boolean isSuspension(ExceptionKind kind) {
-    return kind == ExceptionKind.REFUND_SUSPENDED || kind == ExceptionKind.CAPTURE_SUSPENDED;
+  OperatorRemedies(SettlementTables tables, Consumer<VoidResult> voidResultApplier) {
+    this.tables = tables;
+    this.shard = tables.getShardState();
+    this.exceptions = tables.getExceptions();
+    this.voidResultApplier = voidResultApplier;
   }
 
   /** Returns why the last applied decision had no effect, or an empty string. */
@@ -114,31 +73,22 @@ public final class OperatorRemedies {
    */
   void closeException(ExceptionKey key) {
     SettlementException exception = exceptions.findException(key);
-    Operation withheldPayment = settlement.getWithheldVoids().findPayment(key);
+    Operation withheldPayment = new WithheldVoids(tables).findPayment(key);
     if (withheldPayment != null) {
-      settlement.getWithheldVoids().failPayment(withheldPayment, Remedy.NO_REMEDY);
+      new WithheldVoids(tables).failPayment(withheldPayment, Remedy.NO_REMEDY);
     } else if (exception == null
-        || (!needsDecision(exception)
+        || (!ExceptionActions.needsDecision(exception)
             && !guardsPendingRefund(exception)
             && !isBatchBlocked(key)
-            && !settlement.getStuckItems().hasPendingOperation(key))) {
+            && !tables.getStuckItems().hasPendingOperation(key))) {
       exceptions.closeException(key, Remedy.NO_REMEDY);
     }
   }
 
-  /** Returns whether an exception of {@code kind} stays open for as long as its batch is stuck. */
-  public static boolean blocksBatch(ExceptionKind kind) {
-    return switch (kind) {
-      case BATCH_REFUSED, REPORT_MISSING, STATUS_MISSING, DIGEST_MISMATCH, CLOSE_UNCONFIRMED ->
-          true;
-      default -> false;
-    };
-  }
-
   private boolean isBatchBlocked(ExceptionKey key) {
-    ShardBatches batches = settlement.getBatches(key.getAcquirer());
+    ShardBatches batches = tables.getBatches(key.getAcquirer());
     return shard.hasFormat3()
-        && blocksBatch(key.getKind())
+        && ExceptionActions.blocksBatch(key.getKind())
         && (key.getKind() == ExceptionKind.CLOSE_UNCONFIRMED
             ? batches.isCloseUnconfirmed(key.getSubject())
             : key.getSubject() == batches.getOldestBatchId());
@@ -149,7 +99,7 @@ public final class OperatorRemedies {
     AcquirerTransaction line = exception.getTransaction();
     return key.getKind() == ExceptionKind.UNRECORDED_TRANSACTION
         && Transactions.isRefund(line)
-        && settlement.getPreGapRefunds().hasPendingRefund(key.getAcquirer(), line.getAmount());
+        && new PreGapRefunds(tables).hasPendingRefund(key.getAcquirer(), line.getAmount());
   }
 
   void resolveException(ResolveException command) {
@@ -157,23 +107,23 @@ public final class OperatorRemedies {
     // Before format 3, an operator could close the exception of a pending operation.
     if (exception != null
         && exception.getRemedy() == Remedy.NO_REMEDY
-        && settlement.getStuckItems().hasPendingOperation(command.getKey())) {
+        && tables.getStuckItems().hasPendingOperation(command.getKey())) {
       exception = exception.toBuilder().clearIsClosed().build();
     }
     if (exception == null) {
       lastRefusal = "it does not exist";
     } else if (isRepetition(command.getAction(), exception.getRemedy())) {
       lastRefusal = shard.hasFormat3() ? checkRepetition(exception, command) : NO_REFUSAL;
-    } else if (!listActions(exception).contains(command.getAction())) {
+    } else if (!ExceptionActions.listActions(exception).contains(command.getAction())) {
       lastRefusal = describeInvalidAction(exception);
     } else if (command.getKey().getKind() == ExceptionKind.BATCH_REFUSED) {
       lastRefusal = decideRefusedBatch(exception, command.getAction());
-    } else if (isSuspension(command.getKey().getKind())) {
+    } else if (ExceptionActions.isSuspension(command.getKey().getKind())) {
       lastRefusal = decideSuspension(command.getKey(), command.getAction());
     } else {
       lastRefusal =
           switch (command.getAction()) {
-            case ADOPT -> settlement.getAdoptions().adoptException(exception, command);
+            case ADOPT -> new Adoptions(tables).adoptException(exception, command);
             case VOID -> voidTransaction(exception);
             case RESUBMIT -> resubmitTransaction(exception);
             case MARK_APPROVED -> markResult(exception, true);
@@ -186,7 +136,7 @@ public final class OperatorRemedies {
   private String checkRepetition(SettlementException exception, ResolveException command) {
     if (command.getAction() == Action.ADOPT
         && exception.getKey().getKind() != ExceptionKind.UNEXPECTED_IN_REPORT) {
-      return settlement.getAdoptions().adoptException(exception, command);
+      return new Adoptions(tables).adoptException(exception, command);
     }
     // Closing the exception has canceled its refund.
     return exception.getRemedy() == Remedy.REFUND_PENDING && exception.getIsClosed()
@@ -210,7 +160,7 @@ public final class OperatorRemedies {
         .formatted(
             exception.getIsClosed() ? "closed" : "open",
             exception.getRemedy(),
-            listActions(exception))
+            ExceptionActions.listActions(exception))
         .toLowerCase(Locale.ROOT);
   }
 
@@ -218,9 +168,9 @@ public final class OperatorRemedies {
     if (action != Action.MARK_FAILED) {
       exceptions.closeException(key, Remedy.RESUBMITTED);
     } else if (key.getKind() == ExceptionKind.CAPTURE_SUSPENDED) {
-      settlement.getSuspendedCaptures().declineCapture(key);
+      new SuspendedCaptures(tables).declineCapture(key);
     } else {
-      return settlement.getSuspendedRefunds().declineRefund(key);
+      return new SuspendedRefunds(tables).declineRefund(key);
     }
     return NO_REFUSAL;
   }
@@ -231,7 +181,7 @@ public final class OperatorRemedies {
       exceptions.putException(exception.toBuilder().setRemedy(Remedy.MARKED_APPROVED));
       return NO_REFUSAL;
     }
-    ShardBatches batches = settlement.openBatches(exception.getKey().getAcquirer());
+    ShardBatches batches = tables.openBatches(exception.getKey().getAcquirer());
     if (!shard.hasFormat3()
         && batches.captureState().getSkippedCount() >= RefusedBatches.FORMAT_2_SKIP_LIMIT) {
       return "the acquirer has also refused the %d previous batches: have it accept this one"
@@ -249,17 +199,16 @@ public final class OperatorRemedies {
       // Until then reconciliation would void the refund that the ledger counts as paid.
       if (isApproved
           && Transactions.isRefund(exception.getTransaction())
-          && exception.getBatchId()
-              >= settlement.getBatches(key.getAcquirer()).getOldestBatchId()) {
+          && exception.getBatchId() >= tables.getBatches(key.getAcquirer()).getOldestBatchId()) {
         return "batch=" + exception.getBatchId() + " can still void it: repeat when it has settled";
       }
-      settlement.getStuckItems().findVoid(key).ifPresent(entry -> endVoid(entry, isApproved));
+      tables.getStuckItems().findVoid(key).ifPresent(entry -> endVoid(entry, isApproved));
     } else if (key.getKind() == ExceptionKind.REFUND_UNRESOLVED) {
       Operation refund = shard.getDeferredOperations().findOperation(key.getSubject());
       // A refund that was declined after a gap has left the queue, and has failed already.
       if (refund != null) {
         if (refund.getDeferral().getOpenReference() != 0
-            || settlement.getVoids().hasUnconfirmedVoid(refund)) {
+            || tables.getVoids().hasUnconfirmedVoid(refund)) {
           return "an attempt may still be paid: repeat when its void is confirmed";
         }
         shard.failRefund(refund);
@@ -280,7 +229,7 @@ public final class OperatorRemedies {
     if (isApproved && entry.getKind() == TransactionKind.TRANSACTION_KIND_REFUND) {
       // A void by id goes first, so that the ledger adopts the id that the report has.
       entries =
-          settlement.getVoids().getEntries().stream()
+          tables.getVoids().getEntries().stream()
               .filter(other -> other.getReference() == entry.getReference())
               .filter(other -> other.getAcquirer().equals(entry.getAcquirer()))
               .sorted(Comparator.comparing(other -> other.getTransactionId() == 0))
@@ -300,11 +249,11 @@ public final class OperatorRemedies {
         VoidResult.newBuilder()
             .setStatus(
                 isApproved ? VoidResult.Status.ALREADY_SETTLED : VoidResult.Status.COMPLETED);
-    entries.forEach(ended -> settlement.applyVoidResult(result.setEntry(ended).build()));
+    entries.forEach(ended -> voidResultApplier.accept(result.setEntry(ended).build()));
   }
 
   private String resubmitTransaction(SettlementException exception) {
-    settlement
+    tables
         .openBatches(exception.getKey().getAcquirer())
         .resubmitLine(exception.getTransaction(), exception.getBatchId());
     exceptions.closeException(exception.getKey(), Remedy.RESUBMITTED);
@@ -312,14 +261,14 @@ public final class OperatorRemedies {
   }
 
   private String voidTransaction(SettlementException exception) {
-    Operation withheldPayment = settlement.getWithheldVoids().findPayment(exception.getKey());
+    Operation withheldPayment = new WithheldVoids(tables).findPayment(exception.getKey());
     if (withheldPayment != null) {
-      settlement.getWithheldVoids().failPayment(withheldPayment, Remedy.VOIDED);
+      new WithheldVoids(tables).failPayment(withheldPayment, Remedy.VOIDED);
       return NO_REFUSAL;
     }
     String acquirer = exception.getKey().getAcquirer();
     AcquirerTransaction line = exception.getTransaction();
-    Verdict verdict = settlement.checkTransaction(acquirer, line, true);
+    Verdict verdict = new TransactionChecker(tables).checkTransaction(acquirer, line, true);
     if (!VerdictRules.isUnrecorded(verdict) && !VerdictRules.isStray(verdict)) {
       return "the ledger now holds the transaction";
     }
@@ -328,7 +277,7 @@ public final class OperatorRemedies {
       if (line.getTransactionId() == 0) {
         return "the acquirer reported no transaction id";
       }
-      settlement.voidUnrecordedTransaction(acquirer, line);
+      new StrayVoids(tables).voidUnrecordedTransaction(acquirer, line);
     }
     exceptions.putException(
         exception.toBuilder().setRemedy(isSettled ? Remedy.REFUND_PENDING : Remedy.VOID_PENDING));

@@ -8,8 +8,10 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
+import dev.lantern.payments.batch.CutoffSchedule;
+import dev.lantern.payments.batch.DrainMargin;
+import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.operation.Operations;
-import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.resolution.AcquirerProfiles;
@@ -23,8 +25,11 @@ import dev.lantern.payments.resolution.VoidSender;
 import dev.lantern.payments.resolution.proto.CallRank;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
 import dev.lantern.payments.resolution.proto.VoidEntry;
+import dev.lantern.payments.restore.LostHistory;
+import dev.lantern.payments.restore.PreGapRefunds;
+import dev.lantern.payments.restore.SearchProgress;
+import dev.lantern.payments.restore.SuspendedCaptures;
 import dev.lantern.payments.settlement.proto.BatchCommand;
-import dev.lantern.payments.settlement.proto.BatchPage;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
@@ -35,23 +40,22 @@ import dev.lantern.payments.settlement.proto.ExceptionResolution;
 import dev.lantern.payments.settlement.proto.FindKnownSequences;
 import dev.lantern.payments.settlement.proto.GetBatchStatus;
 import dev.lantern.payments.settlement.proto.GetRefundVoidStatus;
-import dev.lantern.payments.settlement.proto.KnownSequences;
 import dev.lantern.payments.settlement.proto.ListExceptions;
 import dev.lantern.payments.settlement.proto.ListPendingRefunds;
 import dev.lantern.payments.settlement.proto.ListSettledBatches;
 import dev.lantern.payments.settlement.proto.ReadBatchPage;
 import dev.lantern.payments.settlement.proto.RecordDifferences;
 import dev.lantern.payments.settlement.proto.ResolveException;
-import dev.lantern.payments.settlement.proto.SettledBatches;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.StartInquiryRound;
-import dev.lantern.payments.settlement.proto.Verdict;
-import dev.lantern.payments.settlement.proto.Verdicts;
+import dev.lantern.payments.settlement.tables.ExceptionActions;
+import dev.lantern.payments.settlement.tables.SettlementTables;
+import dev.lantern.payments.settlement.tables.ShardBatches;
+import dev.lantern.payments.settlement.tables.WithheldVoids;
 import dev.lantern.payments.shard.OpenOperation;
 import dev.lantern.payments.shard.SettlementLeader;
 import dev.lantern.payments.shard.ShardLeader;
-import dev.lantern.payments.shard.ShardState;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
@@ -62,13 +66,13 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the resolver and the void sender, and serves settlement requests, for one term. */
 final class SettlementService implements SettlementLeader {
   private final AcquirerProfiles profiles;
-  private final ShardSettlement state;
+  private final SettlementTables tables;
+  private final OperatorRemedies operatorRemedies;
   private final ShardLeader leader;
   private final CallDispatcher dispatcher;
   private final LeaderContext context;
@@ -86,62 +90,67 @@ final class SettlementService implements SettlementLeader {
   private final List<String> proposedDrains = new ArrayList<>();
 
   SettlementService(
-      Scheduler scheduler, AcquirerProfiles profiles, ShardSettlement state, ShardLeader leader) {
-    this.profiles = profiles;
-    this.state = state;
+      Scheduler scheduler,
+      SettlementTables tables,
+      OperatorRemedies operatorRemedies,
+      ShardLeader leader) {
+    this.profiles = tables.getProfiles();
+    this.operatorRemedies = operatorRemedies;
+    this.tables = tables;
     this.leader = leader;
     Leadership leadership = leader.getLeadership();
     this.dispatcher = new CallDispatcher(scheduler, leadership, profiles);
     this.context =
         new LeaderContext(scheduler, leader, profiles, dispatcher, this::proposeResolution);
-    this.resolver = new Resolver(context, state.getSuspendedCaptures()::isSuspended);
-    this.voidSender = new VoidSender(context, state.getShardState(), state.getVoids());
+    this.resolver = new Resolver(context, new SuspendedCaptures(tables)::isSuspended);
+    this.voidSender = new VoidSender(context, tables.getShardState(), tables.getVoids());
     this.scheduler = scheduler;
-    this.hostClocks = new HostClocks(scheduler, state.getShardState().getJournalTimeMs());
-    this.decisions = new DecisionService(scheduler, state, leader);
+    this.hostClocks = new HostClocks(scheduler, tables.getShardState().getJournalTimeMs());
+    this.decisions = new DecisionService(scheduler, tables, operatorRemedies, leader);
     this.duplicateInquiries =
-        new DuplicateInquiries(context, state, command -> handleCommand(command, _ -> {}));
+        new DuplicateInquiries(context, tables, command -> handleCommand(command, _ -> {}));
     this.deferredSender =
         new DeferredOperationSender(
             context,
-            state.getShardState().getDeferredOperations(),
-            state.getVoids(),
+            tables.getShardState().getDeferredOperations(),
+            tables.getVoids(),
             this::isAccepting);
 
+    SettlementReads reads = new SettlementReads(tables, leader);
     leadership.registerHandler(SettlementCommand.getDefaultInstance(), this::handleCommand);
     leadership.registerHandler(ResolveException.getDefaultInstance(), this::handleResolution);
     leadership.registerConfirmedRead(
-        ListPendingRefunds.getDefaultInstance(), state.getExceptions()::readPendingRefunds);
+        ListPendingRefunds.getDefaultInstance(), tables.getExceptions()::readPendingRefunds);
     leadership.registerConfirmedRead(
-        GetRefundVoidStatus.getDefaultInstance(), state.getStuckItems()::readRefundVoidStatus);
-    registerBulkHandler(FindKnownSequences.getDefaultInstance(), this::handleSequenceSearch);
-    registerBulkHandler(CheckTransactions.getDefaultInstance(), this::handleCheck);
-    registerBulkHandler(ReadBatchPage.getDefaultInstance(), this::handlePageRead);
+        GetRefundVoidStatus.getDefaultInstance(), tables.getStuckItems()::readRefundVoidStatus);
+    registerBulkHandler(FindKnownSequences.getDefaultInstance(), reads::handleSequenceSearch);
+    registerBulkHandler(CheckTransactions.getDefaultInstance(), reads::handleCheck);
+    registerBulkHandler(ReadBatchPage.getDefaultInstance(), reads::handlePageRead);
     registerBulkHandler(StartInquiryRound.getDefaultInstance(), duplicateInquiries::handleRound);
     leadership.registerConfirmedRead(GetBatchStatus.getDefaultInstance(), this::readStatus);
     leadership.registerConfirmedRead(
-        ListSettledBatches.getDefaultInstance(), this::readSettledBatches);
+        ListSettledBatches.getDefaultInstance(), reads::readSettledBatches);
     leadership.registerConfirmedRead(
-        ExceptionKey.getDefaultInstance(), state.getExceptions()::readException);
+        ExceptionKey.getDefaultInstance(), tables.getExceptions()::readException);
     leadership.registerConfirmedRead(
-        ListExceptions.getDefaultInstance(), state.getExceptions()::readPage);
+        ListExceptions.getDefaultInstance(), tables.getExceptions()::readPage);
   }
 
   @Override
   public boolean isAccepting(Operation request) {
     String acquirer = request.getAcquirer();
     if (!profiles.isConfigured(acquirer)
-        || (state.getShardState().hasFormat4()
-            && state.getSearchProgress().mayBatchBeClosed(acquirer))
-        || state.getPreGapRefunds().mustWait(request)
-        || state.getSuspendedCaptures().isSuspended(request)) {
+        || (tables.getShardState().hasFormat4()
+            && new SearchProgress(tables).mayBatchBeClosed(acquirer))
+        || new PreGapRefunds(tables).mustWait(request)
+        || new SuspendedCaptures(tables).isSuspended(request)) {
       return false;
     }
     return !isHostCapture(acquirer)
-        || !(state.getBatches(acquirer).getStage() == BatchStage.DRAINING
+        || !(tables.getBatches(acquirer).getStage() == BatchStage.DRAINING
             || proposedDrains.contains(acquirer)
             || (request.getKind() == OperationKind.SALE
-                && state.getBatches(acquirer).hasUnconfirmedClose())
+                && tables.getBatches(acquirer).hasUnconfirmedClose())
             || isInDrainMargin(acquirer));
   }
 
@@ -152,12 +161,12 @@ final class SettlementService implements SettlementLeader {
       return false;
     }
     // A close assumes that no send deadline of its batch starts after the drain.
-    if (isRenewed && state.getBatches(acquirer).getStage() == BatchStage.DRAINING) {
+    if (isRenewed && tables.getBatches(acquirer).getStage() == BatchStage.DRAINING) {
       return false;
     }
     return isAccepting(payment)
         || (Operations.isPayment(payment.getKind())
-            && !state.getBatches(acquirer).hasUnconfirmedClose()
+            && !tables.getBatches(acquirer).hasUnconfirmedClose()
             && new CutoffSchedule(profiles.getProfile(acquirer))
                 .hasTimeForLateSend(payment.getCreatedAtMs(), scheduler.getWallClockMillis()));
   }
@@ -172,7 +181,7 @@ final class SettlementService implements SettlementLeader {
   @Override
   public boolean mayRepeatLostOperation(Operation request) {
     return decisions.isKeyProposed(request.getIdempotencyKey())
-        || state.mayRepeatLostOperation(request);
+        || new LostHistory(tables).mayRepeatLostOperation(request);
   }
 
   @Override
@@ -202,7 +211,7 @@ final class SettlementService implements SettlementLeader {
     long paymentShardCount = leader.getLeadership().getClusterView().getShardsCount() - 1L;
     long reversalsPerMinute = 60L * profile.recovery().reversalsPerSecond();
     return profile.settlement().reportKind() == AcquirerProfile.ReportKind.NONE
-        && state.getVoids().getEntries().size() * paymentShardCount < reversalsPerMinute;
+        && tables.getVoids().getEntries().size() * paymentShardCount < reversalsPerMinute;
   }
 
   @Override
@@ -277,12 +286,12 @@ final class SettlementService implements SettlementLeader {
     Consumer<String> respond =
         refusal -> {
           var resolution = ExceptionResolution.newBuilder().setRefusal(refusal);
-          SettlementException exception = state.getExceptions().findException(request.getKey());
+          SettlementException exception = tables.getExceptions().findException(request.getKey());
           responder.accept(
               (exception == null ? resolution : resolution.setException(exception)).build());
         };
     Operation unlistedPayment = findUnlistedPayment(request);
-    if (state.getOperatorRemedies().marksRefundPaid(request)
+    if (operatorRemedies.marksRefundPaid(request)
         && !isHostCapture(request.getKey().getAcquirer())) {
       // Replicas can have different profiles, so the application cannot check this.
       respond.accept("the acquirer pays only the refunds that a batch lists: use mark-failed");
@@ -299,13 +308,13 @@ final class SettlementService implements SettlementLeader {
 
   /** Returns whether {@code request} refunds a charge that a lost history may have refunded. */
   private boolean mayRepeatLostRefund(ResolveException request) {
-    SettlementException exception = state.getExceptions().findException(request.getKey());
+    SettlementException exception = tables.getExceptions().findException(request.getKey());
     return request.getAction() == ResolveException.Action.VOID
         && exception != null
-        && OperatorRemedies.listActions(exception).contains(ResolveException.Action.VOID)
+        && ExceptionActions.listActions(exception).contains(ResolveException.Action.VOID)
         && !Transactions.isRefund(exception.getTransaction())
         && (exception.getTransaction().getIsSettled() || exception.getBatchId() != 0)
-        && state
+        && tables
             .getExceptions()
             .loadUnrecordedTransactions()
             .hasRefundOf(request.getKey().getAcquirer(), exception.getTransaction());
@@ -313,12 +322,12 @@ final class SettlementService implements SettlementLeader {
 
   /** Returns the withheld payment that {@code request} adopts, if no report has listed it. */
   private @Nullable Operation findUnlistedPayment(ResolveException request) {
-    SettlementException exception = state.getExceptions().findException(request.getKey());
+    SettlementException exception = tables.getExceptions().findException(request.getKey());
     return request.getAction() == ResolveException.Action.ADOPT
             && exception != null
             && exception.getListedTransactionId() == 0
             && profiles.isConfigured(request.getKey().getAcquirer())
-        ? state.getWithheldVoids().findPayment(request.getKey())
+        ? new WithheldVoids(tables).findPayment(request.getKey())
         : null;
   }
 
@@ -376,66 +385,15 @@ final class SettlementService implements SettlementLeader {
         });
   }
 
-  /** Outcomes are immutable, but an unknown reference needs a replication round (R7). */
-  private void handleCheck(CheckTransactions request, Consumer<Message> responder) {
-    Verdicts verdicts = checkTransactions(request);
-    if (verdicts.getVerdictsList().contains(Verdict.UNKNOWN_REFERENCE)) {
-      leader.getLeadership().confirmLeadership(() -> responder.accept(checkTransactions(request)));
-    } else {
-      responder.accept(verdicts);
-    }
-  }
-
-  private Verdicts checkTransactions(CheckTransactions request) {
-    Verdicts.Builder verdicts = Verdicts.newBuilder();
-    for (var transaction : request.getTransactionsList()) {
-      verdicts.addVerdicts(
-          state.checkTransaction(request.getAcquirer(), transaction, /* hasFormat2= */ true));
-    }
-    return verdicts.build();
-  }
-
-  private void handleSequenceSearch(FindKnownSequences request, Consumer<Message> responder) {
-    ShardState shard = state.getShardState();
-    KnownSequences.Builder known = KnownSequences.newBuilder();
-    LongStream.range(request.getFirstSequence(), request.getEndSequence())
-        .filter(sequence ->
-            shard.findOperation(References.createReference(shard.getShard(), sequence)) != null)
-        .forEach(known::addSequences);
-    responder.accept(known.build());
-  }
-
-  private void handlePageRead(ReadBatchPage request, Consumer<Message> responder) {
-    readPages(request, new ArrayList<>(), responder);
-  }
-
-  /** Each page is a bulk read of its own, so that payments pass between them. */
-  private void readPages(
-      ReadBatchPage request, List<BatchPage> pages, Consumer<Message> responder) {
-    BatchPage page = state.getBatches(request.getAcquirer()).readPage(request);
-    if (page == null) {
-      return;
-    }
-    pages.add(page);
-    if (page.getNextCursor() != 0
-        && !page.getIsPartial()
-        && pages.size() <= request.getFollowingPageCount()) {
-      ReadBatchPage nextRequest = request.toBuilder().setCursor(page.getNextCursor()).build();
-      leader.submitBulkRead(() -> readPages(nextRequest, pages, responder));
-    } else {
-      responder.accept(pages.removeFirst().toBuilder().addAllFollowingPages(pages).build());
-    }
-  }
-
   private BatchStatus readStatus(GetBatchStatus request) {
     String acquirer = request.getAcquirer();
-    ShardBatches batches = state.getBatches(acquirer);
+    ShardBatches batches = tables.getBatches(acquirer);
     if (request.getHostTimeMs() != 0) {
       hostClocks.recordTime(acquirer, request.getHostTimeMs());
     }
     long batchId = batches.getOldestBatchId();
     List<VoidEntry> entries =
-        state.getVoids().getEntries().stream()
+        tables.getVoids().getEntries().stream()
             .filter(entry -> entry.getAcquirer().equals(acquirer))
             .toList();
     List<VoidEntry> unconfirmed = entries.stream().filter(entry -> !entry.getIsWatched()).toList();
@@ -445,23 +403,23 @@ final class SettlementService implements SettlementLeader {
     BatchState batchState = batches.captureState();
 
     LongSummaryStatistics deferredTimesMs =
-        state.getShardState().getDeferredOperations().summarizeCreationTimesMs(acquirer);
+        tables.getShardState().getDeferredOperations().summarizeCreationTimesMs(acquirer);
     return BatchStatus.newBuilder()
         .setDeferredCount(deferredTimesMs.getCount())
         // The minimum of no operations is Long.MAX_VALUE.
         .setOldestDeferredAgeMs(
             Math.max(0, scheduler.getWallClockMillis() - deferredTimesMs.getMin()))
         .setState(batchState)
-        .setJournalTimeMs(state.getShardState().getJournalTimeMs())
+        .setJournalTimeMs(tables.getShardState().getJournalTimeMs())
         .setIsUnreachable(resolver.isUnreachable(acquirer))
         .addAllInDoubtLines(request.getWithInDoubtLines() ? listInDoubtLines(acquirer) : List.of())
         .setIsFormatCurrent(true)
         .setHasFormat3(true)
         .setHasFormat4(ClusterFormat.hasFormat4(leader.getLeadership().getClusterView()))
         .setFirstOperationAtMs(
-            state.getKnownAcquirers().contains(acquirer) ? batches.findFirstOperationTimeMs() : 0)
-        .addAllUnsearchedGaps(state.findUnsearchedGaps(acquirer))
-        .addAllTotals(state.getShardState().getLedger().getBatchTotals(acquirer, batchId))
+            tables.getKnownAcquirers().contains(acquirer) ? batches.findFirstOperationTimeMs() : 0)
+        .addAllUnsearchedGaps(tables.findUnsearchedGaps(acquirer))
+        .addAllTotals(tables.getShardState().getLedger().getBatchTotals(acquirer, batchId))
         .setOpenCount(openIntents.size())
         .setOpenCaptureCount(
             openIntents.stream()
@@ -472,13 +430,13 @@ final class SettlementService implements SettlementLeader {
             batchVoids.stream()
                 .filter(entry -> entry.getKind() == TransactionKind.TRANSACTION_KIND_AUTHORIZATION)
                 .count())
-        .setIdleMs(state.getIntentTimes().getIdleMs(acquirer, batchId))
+        .setIdleMs(tables.getIntentTimes().getIdleMs(acquirer, batchId))
         .setIsHeld(isHeld())
         .setInDoubtCount(resolver.countInDoubt(acquirer))
         .setVoidCount(unconfirmed.size())
         .setWatchedVoidCount(entries.size() - unconfirmed.size())
         .setOldestVoidAgeMs(voidSender.getOldestVoidAgeMs(acquirer))
-        .setOpenExceptionCount(state.getExceptions().getOpenCounts().getOrDefault(acquirer, 0L))
+        .setOpenExceptionCount(tables.getExceptions().getOpenCounts().getOrDefault(acquirer, 0L))
         .build();
   }
 
@@ -488,7 +446,7 @@ final class SettlementService implements SettlementLeader {
    */
   private List<AcquirerTransaction> listInDoubtLines(String acquirer) {
     return resolver.listUnansweredIntents(acquirer).stream()
-        .filter(intent -> !isHeld() && !state.precedesGap(intent.getReference()))
+        .filter(intent -> !isHeld() && !tables.precedesGap(intent.getReference()))
         .filter(intent ->
             Operations.isRefund(intent.getKind())
                 || (intent.getKind() == OperationKind.SALE && isHostCapture(acquirer)))
@@ -502,12 +460,5 @@ final class SettlementService implements SettlementLeader {
         ? entry.getBatchId() == batchId
             && entry.getKind() != TransactionKind.TRANSACTION_KIND_AUTHORIZATION
         : entry.getBatchId() <= batchId;
-  }
-
-  private SettledBatches readSettledBatches(ListSettledBatches request) {
-    ShardBatches batches = state.getBatches(request.getAcquirer());
-    return SettledBatches.newBuilder()
-        .addAllBatches(batches.listSettledBatches(request.getMaxBatchId(), request.getLimit()))
-        .build();
   }
 }

@@ -1,5 +1,5 @@
 /**
- * A payment shard's replicated batches and exceptions, its leader's service for them, and the rules
- * that it shares with the gateway's side in {@code dev.lantern.payments.closing}.
+ * Applies a payment shard's settlement commands, and serves its leader's settlement requests. The
+ * gateway's side is {@code dev.lantern.payments.closing}.
  */
 package dev.lantern.payments.settlement;

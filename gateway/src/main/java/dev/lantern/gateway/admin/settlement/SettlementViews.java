@@ -14,13 +14,12 @@ import dev.lantern.gateway.admin.settlement.SettlementAdminApi.TransactionView;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
+import dev.lantern.payments.batch.BatchProgress;
+import dev.lantern.payments.batch.CutoffSchedule;
+import dev.lantern.payments.batch.Transactions;
+import dev.lantern.payments.batch.VerdictRules;
 import dev.lantern.payments.closing.Reconciliation.Difference;
 import dev.lantern.payments.operation.References;
-import dev.lantern.payments.settlement.BatchProgress;
-import dev.lantern.payments.settlement.CutoffSchedule;
-import dev.lantern.payments.settlement.OperatorRemedies;
-import dev.lantern.payments.settlement.Transactions;
-import dev.lantern.payments.settlement.VerdictRules;
 import dev.lantern.payments.settlement.proto.BatchStage;
 import dev.lantern.payments.settlement.proto.BatchState;
 import dev.lantern.payments.settlement.proto.BatchStatus;
@@ -28,6 +27,7 @@ import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.SettledBatch;
 import dev.lantern.payments.settlement.proto.SettlementException;
+import dev.lantern.payments.settlement.tables.ExceptionActions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,10 +93,10 @@ final class SettlementViews {
       amounts.put(line.getCurrency(), line.getAmount());
     }
     List<String> actions = new ArrayList<>();
-    OperatorRemedies.listActions(exception).forEach(action -> actions.add(formatLabel(action)));
+    ExceptionActions.listActions(exception).forEach(action -> actions.add(formatLabel(action)));
     if (!exception.getIsClosed()
-        && !OperatorRemedies.needsDecision(exception)
-        && !OperatorRemedies.blocksBatch(key.getKind())) {
+        && !ExceptionActions.needsDecision(exception)
+        && !ExceptionActions.blocksBatch(key.getKind())) {
       actions.add("close");
     }
     return new ExceptionView(

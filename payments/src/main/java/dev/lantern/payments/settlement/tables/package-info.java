@@ -1,0 +1,2 @@
+/** One shard's replicated batches, exceptions, voids and journal gaps. */
+package dev.lantern.payments.settlement.tables;
