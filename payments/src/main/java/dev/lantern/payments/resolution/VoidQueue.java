@@ -22,9 +22,13 @@ import java.util.stream.Collectors;
  * batch after its own.
  */
 public final class VoidQueue {
-  record Key(String acquirer, long reference, long transactionId) {
+  record Key(String acquirer, long reference, long transactionId, boolean isPartial) {
     Key(VoidEntry entry) {
-      this(entry.getAcquirer(), entry.getReference(), entry.getTransactionId());
+      this(
+          entry.getAcquirer(),
+          entry.getReference(),
+          entry.getTransactionId(),
+          entry.getCapturedAmount() > 0);
     }
   }
 

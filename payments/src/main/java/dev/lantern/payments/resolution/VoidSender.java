@@ -167,6 +167,10 @@ public final class VoidSender {
 
     @Override
     public void handleResult(AcquirerResult result) {
+      if (entry.getCapturedAmount() > 0) {
+        handlePartialResult(result.getStatus());
+        return;
+      }
       if (needsVerification(result.getStatus())) {
         isVerifying = true;
         submitCall(0);
@@ -200,6 +204,23 @@ public final class VoidSender {
         case REJECTED -> handleFailure(true);
         case NOT_SENT, RATE_LIMITED, NOT_PROCESSED, TOO_EARLY -> submitRetry();
         default -> handleFailure(false);
+      }
+    }
+
+    /**
+     * The issuer also releases the rest when the capture clears, so a refusal needs no operator.
+     */
+    private void handlePartialResult(Status status) {
+      switch (status) {
+        case NOT_SENT, RATE_LIMITED, NOT_PROCESSED, TOO_EARLY -> submitRetry();
+        case UNKNOWN -> {
+          if (++failureCount < MAX_REFUSAL_COUNT) {
+            submitRetry();
+          } else {
+            proposeResult(VoidResult.Status.COMPLETED);
+          }
+        }
+        default -> proposeResult(VoidResult.Status.COMPLETED);
       }
     }
 
@@ -279,6 +300,7 @@ public final class VoidSender {
       ReverseCall.Builder reversal =
           ReverseCall.newBuilder()
               .setOriginalKind(entry.getKind())
+              .setRemainingAmount(entry.getCapturedAmount())
               .setTransactionId(entry.getTransactionId())
               .setIsRepeat(callCount > 0 || entry.getIsWatched());
       if (operation == null || operation.getKind() == OperationKind.TOMBSTONE) {

@@ -15,6 +15,7 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.resolution.AcquirerProfiles;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
+import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.resolution.proto.VoidResult;
 import dev.lantern.payments.restore.ConcealedCaptures;
 import dev.lantern.payments.restore.LostHistory;
@@ -133,20 +134,33 @@ public final class ShardSettlement implements SettlementState {
               operation, !shard.hasFormat3() && tables.precedesGap(operation.getParentReference()));
     }
     if (kind == OperationKind.CANCEL) {
-      tables
-          .getVoids()
-          .addEntry(
-              tables
-                  .createVoidEntry(operation.getAcquirer(), operation.getReference())
-                  .setReference(operation.getPaymentReference())
-                  .setTransactionId(operation.getOriginalTransactionId())
-                  .setKind(TransactionKind.TRANSACTION_KIND_AUTHORIZATION)
-                  .build());
+      tables.getVoids().addEntry(createHoldEntry(operation).build());
     } else if (operation.getOutcome() == Outcome.VOIDED && !withheldVoids.isWithheld(operation)) {
       voidByReference(operation);
     } else if (operation.getOutcome() == Outcome.APPROVED && Operations.isSettleable(kind)) {
       tables.openBatches(operation.getAcquirer()).recordApproval(operation);
+      if (kind == OperationKind.CAPTURE && shard.hasFormat4()) {
+        releaseRemainder(operation);
+      }
     }
+  }
+
+  private void releaseRemainder(Operation capture) {
+    Operation payment = shard.findOperation(capture.getPaymentReference());
+    if (payment != null && capture.getAmount() < payment.getAmount()) {
+      tables
+          .getVoids()
+          .addEntry(createHoldEntry(capture).setCapturedAmount(capture.getAmount()).build());
+    }
+  }
+
+  /** Returns a void of the authorization that the capture or cancellation {@code followUp} ends. */
+  private VoidEntry.Builder createHoldEntry(Operation followUp) {
+    return tables
+        .createVoidEntry(followUp.getAcquirer(), followUp.getReference())
+        .setReference(followUp.getPaymentReference())
+        .setTransactionId(followUp.getOriginalTransactionId())
+        .setKind(TransactionKind.TRANSACTION_KIND_AUTHORIZATION);
   }
 
   @Override
@@ -282,6 +296,9 @@ public final class ShardSettlement implements SettlementState {
 
   private void applyVoidResult(VoidResult result) {
     tables.getVoids().applyResult(result);
+    if (result.getEntry().getCapturedAmount() > 0) {
+      return;
+    }
     if (shard.hasFormat2()) {
       tables.getStuckItems().recordVoidResult(result);
     }
