@@ -2,9 +2,11 @@ package dev.lantern.acquirer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.lantern.acquirer.link.CallContext;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.AcquirerPort.LateResultHandler;
+import dev.lantern.payments.acquirer.PaymentTraits;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
@@ -31,6 +33,7 @@ final class AcquirerConnector {
       AcquirerResult.newBuilder().setStatus(Status.NOT_PROCESSED).build();
 
   private final HostSettings settings;
+  private final CallContext callContext;
   private final Scheduler scheduler;
   private final ConnectionPool pool;
   private final Cancellable ticker;
@@ -41,6 +44,7 @@ final class AcquirerConnector {
   AcquirerConnector(
       HostSettings settings, ConnectorContext context, LateResultHandler lateResultHandler) {
     this.settings = settings;
+    this.callContext = context.createCallContext(settings.getProfile().name());
     this.scheduler = context.scheduler();
     this.pool =
         new ConnectionPool(
@@ -63,6 +67,10 @@ final class AcquirerConnector {
         && !hasWaitingCalls
         && inFlightCount < pool.getMaxOpenCallCount()
         && pool.hasCapacity();
+  }
+
+  boolean supportsPayment(PaymentTraits payment) {
+    return settings.supportsPayment(payment, callContext);
   }
 
   String getLastFailure() {

@@ -47,7 +47,15 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
           new AcquirerConnector(HostSettings.readFiles(profile), context, this::deliverLate));
       metrics.put(profile.name(), context.metrics().new Contribution(profile.name()));
     }
-    router = new WeightedRouter(scheduler, profiles, health, siteLoopCount, this::acceptsPayment);
+    router =
+        new WeightedRouter(
+            scheduler,
+            profiles,
+            health,
+            siteLoopCount,
+            this::acceptsPayment,
+            (acquirer, payment) ->
+                Objects.requireNonNull(connectors.get(acquirer)).supportsPayment(payment));
     metricsTimer = scheduler.schedulePeriodically(METRICS_PERIOD_NANOS, this::sampleState);
   }
 

@@ -19,6 +19,7 @@ import dev.lantern.common.config.AcquirerProfile.ReportKind;
 import dev.lantern.common.config.AcquirerProfile.ReversalKey;
 import dev.lantern.common.security.TlsContexts;
 import dev.lantern.common.security.TlsIdentity;
+import dev.lantern.payments.acquirer.PaymentTraits;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
@@ -83,12 +84,19 @@ public final class HostSettings {
     return tlsContext;
   }
 
-  /** Returns whether the host can be sent a {@code kind} of authorization for {@code merchant}. */
-  boolean acceptsPayment(MessageKind kind, int merchant, CallContext context) {
-    return dialect == null
-        || (dialect.messages().containsKey(kind)
-            && (dialect.requiredMerchantValues().isEmpty()
-                || dialect.acceptsMerchant(context.getMerchant(merchant))));
+  /** Returns whether the host has the message of {@code payment}, and knows its merchant. */
+  boolean supportsPayment(PaymentTraits payment, CallContext context) {
+    if (dialect == null) {
+      return true;
+    }
+    MessageKind kind =
+        switch (payment.kind()) {
+          case SALE -> MessageKind.SALE;
+          case AUTHORIZATION -> MessageKind.AUTHORIZATION;
+          case VERIFICATION -> MessageKind.VERIFICATION;
+        };
+    return dialect.messages().containsKey(kind)
+        && dialect.acceptsMerchant(payment.merchant(), context);
   }
 
   boolean supportsPartialReversals() {

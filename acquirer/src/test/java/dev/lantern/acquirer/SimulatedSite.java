@@ -99,7 +99,8 @@ final class SimulatedSite {
       for (int loop = 0; loop < LOOP_COUNT / GATEWAY_COUNT; loop++) {
         loops.add(
             new Loop(
-                new WeightedRouter(scheduler, PROFILES, health, LOOP_COUNT, _ -> true),
+                new WeightedRouter(
+                    scheduler, PROFILES, health, LOOP_COUNT, _ -> true, (_, _) -> true),
                 new HashMap<>()));
       }
     }

@@ -53,6 +53,7 @@ public final class Main {
           StatusCommand.class,
           SwitchoverCommand.class,
           ClusterCommand.class,
+          AcquirerCommand.class,
           MerchantCommand.class,
           CardKeyCommand.class,
           SettlementCommand.class,

@@ -3,6 +3,7 @@ package dev.lantern.cli;
 import static java.util.stream.Collectors.joining;
 
 import dev.lantern.common.runtime.Role;
+import dev.lantern.replication.witness.AcquirerStatus;
 import dev.lantern.replication.witness.ClusterStatus;
 import dev.lantern.witness.ExternalSystems;
 import dev.lantern.witness.InDoubtSummary;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the cluster's status for a terminal, the most urgent facts first. */
@@ -66,6 +68,11 @@ final class StatusText {
       rows.add(
           List.of(
               "Acquirers", "UNREACHABLE: " + String.join(", ", external.unreachableAcquirers())));
+    }
+    for (AcquirerStatus acquirer : status.acquirers()) {
+      Stream.of(acquirer.degradation(), acquirer.rule())
+          .filter(Objects::nonNull)
+          .forEach(text -> rows.add(List.of("Acquirer " + acquirer.name(), text)));
     }
     for (ClusterStatus.Site slowSite : status.sites()) {
       if (slowSite.slowness() != null) {

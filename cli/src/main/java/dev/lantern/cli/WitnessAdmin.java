@@ -7,6 +7,7 @@ import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.replication.proto.OperatorAction;
 import dev.lantern.replication.witness.ClusterStatus;
+import dev.lantern.witness.RoutingChange;
 import dev.lantern.witness.WitnessRoutes;
 import java.net.HttpURLConnection;
 import java.time.Duration;
@@ -40,7 +41,23 @@ final class WitnessAdmin implements AutoCloseable {
   /** Returns the status once the command and its audit record have committed. */
   ClusterStatus executeCommand(OperatorAction action, @Nullable String target, String reason)
       throws InterruptedException {
-    var body = new WitnessRoutes.CommandBody(target, System.getProperty("user.name"), reason);
+    return postCommand(action, createBody(target, reason));
+  }
+
+  /** Like {@link #executeCommand}, for the routing rule of {@code acquirer}. */
+  ClusterStatus changeRouting(String acquirer, RoutingChange change, String reason)
+      throws InterruptedException {
+    return postCommand(
+        OperatorAction.OPERATOR_ACTION_ROUTE_ACQUIRER,
+        new WitnessRoutes.RoutingBody(createBody(acquirer, reason), change));
+  }
+
+  private static WitnessRoutes.CommandBody createBody(@Nullable String target, String reason) {
+    return new WitnessRoutes.CommandBody(target, System.getProperty("user.name"), reason);
+  }
+
+  private ClusterStatus postCommand(OperatorAction action, Object body)
+      throws InterruptedException {
     return retryDuringElection(
         () -> client.post(WitnessRoutes.getCommandPath(action), body, ClusterStatus.class));
   }

@@ -26,6 +26,7 @@ import dev.lantern.replication.gateway.GatewayMode;
 import dev.lantern.replication.gateway.GatewayWitnessClient;
 import dev.lantern.replication.gateway.IntentLatencies;
 import dev.lantern.replication.gateway.Lease;
+import dev.lantern.replication.proto.AcquirerDegradation;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.ResponseCounts;
@@ -227,6 +228,11 @@ public final class GatewayProcess {
           .flatMap(worker -> worker.getAcquirers().getReachableAcquirers().stream())
           .distinct()
           .toList();
+    }
+
+    @Override
+    public List<AcquirerDegradation> getDegradedAcquirers() {
+      return acquirerHealth.listDegradations();
     }
 
     @Override

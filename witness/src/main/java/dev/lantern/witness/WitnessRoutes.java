@@ -45,6 +45,9 @@ public final class WitnessRoutes {
   public record CommandBody(
       @Nullable String target, @Nullable String operator, @Nullable String reason) {}
 
+  /** The body of {@code route-acquirer}. */
+  public record RoutingBody(CommandBody command, RoutingChange change) {}
+
   /** {@code ageMs} ago, the archive could restore every entry that was committed. */
   public record ArchiveReport(long ageMs) {}
 
@@ -71,13 +74,21 @@ public final class WitnessRoutes {
     server.addRoute("GET", LOCAL_PATH, _ -> source.getLocalStatus());
     server.addRoute("GET", STATUS_PATH, source::pollFullStatus);
     server.addRoute("POST", ARCHIVE_PATH, this::recordArchiveAge);
+    server.addRoute(
+        "POST", getCommandPath(OperatorAction.OPERATOR_ACTION_ROUTE_ACQUIRER), this::changeRouting);
     for (OperatorAction action :
         EnumSet.complementOf(
             EnumSet.of(
                 OperatorAction.OPERATOR_ACTION_UNSPECIFIED,
                 OperatorAction.OPERATOR_ACTION_REBUILD_WITNESSES,
+                OperatorAction.OPERATOR_ACTION_ROUTE_ACQUIRER,
                 OperatorAction.UNRECOGNIZED))) {
-      server.addRoute("POST", getCommandPath(action), request -> executeCommand(action, request));
+      server.addRoute(
+          "POST",
+          getCommandPath(action),
+          request ->
+              executeCommand(
+                  createCommand(action, request.readJson(CommandBody.class), request).build()));
     }
   }
 
@@ -91,17 +102,26 @@ public final class WitnessRoutes {
     return Map.of();
   }
 
-  private ClusterStatus executeCommand(OperatorAction action, AdminRequest request)
-      throws IOException {
-    CommandBody body = request.readJson(CommandBody.class);
-    OperatorCommand command =
-        OperatorCommand.newBuilder()
-            .setAction(action)
-            .setTarget(body.target() == null ? "" : requireText("target", body.target()))
-            .setOperator(
-                requireText("operator", body.operator()) + "@" + request.getClientAddress())
-            .setReason(requireText("reason", body.reason()))
-            .build();
+  private ClusterStatus changeRouting(AdminRequest request) throws IOException {
+    RoutingBody body = request.readJson(RoutingBody.class);
+    if (body.command() == null || body.change() == null) {
+      throw new AdminException(HTTP_BAD_REQUEST, "command and change are required");
+    }
+    OperatorCommand.Builder command =
+        createCommand(OperatorAction.OPERATOR_ACTION_ROUTE_ACQUIRER, body.command(), request);
+    return executeCommand(command.setRouting(body.change().toMessage(command.getTarget())).build());
+  }
+
+  private static OperatorCommand.Builder createCommand(
+      OperatorAction action, CommandBody body, AdminRequest request) {
+    return OperatorCommand.newBuilder()
+        .setAction(action)
+        .setTarget(body.target() == null ? "" : requireText("target", body.target()))
+        .setOperator(requireText("operator", body.operator()) + "@" + request.getClientAddress())
+        .setReason(requireText("reason", body.reason()));
+  }
+
+  private ClusterStatus executeCommand(OperatorCommand command) {
     // Status 503 after the commit would make the client repeat the command and its audit record.
     source.getLocalStatus();
     CommandResult result =

@@ -17,6 +17,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** JSON over one HTTP/2 connection. A call's id is its stream id. */
 public final class HttpLink extends Http2Client implements AcquirerLink {
@@ -29,6 +30,7 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
   private final Map<String, String> credentialHeaders;
   private int requestCount;
   private long nextEchoId;
+  private @Nullable CharSequence lastStatus;
 
   public HttpLink(
       String serverName,
@@ -84,6 +86,11 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
   }
 
   @Override
+  public String describeLastResponse() {
+    return lastStatus == null ? "" : "HTTP " + lastStatus;
+  }
+
+  @Override
   protected void handleStreamFailure(int streamId) {
     reportStatus(streamId, Status.UNKNOWN);
   }
@@ -116,6 +123,7 @@ public final class HttpLink extends Http2Client implements AcquirerLink {
   @Override
   protected void handleResponse(int streamId, Http2Headers headers, byte[] body) {
     CharSequence status = headers.status();
+    lastStatus = status;
     if (HttpResponseStatus.OK.codeAsText().contentEquals(status)) {
       handleResultBody(streamId, body);
     } else {

@@ -63,6 +63,8 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
   private long nextCallId = new SecureRandom().nextLong(1, MAX_FIRST_CALL_ID);
   private long nextEchoId = nextCallId;
   private boolean isUnreadableMessageLogged;
+  private String lastResponseCode = "";
+  private String lastProblem = "";
 
   /** Creates a link; {@code keys} is null unless {@code dialect} has a MAC. */
   public IsoLink(
@@ -106,9 +108,7 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
   @Override
   public long writeCall(AcquirerCall call) {
     // A gateway that has just started may not know the merchant yet.
-    if (call.getMerchant() != 0
-        && !dialect.requiredMerchantValues().isEmpty()
-        && !dialect.acceptsMerchant(context.getMerchant(call.getMerchant()))) {
+    if (call.getMerchant() != 0 && !dialect.acceptsMerchant(call.getMerchant(), context)) {
       throw new IllegalArgumentException(
           "merchant=" + call.getMerchant() + " lacks one of " + dialect.requiredMerchantValues());
     }
@@ -143,6 +143,13 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
   }
 
   @Override
+  public String describeLastResponse() {
+    return lastProblem.isEmpty() && !lastResponseCode.isEmpty()
+        ? "code " + lastResponseCode
+        : lastProblem;
+  }
+
+  @Override
   public void channelActive(ChannelHandlerContext handlerContext) {
     writeNetworkMessage(
         signOn.createRequest(AcquirerCall.getDefaultInstance(), nextEchoId, context));
@@ -158,6 +165,7 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
       if (state == State.SIGNING_ON) {
         throw e;
       }
+      lastProblem = String.valueOf(e.getMessage());
       // Each frame has a length, so the next one is readable. The call of this one times out.
       if (!isUnreadableMessageLogged) {
         isUnreadableMessageLogged = true;
@@ -195,9 +203,11 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
     PendingRequests.Request request = pendingRequests.findRequest(response, candidates);
     MessageDefinition definition =
         request == null ? findOperation(response, candidates) : request.definition();
+    lastProblem = request == null ? "the fields under match are not those of an open call" : "";
     if (definition == null) {
       return;
     }
+    lastResponseCode = definition.readResponseCode(response);
     long callId = request == null ? NO_CALL_ID : request.callId();
     long reference =
         definition.getKind().isOperation() ? definition.readReference(response) : NO_REFERENCE;

@@ -88,4 +88,7 @@ public interface AcquirerLink {
 
   /** Returns true if the link will soon take no more calls, and so needs a replacement. */
   boolean isExpiring();
+
+  /** Returns the host's code in the last response, or why that was unusable, for an operator. */
+  String describeLastResponse();
 }

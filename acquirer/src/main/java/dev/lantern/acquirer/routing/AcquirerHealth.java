@@ -2,13 +2,16 @@ package dev.lantern.acquirer.routing;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.health.OutlierDetector;
 import dev.lantern.common.health.OutlierPolicy;
 import dev.lantern.common.health.PeerSignal;
+import dev.lantern.replication.proto.AcquirerDegradation;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +55,11 @@ public final class AcquirerHealth {
   /** A slow acquirer still decides payments, so it keeps more of them than a failing one. */
   private static final double MIN_SLOW_WEIGHT = 1.0 / 64;
 
+  /** Those of the alerts LanternAcquirerDegraded and LanternAcquirerFailing. */
+  private static final double REPORTED_WEIGHT = 0.5;
+
+  private static final double REPORTED_ERROR_RATIO = 0.1;
+
   private static final int COUNT_BITS = 24;
 
   /** Compares the time by which each mean latency exceeds the acquirer's own maximum. */
@@ -66,7 +74,6 @@ public final class AcquirerHealth {
           /* recovery= */ Duration.ofSeconds(10));
 
   private final Map<String, Tracker> trackersByName = new LinkedHashMap<>();
-  private final double totalWeight;
 
   /** Guards the fields below, and the trackers' fields that are not thread-safe. */
   private final Lock evaluationLock = new ReentrantLock();
@@ -77,7 +84,6 @@ public final class AcquirerHealth {
 
   public AcquirerHealth(List<AcquirerProfile> profiles, long nowNanos) {
     profiles.forEach(profile -> trackersByName.put(profile.name(), new Tracker(profile, nowNanos)));
-    totalWeight = Math.max(1, profiles.stream().mapToLong(AcquirerProfile::weight).sum());
     slowAcquirers = new OutlierDetector<>(LATENCY_POLICY, nowNanos);
     evaluatedAtNanos = nowNanos;
   }
@@ -85,6 +91,29 @@ public final class AcquirerHealth {
   /** Returns the state of {@code acquirer}, which must be in the configuration. */
   public State getState(String acquirer) {
     return getTracker(acquirer).getState();
+  }
+
+  /** Returns the acquirers that are slow or failing, or have lost half of their weight. */
+  public List<AcquirerDegradation> listDegradations() {
+    List<AcquirerDegradation> degradations = new ArrayList<>();
+    trackersByName.forEach((name, tracker) -> {
+      State state = tracker.getState();
+      long latencyMs = NANOSECONDS.toMillis(state.latencyNanos());
+      boolean isSlow = latencyMs > tracker.profile.maxLatencyMs();
+      boolean isReduced = state.weight() < REPORTED_WEIGHT;
+      boolean isFailing =
+          state.errorRatio() > (isReduced ? TOLERATED_ERROR_RATIO : REPORTED_ERROR_RATIO);
+      if (isSlow || isFailing || isReduced) {
+        degradations.add(
+            AcquirerDegradation.newBuilder()
+                .setAcquirer(name)
+                .setLatencyMs(isSlow ? (int) latencyMs : 0)
+                .setErrorPercent(isFailing ? (int) Math.round(100 * state.errorRatio()) : 0)
+                .setWeightPercent((int) Math.ceil(100 * state.weight()))
+                .build());
+      }
+    });
+    return degradations;
   }
 
   Tracker getTracker(String acquirer) {
@@ -129,7 +158,7 @@ public final class AcquirerHealth {
           tracker.failureCount
               - toleratedRatio * tracker.callCount
               - elapsedSeconds / periodSeconds,
-          paymentsPerSecond * periodSeconds * tracker.profile.weight() / totalWeight);
+          paymentsPerSecond * periodSeconds * tracker.weightShare);
       tracker.publishState();
     }
   }
@@ -148,6 +177,7 @@ public final class AcquirerHealth {
     private long callCount;
     private long failureCount;
     private long latencyNanos;
+    private volatile double weightShare;
     private volatile State state = new State(1, 0, 0);
 
     private Tracker(AcquirerProfile profile, long nowNanos) {
@@ -157,6 +187,11 @@ public final class AcquirerHealth {
 
     State getState() {
       return state;
+    }
+
+    /** Sets the acquirer's share of all weights. */
+    void setWeightShare(double share) {
+      weightShare = share;
     }
 
     void recordResult(boolean isDecided) {

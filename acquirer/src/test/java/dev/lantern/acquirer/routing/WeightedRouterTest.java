@@ -9,16 +9,21 @@ import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.config.AcquirerProfile.Recovery;
 import dev.lantern.common.config.AcquirerProfile.ReversalKey;
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.payments.acquirer.PaymentTraits;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.merchants.MerchantIds;
 import dev.lantern.payments.resolution.RateLimitedSender;
+import dev.lantern.replication.proto.RoutingRule;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -28,6 +33,8 @@ final class WeightedRouterTest {
 
   /** 12,000 payments a second that each take 2 s. */
   private static final int PEAK_IN_FLIGHT_COUNT = 24_000;
+
+  private static final int UNKNOWN_MERCHANT = 99;
 
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final Set<String> unreachable = new HashSet<>();
@@ -58,6 +65,58 @@ final class WeightedRouterTest {
     assertThat(Collections.frequency(choices, "x")).isBetween(147_000, 153_000);
     // One draw for 16 payments, of which 2 * 3/4 * 1/4 select the other acquirer.
     assertThat(changeCount).isBetween(4_400L, 5_000L);
+  }
+
+  @Test
+  void appliesAnOperatorsWeightAndMaintenanceToTheNextPayment() {
+    routePayments(2_000, 10_000);
+    RoutingRule maintenance =
+        RoutingRule.newBuilder().setAcquirer("x").setIsInMaintenance(true).build();
+
+    router.updateRules(
+        List.of(maintenance, RoutingRule.newBuilder().setAcquirer("unused").setWeight(3).build()));
+
+    List<String> choices = routePayments(4_000, 100);
+    assertThat(choices).containsOnly("y", "unused");
+    assertThat(Collections.frequency(choices, "unused")).isBetween(2_850, 3_150);
+    router.updateRules(List.of());
+    assertThat(routePayments(200, 100)).containsOnly("x", "y");
+  }
+
+  @Test
+  void routesOnlyEligiblePayments() {
+    RoutingRule.Builder first = RoutingRule.newBuilder().setAcquirer("x");
+    first.getCurrenciesBuilder().addValues("usd");
+    first.getBrandsBuilder().addValues("amex").setIsExclusion(true);
+    RoutingRule.Builder second = RoutingRule.newBuilder().setAcquirer("y");
+    second.getMerchantsBuilder().addValues(MerchantIds.formatId(7)).setIsExclusion(true);
+    router.updateRules(List.of(first.build(), second.build()));
+
+    assertThat(listChoices(1, "usd", "visa")).containsOnly("x", "y");
+    assertThat(listChoices(1, "eur", "visa")).containsOnly("y");
+    assertThat(listChoices(1, "usd", "amex")).containsOnly("y");
+    assertThat(listChoices(7, "usd", "visa")).containsOnly("x");
+    assertThat(listChoices(7, "eur", "visa")).containsOnlyNulls();
+    assertThat(listChoices(UNKNOWN_MERCHANT, "usd", "visa")).containsOnlyNulls();
+    assertThat(router.hasEligibleAcquirer(createSale(7, "eur", "visa"))).isFalse();
+    unreachable.add("y");
+    assertThat(router.hasEligibleAcquirer(createSale(1, "eur", "visa"))).isTrue();
+  }
+
+  @Test
+  void keepsTheWeightsWhileSomePaymentsHaveOneRoute() {
+    RoutingRule.Builder rule = RoutingRule.newBuilder().setAcquirer("x");
+    rule.getCurrenciesBuilder().addValues("usd");
+    router.updateRules(List.of(rule.build()));
+    List<String> choices = new ArrayList<>();
+
+    for (int round = 0; round < 20_000; round++) {
+      router.releaseAcquirer(
+          Objects.requireNonNull(router.reserveAcquirer(createSale(1, "eur", "visa"), _ -> false)));
+      choices.addAll(routePayments(2, 2_000));
+    }
+
+    assertThat(Collections.frequency(choices, "x")).isBetween(28_500, 31_500);
   }
 
   @Test
@@ -244,7 +303,8 @@ final class WeightedRouterTest {
         profiles,
         new AcquirerHealth(profiles, scheduler.getMonotonicNanos()),
         loopCount,
-        name -> !unreachable.contains(name));
+        name -> !unreachable.contains(name),
+        (name, payment) -> payment.merchant() != UNKNOWN_MERCHANT);
   }
 
   private List<String> reserveAcquirers(int attemptCount) {
@@ -261,6 +321,17 @@ final class WeightedRouterTest {
       }
     }
     return choices;
+  }
+
+  private List<String> listChoices(int merchant, String currency, String brand) {
+    return Stream.generate(
+            () -> router.reserveAcquirer(createSale(merchant, currency, brand), _ -> false))
+        .limit(50)
+        .toList();
+  }
+
+  private static PaymentTraits createSale(int merchant, String currency, String brand) {
+    return new PaymentTraits(PaymentTraits.Kind.SALE, merchant, currency, brand);
   }
 
   private static AcquirerProfile createProfile(String name, int weight) {

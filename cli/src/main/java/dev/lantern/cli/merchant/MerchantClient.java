@@ -15,6 +15,8 @@ import dev.lantern.gateway.admin.merchants.MerchantAdminApi.NewMerchant;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.OperationRequest;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.Options;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.OptionsRequest;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi.ProfileChange;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi.ProfilesRequest;
 import dev.lantern.payments.merchants.ApiKeys;
 import dev.lantern.payments.merchants.MerchantIds;
 import java.net.URLEncoder;
@@ -80,6 +82,13 @@ final class MerchantClient implements AutoCloseable {
         formatPath(id, "options"),
         new OptionsRequest(createOperationId(), options),
         MerchantView.class);
+  }
+
+  void changeProfiles(List<ProfileChange> changes) {
+    admin.post(
+        MerchantAdminApi.PROFILES_PATH,
+        new ProfilesRequest(createOperationId(), changes),
+        Object.class);
   }
 
   /** Posts to the route below the merchant whose path consists of {@code segments}. */

@@ -22,7 +22,11 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "merchant",
     description = "Manage merchants and their API keys.",
-    subcommands = {MerchantImportCommand.class, MerchantConfigureCommand.class})
+    subcommands = {
+      MerchantImportCommand.class,
+      ProfileImportCommand.class,
+      MerchantConfigureCommand.class
+    })
 public final class MerchantCommand {
   private static final String ID_HELP = "The merchant id, such as acct_000000042.";
 

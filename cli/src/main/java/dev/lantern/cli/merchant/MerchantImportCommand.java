@@ -11,9 +11,6 @@ import dev.lantern.gateway.admin.merchants.MerchantAdminApi.MerchantView;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.NewMerchant;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -22,13 +19,10 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.commons.io.ByteOrderMark;
-import org.apache.commons.io.input.BOMInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
     name = "import",
@@ -37,12 +31,9 @@ import picocli.CommandLine.Parameters;
       "The columns are reference, name and, optionally, email."
     })
 final class MerchantImportCommand implements Callable<Integer> {
-  private static final long MAX_FILE_BYTES = 100 << 20;
-
   @Mixin private ClusterOptions cluster = new ClusterOptions();
 
-  @Parameters(paramLabel = "CSV", description = "The file to import.")
-  private Path csvFile = Path.of("");
+  @Mixin private CsvFileOptions csv = new CsvFileOptions();
 
   @Option(
       names = "--output",
@@ -56,15 +47,9 @@ final class MerchantImportCommand implements Callable<Integer> {
       description = "Print the merchants as they are read from the file, and contact no cluster.")
   private boolean isDryRun;
 
-  @Option(
-      names = "--encoding",
-      paramLabel = "NAME",
-      description = "The encoding of a file without a byte order mark. Default: UTF-8.")
-  private Charset encoding = StandardCharsets.UTF_8;
-
   @Override
   public Integer call() throws IOException {
-    List<Row> rows = readRows();
+    List<Row> rows = csv.parseFile(MerchantCsvReader::parseMerchants);
     if (isDryRun) {
       rows.forEach(row -> System.out.println(Json.MAPPER.writeValueAsString(row)));
     } else if (keysFile == null) {
@@ -124,34 +109,12 @@ final class MerchantImportCommand implements Callable<Integer> {
       }
       Files.delete(outputFile);
       throw new OperationException(
-          csvFile
+          csv.getFile()
               + ": "
               + MerchantAdminApi.INDEX_IN_ERROR
                   .matcher(String.valueOf(e.getMessage()))
                   .replaceFirst(
                       match -> "row " + rows.get(Integer.parseInt(match.group(1))).rowNumber()));
-    }
-  }
-
-  private List<Row> readRows() throws IOException {
-    if (!Files.isRegularFile(csvFile) || Files.size(csvFile) > MAX_FILE_BYTES) {
-      throw new OperationException(csvFile + " must be an existing file of at most 100 MiB");
-    }
-    try (BOMInputStream input =
-        BOMInputStream.builder()
-            .setPath(csvFile)
-            .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
-            .get()) {
-      Charset charset =
-          Charset.forName(input.hasBOM() ? input.getBOMCharsetName() : encoding.name());
-      return MerchantCsvReader.parseMerchants(
-          charset.newDecoder().decode(ByteBuffer.wrap(input.readAllBytes())).toString());
-    } catch (CharacterCodingException e) {
-      throw new OperationException(
-          "%s is not %s text: save it as CSV UTF-8, or name its encoding, such as --encoding windows-1252"
-              .formatted(csvFile, encoding));
-    } catch (OperationException e) {
-      throw new OperationException(csvFile + ": " + e.getMessage());
     }
   }
 

@@ -161,6 +161,7 @@ record OperationRequest(
     return switch (reason) {
       case NO_LEASE -> RefusalReason.NOT_ACTIVE;
       case NO_ACQUIRER -> RefusalReason.NO_ACQUIRER;
+      case NO_ELIGIBLE_ACQUIRER -> RefusalReason.NO_ELIGIBLE_ACQUIRER;
       case AT_CAPACITY -> RefusalReason.JOURNAL_QUOTA;
       case DETAIL_QUOTA -> RefusalReason.MEMORY_BUDGET;
       case PAYMENT_BUSY, STALE_REVISION -> RefusalReason.PAYMENT_BUSY;

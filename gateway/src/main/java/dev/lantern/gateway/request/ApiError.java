@@ -53,6 +53,10 @@ public record ApiError(
       ofUnavailable("site_not_active", "This site is not serving payments.");
   static final ApiError NO_ACQUIRER =
       ofUnavailable("acquirer_unavailable", "No acquirer can take the payment now.");
+  static final ApiError NO_ELIGIBLE_ACQUIRER =
+      ofUnavailable(
+          "acquirer_unavailable",
+          "No acquirer is enabled for this account, currency and card brand.");
   public static final ApiError UNAVAILABLE =
       ofUnavailable("service_unavailable", "The result of the request is not available yet.");
   static final ApiError PAYMENT_BUSY =

@@ -18,6 +18,8 @@ public enum RefusalReason {
   JOURNAL_QUOTA(ApiError.OVERLOADED),
   /** Every acquirer is down, draining or at its in-flight cap. */
   NO_ACQUIRER(ApiError.NO_ACQUIRER),
+  /** The routing rules, or the merchant's missing ids, exclude every acquirer. */
+  NO_ELIGIBLE_ACQUIRER(ApiError.NO_ELIGIBLE_ACQUIRER),
   /** The request waited in the queue of a shard that commits nothing. */
   SHARD_STALLED(ApiError.UNAVAILABLE),
   /** The shard's leader did not respond in time. */

@@ -10,6 +10,8 @@ public final class StatementDescriptors {
   public static final String DESCRIPTOR = "statement_descriptor";
   public static final String SUFFIX = "statement_descriptor_suffix";
 
+  private static final String REQUIREMENTS =
+      "a letter, only Latin characters, and none of < > \\ ' \" *";
   private static final int MAX_LENGTH = 22;
   private static final int MAX_PREFIX_LENGTH = 10;
   private static final Pattern ACCENT = Pattern.compile("\\p{M}");
@@ -47,17 +49,29 @@ public final class StatementDescriptors {
         .setCalculatedStatementDescriptor(truncateText(text, MAX_LENGTH));
   }
 
+  /** Returns a merchant's own descriptor in ASCII, or throws IllegalArgumentException. */
+  public static String parseMerchantDescriptor(String text) {
+    if (text.length() > MAX_LENGTH || !isValidText(text)) {
+      throw new IllegalArgumentException(
+          "descriptor must have at most " + MAX_LENGTH + " characters, " + REQUIREMENTS);
+    }
+    return convertToAscii(text);
+  }
+
   private static String parseText(Parameters parameters, String key) {
     String text = parameters.getOptionalText(key, MAX_LENGTH);
     if (text.isEmpty()) {
       return text;
     }
-    String plainText = removeAccents(text);
-    if (FORBIDDEN_CHARACTER.matcher(plainText).find() || !LETTER.matcher(plainText).find()) {
-      throw parameters.createError(
-          key, "it must have a letter, only Latin characters, and none of < > \\ ' \" *");
+    if (!isValidText(text)) {
+      throw parameters.createError(key, "it must have " + REQUIREMENTS);
     }
     return text;
+  }
+
+  private static boolean isValidText(String text) {
+    String plainText = removeAccents(text);
+    return !FORBIDDEN_CHARACTER.matcher(plainText).find() && LETTER.matcher(plainText).find();
   }
 
   private static String convertToAscii(String text) {

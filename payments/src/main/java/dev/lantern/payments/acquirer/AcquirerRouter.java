@@ -13,6 +13,16 @@ public interface AcquirerRouter {
    */
   @Nullable String reserveAcquirer(Predicate<String> isDraining);
 
+  /** Like {@link #reserveAcquirer(Predicate)}, at an acquirer that {@code payment} may go to. */
+  default @Nullable String reserveAcquirer(PaymentTraits payment, Predicate<String> isDraining) {
+    return reserveAcquirer(isDraining);
+  }
+
+  /** Returns false if {@code payment} may go to no acquirer, whatever their health and load. */
+  default boolean hasEligibleAcquirer(PaymentTraits payment) {
+    return true;
+  }
+
   /** Frees a slot. Each reservation ends exactly once, here or in {@link #cancelReservation}. */
   void releaseAcquirer(String acquirer);
 

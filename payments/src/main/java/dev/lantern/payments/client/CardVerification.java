@@ -1,5 +1,6 @@
 package dev.lantern.payments.client;
 
+import dev.lantern.payments.acquirer.PaymentTraits;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
@@ -43,7 +44,10 @@ final class CardVerification {
     String acquirer =
         epoch == Lease.NO_EPOCH || usedAcquirers.size() == MAX_SEND_COUNT
             ? null
-            : client.reserveVerifier(usedAcquirers::contains);
+            : client.reserveVerifier(
+                new PaymentTraits(
+                    PaymentTraits.Kind.VERIFICATION, merchant, "", card.getCardBrand()),
+                usedAcquirers::contains);
     if (acquirer == null) {
       onResult.accept(AcquirerResult.getDefaultInstance());
       return;

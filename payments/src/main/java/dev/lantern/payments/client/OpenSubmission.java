@@ -1,6 +1,8 @@
 package dev.lantern.payments.client;
 
+import dev.lantern.payments.proto.OperationKind;
 import com.google.protobuf.Message;
+import dev.lantern.payments.acquirer.PaymentTraits;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
@@ -139,7 +141,7 @@ final class OpenSubmission
     }
     if (Operations.isPayment(operation.getKind())) {
       // Without an acquirer the leader can still replay the key.
-      reservedAcquirer = client.reserveAcquirer(shard);
+      reservedAcquirer = client.reserveAcquirer(shard, describePayment());
       operation.setAcquirer(reservedAcquirer == null ? "" : reservedAcquirer);
     }
     requestNewIntent();
@@ -400,7 +402,24 @@ final class OpenSubmission
     beginAttempt();
   }
 
+  private PaymentTraits describePayment() {
+    return new PaymentTraits(
+        operation.getKind() == OperationKind.SALE
+            ? PaymentTraits.Kind.SALE
+            : PaymentTraits.Kind.AUTHORIZATION,
+        operation.getMerchant(),
+        operation.getCurrency(),
+        card.getCardBrand());
+  }
+
   private void reroutePayment() {
+    if (!isRoutedPayment()
+        && Operations.isPayment(operation.getKind())
+        && !client.hasEligibleAcquirer(describePayment())) {
+      // That is no overload, so it must not lower the other merchants' rate limit.
+      refuseSubmission(Reason.NO_ELIGIBLE_ACQUIRER);
+      return;
+    }
     if (!isRoutedPayment()) {
       // NO_ACQUIRER would lower the rate limit of every shard's payments.
       boolean isStalled =

@@ -4,6 +4,7 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.AcquirerPort;
 import dev.lantern.payments.acquirer.AcquirerRouter;
+import dev.lantern.payments.acquirer.PaymentTraits;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.operation.KeyHash;
@@ -110,14 +111,19 @@ public final class PaymentClient implements OperationSubmitter {
   }
 
   /** A stalled shard's backlog must fit in the streams, but takes none from the other shards. */
-  @Nullable String reserveAcquirer(int shard) {
+  @Nullable String reserveAcquirer(int shard, PaymentTraits payment) {
     return router.reserveAcquirer(
+        payment,
         overduePayments.containsShard(shard) ? isDraining.or(this::lacksStreams) : isDraining);
   }
 
   /** A verification belongs to no batch, so a draining acquirer can take it. */
-  @Nullable String reserveVerifier(Predicate<String> isExcluded) {
-    return router.reserveAcquirer(isExcluded);
+  @Nullable String reserveVerifier(PaymentTraits verification, Predicate<String> isExcluded) {
+    return router.reserveAcquirer(verification, isExcluded);
+  }
+
+  boolean hasEligibleAcquirer(PaymentTraits payment) {
+    return router.hasEligibleAcquirer(payment);
   }
 
   void releaseAcquirer(String acquirer) {

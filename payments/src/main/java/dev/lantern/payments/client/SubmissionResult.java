@@ -27,6 +27,8 @@ public sealed interface SubmissionResult {
     NO_LEASE,
     SHARD_TIMEOUT,
     NO_ACQUIRER,
+    /** The routing rules, or the merchant's missing ids, exclude every acquirer. */
+    NO_ELIGIBLE_ACQUIRER,
     AT_CAPACITY,
     DETAIL_QUOTA,
     RECOVERY_HOLD,

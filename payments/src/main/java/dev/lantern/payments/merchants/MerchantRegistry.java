@@ -13,6 +13,7 @@ import static dev.lantern.payments.merchants.proto.RejectionReason.REJECTION_REA
 
 import com.google.protobuf.ByteString;
 import dev.lantern.payments.merchants.MerchantTables.UniqueIndex;
+import dev.lantern.payments.merchants.proto.AcceptorChange;
 import dev.lantern.payments.merchants.proto.ApiKeyRecord;
 import dev.lantern.payments.merchants.proto.ChangeCursor;
 import dev.lantern.payments.merchants.proto.ChangeLogEntry;
@@ -27,7 +28,9 @@ import dev.lantern.payments.merchants.proto.StoredMerchant;
 import dev.lantern.payments.merchants.proto.StoredOperation;
 import dev.lantern.payments.merchants.proto.UpdateMerchant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * The replicated merchants: a pure function of the committed {@link MerchantCommand}s.
@@ -86,7 +89,12 @@ public final class MerchantRegistry {
       return rejectChunk(REJECTION_REASON_SUPERSEDED, 0);
     }
 
-    ChunkResult result = command.hasUpdate() ? updateMerchant(command) : stageMerchants(command);
+    ChunkResult result =
+        switch (command.getChangeCase()) {
+          case UPDATE -> updateMerchant(command);
+          case CHANGE_ACCEPTORS -> changeAcceptors(command);
+          default -> stageMerchants(command);
+        };
     tables.putChunk(
         operationId,
         chunkIndex,
@@ -94,7 +102,9 @@ public final class MerchantRegistry {
     StoredOperation.Builder progress = operation.toBuilder().setChunkCount(chunkIndex + 1);
     if (result.getRejection() != REJECTION_REASON_NONE) {
       progress.setState(OPERATION_STATE_CANCELLED);
-    } else if (command.hasUpdate() || command.getCreate().getIsLastChunk()) {
+    } else if (command.hasUpdate()
+        || command.hasChangeAcceptors()
+        || command.getCreate().getIsLastChunk()) {
       progress.setState(OPERATION_STATE_PUBLISHED);
       publishChunks(operationId, chunkIndex + 1, term);
     }
@@ -144,10 +154,7 @@ public final class MerchantRegistry {
 
   private ChunkResult updateMerchant(MerchantCommand command) {
     UpdateMerchant update = command.getUpdate();
-    Optional<StoredMerchant> stored =
-        tables
-            .findMerchant(update.getNumber())
-            .filter(found -> isPublished(found.getOperationId()));
+    Optional<StoredMerchant> stored = findPublishedMerchant(update.getNumber());
     if (stored.isEmpty()) {
       return rejectChunk(REJECTION_REASON_UNKNOWN_MERCHANT, 0);
     }
@@ -173,6 +180,34 @@ public final class MerchantRegistry {
     return rejection == REJECTION_REASON_NONE
         ? ChunkResult.newBuilder().addMerchants(storeMerchant(merchant.build(), command)).build()
         : rejectChunk(rejection, 0);
+  }
+
+  private ChunkResult changeAcceptors(MerchantCommand command) {
+    List<AcceptorChange> changes = command.getChangeAcceptors().getChangesList();
+    Map<Integer, MerchantRecord> merchants = new TreeMap<>();
+    for (int index = 0; index < changes.size(); index++) {
+      AcceptorChange change = changes.get(index);
+      MerchantRecord merchant =
+          merchants.computeIfAbsent(
+              change.getNumber(),
+              number ->
+                  findPublishedMerchant(number).map(StoredMerchant::getMerchant).orElse(null));
+      if (merchant == null) {
+        return rejectChunk(REJECTION_REASON_UNKNOWN_MERCHANT, index);
+      }
+      merchants.put(
+          change.getNumber(),
+          merchant.toBuilder()
+              .setAcceptor(AcceptorChanges.applyChange(merchant.getAcceptor(), change))
+              .build());
+    }
+    ChunkResult.Builder result = ChunkResult.newBuilder();
+    merchants.values().forEach(merchant -> result.addMerchants(storeMerchant(merchant, command)));
+    return result.build();
+  }
+
+  private Optional<StoredMerchant> findPublishedMerchant(int number) {
+    return tables.findMerchant(number).filter(found -> isPublished(found.getOperationId()));
   }
 
   /** A hash stays claimed after its revocation, so a leaked key can never become valid again. */

@@ -212,7 +212,10 @@ public final class Operations {
 
   /** Returns the call that performs an external operation; a payment also needs {@code card}. */
   public static AcquirerCall createCall(OperationOrBuilder operation, AuthorizeCall card) {
-    AcquirerCall.Builder call = AcquirerCall.newBuilder().setAcquirer(operation.getAcquirer());
+    AcquirerCall.Builder call =
+        AcquirerCall.newBuilder()
+            .setAcquirer(operation.getAcquirer())
+            .setMerchant(operation.getMerchant());
     AcquirerOperation fixedFields = toAcquirerOperation(operation);
     switch (operation.getKind()) {
       case SALE, AUTHORIZATION ->

@@ -1,5 +1,6 @@
 package dev.lantern.replication.gateway;
 
+import dev.lantern.replication.proto.AcquirerDegradation;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.proto.ResponseCounts;
@@ -15,6 +16,11 @@ public interface GatewayHost {
 
   /** Returns the names of the acquirers whose links work, on a standby gateway too. */
   List<String> getReachableAcquirers();
+
+  /** Returns the acquirers that are slow or failing, which only operators see. */
+  default List<AcquirerDegradation> getDegradedAcquirers() {
+    return List.of();
+  }
 
   /** Returns how many merchant API requests have arrived, refused ones included. */
   long getMerchantRequestCount();

@@ -133,6 +133,7 @@ public final class GatewayWitnessClient {
                     .setIsDrained(hasStoppedAdmitting && host.getInFlightCount() == 0)
                     .addAllUnreachableStores(storeResponses.getSilentNodes())
                     .addAllReachableAcquirers(host.getReachableAcquirers())
+                    .addAllDegradedAcquirers(host.getDegradedAcquirers())
                     .setIsSaturated(host.isSaturated())
                     .setIntents(IntentLatencies.sumLoops(host.getIntentLatencies()))
                     .setResponses(host.getResponseCounts())

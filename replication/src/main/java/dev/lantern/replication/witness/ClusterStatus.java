@@ -48,6 +48,7 @@ public record ClusterStatus(
     int formatVersion,
     List<String> upgradeWaitingFor,
     List<Site> sites,
+    List<AcquirerStatus> acquirers,
     List<Node> nodes,
     List<Shard> shards,
     List<Takeover> epochHistory,
@@ -55,6 +56,7 @@ public record ClusterStatus(
 
   /** Accepts the status of a witness of release 0.1.0, which lacks the newer members. */
   public ClusterStatus {
+    acquirers = Objects.requireNonNullElse(acquirers, List.of());
     upgradeWaitingFor = Objects.requireNonNullElse(upgradeWaitingFor, List.of());
     payments =
         Objects.requireNonNullElse(
@@ -163,9 +165,11 @@ public record ClusterStatus(
   public record Audit(
       String action, String target, String operator, String reason, long epoch, Instant time) {
     static Audit fromRecord(AuditRecord record) {
+      List<String> settings = RoutingRules.describeRule(record.getCommand().getRouting());
       return new Audit(
           formatAction(record.getCommand().getAction()),
-          record.getCommand().getTarget(),
+          record.getCommand().getTarget()
+              + (settings.isEmpty() ? "" : ": " + String.join("; ", settings)),
           record.getCommand().getOperator(),
           record.getCommand().getReason(),
           record.getEpoch(),

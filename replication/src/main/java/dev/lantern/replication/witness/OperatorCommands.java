@@ -45,6 +45,10 @@ final class OperatorCommands {
           case OPERATOR_ACTION_RELEASE_HOLD -> setHold(next, false);
           case OPERATOR_ACTION_ADD_STORE -> addStore(next, target);
           case OPERATOR_ACTION_RETIRE_STORE -> retireStore(next, target);
+          case OPERATOR_ACTION_ROUTE_ACQUIRER ->
+              RoutingRules.applyChange(next.getViewBuilder(), command.getRouting())
+                  .map(OperatorCommands::refuseCommand)
+                  .orElse(COMMITTED);
           case OPERATOR_ACTION_UNSPECIFIED, OPERATOR_ACTION_REBUILD_WITNESSES, UNRECOGNIZED ->
               refuseCommand("the action is unknown");
         };

@@ -52,6 +52,7 @@ record StatusReporter(
         view.getFormatVersion(),
         new FormatUpgrade(topology, health).findBlockingNodes(view),
         Stream.of(Location.A, Location.B).map(site -> describeSite(view, diagnosis, site)).toList(),
+        AcquirerStatus.describeAcquirers(view, health),
         topology.getNodes().stream().map(node -> describeNode(state, node)).toList(),
         shards.stream().map(shard -> describeShard(shard, standbySite)).toList(),
         state.getEpochHistoryList().stream().map(ClusterStatus.Takeover::fromChange).toList(),

@@ -1,6 +1,7 @@
 package dev.lantern.acquirer.iso.dialect;
 
 import dev.lantern.acquirer.iso.wire.WireFormat;
+import dev.lantern.acquirer.link.CallContext;
 import dev.lantern.acquirer.link.MerchantIdentity;
 import java.util.Map;
 import java.util.Set;
@@ -29,8 +30,14 @@ public record Dialect(
     return message;
   }
 
-  /** Returns whether {@code merchant} has the identifiers that the host requires. */
-  public boolean acceptsMerchant(MerchantIdentity merchant) {
+  /**
+   * Returns whether the merchant with {@code number} has the identifiers that the host requires.
+   */
+  public boolean acceptsMerchant(int number, CallContext context) {
+    if (requiredMerchantValues.isEmpty()) {
+      return true;
+    }
+    MerchantIdentity merchant = context.getMerchant(number);
     return isSatisfied(Variable.MERCHANT_ID, merchant.account().getMerchantId())
         && isSatisfied(Variable.TERMINAL_ID, merchant.account().getTerminalId())
         && isSatisfied(Variable.MERCHANT_CATEGORY, merchant.acceptor().getCategory());

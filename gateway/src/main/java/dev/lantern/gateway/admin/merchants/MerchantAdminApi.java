@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MerchantAdminApi {
   public static final String PATH = "/v1/merchants";
+  public static final String PROFILES_PATH = "/v1/merchant_profiles";
   public static final int MAX_IMPORT_SIZE = 500_000;
   public static final int MAX_PAGE_SIZE = 10_000;
 
@@ -69,6 +70,12 @@ public final class MerchantAdminApi {
   /** Sets the {@code options} that are not null. */
   public record OptionsRequest(String operationId, @Nullable Options options) {}
 
+  /** Changes the profile of the merchant with {@code id}. */
+  public record ProfileChange(String id, MerchantProfile profile) {}
+
+  /** Applies all of {@code changes}, at most 1,000, or none. */
+  public record ProfilesRequest(String operationId, List<ProfileChange> changes) {}
+
   /** The public part of an API key. */
   public record KeyView(String id, long createdAtMs) {}
 
@@ -81,7 +88,8 @@ public final class MerchantAdminApi {
       boolean disabled,
       long createdAtMs,
       List<KeyView> apiKeys,
-      Options options) {
+      Options options,
+      @Nullable MerchantProfile profile) {
     static MerchantView fromRecord(MerchantRecord record) {
       return new MerchantView(
           MerchantIds.formatId(record.getNumber()),
@@ -93,7 +101,8 @@ public final class MerchantAdminApi {
           record.getApiKeysList().stream()
               .map(key -> new KeyView(ApiKeys.formatKeyId(key.getHash()), key.getCreatedAtMs()))
               .toList(),
-          Options.fromMessage(record.getOptions()));
+          Options.fromMessage(record.getOptions()),
+          record.hasAcceptor() ? MerchantProfile.fromMessage(record.getAcceptor()) : null);
     }
   }
 

@@ -20,6 +20,8 @@ import dev.lantern.gateway.admin.merchants.MerchantAdminApi.MerchantView;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.NewMerchant;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.OperationRequest;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.OptionsRequest;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi.ProfileChange;
+import dev.lantern.gateway.admin.merchants.MerchantAdminApi.ProfilesRequest;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.merchants.MerchantIds;
@@ -36,6 +38,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,6 +66,7 @@ public final class MerchantRoutes {
   public void addRoutes(AdminServer server) {
     server.addRoute("GET", PATH, this::listMerchants);
     server.addRoute("POST", PATH, this::createMerchants);
+    server.addRoute("POST", MerchantAdminApi.PROFILES_PATH, this::changeProfiles);
     server.addRoute("GET", PATH + "/{id}", this::getMerchant);
     server.addRoute("POST", PATH + "/{id}/keys", this::addKey);
     server.addRoute("POST", PATH + "/{id}/options", this::setOptions);
@@ -150,15 +154,36 @@ public final class MerchantRoutes {
     if (options.equals(MerchantOptions.getDefaultInstance())) {
       throw new AdminException(HTTP_BAD_REQUEST, "options must have at least one known option");
     }
-    boolean hasFormat4 =
-        LoopCalls.<Boolean>awaitResult(
-            loop, COMMAND_TIMEOUT, onResult -> onResult.accept(shardClient.hasFormat4()));
-    if (!hasFormat4) {
-      throw new AdminException(
-          HTTP_UNAVAILABLE, "Merchant options need cluster format 4; upgrade every node first");
-    }
+    requireFormat4("Merchant options");
     return submitUpdate(
         request, body.operationId(), UpdateMerchant.newBuilder().setSetOptions(options));
+  }
+
+  private Map<String, Integer> changeProfiles(AdminRequest request) throws IOException {
+    ProfilesRequest body = request.readJson(ProfilesRequest.class);
+    List<ProfileChange> changes = requireNonNullElse(body.changes(), List.of());
+    requireCount("The number of changes", changes.size(), MerchantRegistry.MAX_CHUNK_SIZE);
+    MerchantCommand.Builder command = createCommand(body.operationId());
+    for (ProfileChange change : changes) {
+      if (change == null || change.id() == null || change.profile() == null) {
+        throw new AdminException(HTTP_BAD_REQUEST, "Each change needs an id and a profile");
+      }
+      command
+          .getChangeAcceptorsBuilder()
+          .addChanges(change.profile().toChange(MerchantAdminApi.parseMerchantId(change.id())));
+    }
+    requireFormat4("Merchant profiles");
+    int merchantCount = submitCommand(command.build()).size();
+    LOG.info("Changed profiles: count={} client={}", merchantCount, request.getClientAddress());
+    return Map.of("merchant_count", merchantCount);
+  }
+
+  private void requireFormat4(String subject) {
+    if (!LoopCalls.<Boolean>awaitResult(
+        loop, COMMAND_TIMEOUT, onResult -> onResult.accept(shardClient.hasFormat4()))) {
+      throw new AdminException(
+          HTTP_UNAVAILABLE, subject + " need cluster format 4; upgrade every node first");
+    }
   }
 
   private MerchantView updateMerchant(AdminRequest request, UpdateMerchant.Builder update)
@@ -197,7 +222,10 @@ public final class MerchantRoutes {
     return switch (result.getRejection()) {
       case REJECTION_REASON_NONE -> result.getMerchantsList();
       case REJECTION_REASON_UNKNOWN_MERCHANT ->
-          throw createUnknownMerchantError(update.getNumber());
+          throw createUnknownMerchantError(
+              command.hasUpdate()
+                  ? update.getNumber()
+                  : command.getChangeAcceptors().getChanges(result.getRejectedIndex()).getNumber());
       case REJECTION_REASON_UNKNOWN_KEY ->
           throw new AdminException(
               HTTP_NOT_FOUND, "The merchant has no key '" + update.getRevokeKeyId() + "'");
