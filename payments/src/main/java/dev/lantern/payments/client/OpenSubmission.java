@@ -1,6 +1,5 @@
 package dev.lantern.payments.client;
 
-import dev.lantern.payments.proto.OperationKind;
 import com.google.protobuf.Message;
 import dev.lantern.payments.acquirer.PaymentTraits;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
@@ -16,6 +15,7 @@ import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.BeginIntentResponse;
 import dev.lantern.payments.proto.Deferral;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.OutcomeResponse;

@@ -1,6 +1,7 @@
 package dev.lantern.payments.merchants;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.payments.acquirer.proto.CardAcceptor;
 import dev.lantern.payments.merchants.proto.ApiKeyRecord;
 import dev.lantern.payments.merchants.proto.MerchantChanges;
 import dev.lantern.payments.merchants.proto.MerchantRecord;
@@ -47,6 +48,12 @@ public final class MerchantDirectory {
 
   public @Nullable Merchant findByNumber(int number) {
     return table.merchantsByNumber.get(number);
+  }
+
+  /** Returns what acquirers are told about a merchant; nothing for an unknown one. */
+  public CardAcceptor getAcceptor(int number) {
+    Merchant merchant = findByNumber(number);
+    return merchant == null ? CardAcceptor.getDefaultInstance() : merchant.details().getAcceptor();
   }
 
   /** Returns at most {@code limit} merchants with numbers above {@code afterNumber}, in order. */
