@@ -136,7 +136,7 @@ final class EdgeMerchants {
   }
 
   /** Each digit of {@code index} is at a position that the Luhn formula does not double. */
-  private static String createCardNumber(int index) {
+  static String createCardNumber(int index) {
     StringBuilder number = new StringBuilder("40");
     int sum = 8;
     for (int position = 0, rest = index; position < 6; position++, rest /= 10) {

@@ -113,6 +113,7 @@ public final class Simulator {
       case "replication" -> Schedule::runSchedule;
       case "settlement" -> createSettlementRunner(Set.of());
       case "edge" -> EdgeSchedule::runSchedule;
+      case "customers" -> CustomerSchedule::runSchedule;
       case "slow" -> SlowSchedule::runSchedule;
       case "both" ->
           (seed, trace) ->
@@ -139,7 +140,7 @@ public final class Simulator {
 
   private static void exitWithUsage() {
     System.err.println(
-        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|slow|FAULT,...]");
+        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|customers|slow|FAULT,...]");
     System.err.println("FAULT is one of " + List.of(SettlementFault.values()));
     System.exit(2);
   }

@@ -104,6 +104,14 @@ enum PlantedBug {
           client.acquirerPort.send(call.build(), () -> transactionId != 0, _ -> {});
           """)),
 
+  KEEP_THE_CARDS_OF_A_DELETED_CUSTOMER(
+      "customers",
+      "a detached card never pays",
+      new Edit("payments.customer.CustomerTable", "cardKeys.forEach(storage::deleteEntry);", "")),
+  IGNORE_PENDING_SAVES(
+      "customers",
+      "a saved card (is listed|pays)",
+      new Edit("gateway.api.SavedCards", "if (saves.isEmpty()) {", "if (true) {")),
   KEEP_THE_DUTY_AT_A_CUT_GATEWAY(
       "gateway_link",
       "every approval settles",

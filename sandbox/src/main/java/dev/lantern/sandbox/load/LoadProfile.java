@@ -132,6 +132,26 @@ public final class LoadProfile {
   double abandonedShare = 0.1;
 
   @Option(
+      names = "--saved-card-share",
+      paramLabel = "FRACTION",
+      description =
+          "Share of the new payments that save a new customer's card, or renew with a saved one.")
+  double savedCardShare = 0;
+
+  @Option(
+      names = "--saved-cards",
+      paramLabel = "N",
+      description = "How many cards are saved before the renewals start.")
+  long savedCardCount = 100;
+
+  @Option(
+      names = "--detached-share",
+      paramLabel = "FRACTION",
+      description =
+          "Chance that a saved card is detached after a payment, and then presented again.")
+  double detachedShare = 0.02;
+
+  @Option(
       names = "--probe-rate",
       paramLabel = "N",
       description = "Requests a second sent straight to each gateway of both sites.")
@@ -273,6 +293,11 @@ public final class LoadProfile {
     return this;
   }
 
+  public LoadProfile withSavedCardShare(double share) {
+    savedCardShare = share;
+    return this;
+  }
+
   public LoadProfile withCheckoutShare(double share) {
     checkoutShare = share;
     return this;
@@ -410,6 +435,9 @@ public final class LoadProfile {
     checkRange("--replay-share", replayShare, 0, 1);
     checkRange("--lifecycle-share", lifecycleShare, 0, 1);
     checkRange("--checkout-share", checkoutShare, 0, 1);
+    checkRange("--saved-card-share", savedCardShare, 0, 1);
+    checkRange("--saved-cards", savedCardCount, 0, Integer.MAX_VALUE);
+    checkRange("--detached-share", detachedShare, 0, 1);
     checkRange("--abandoned-share", abandonedShare, 0, 1);
     checkRange("--probe-rate", probeRate, 0, 10_000);
     checkRange("--storm-rate", stormRate, 0, MAX_RATE);

@@ -43,6 +43,8 @@ final class LoadWorker implements Request.Listener {
   private final Consumer<List<Exchange>> history;
   private final SplittableRandom random;
   private final OperationFactory operations;
+  private final Merchants merchants;
+  private final SavedCards savedCards;
   private final RetryTargets retryTargets;
   private final Routes routes;
   private final int maxUnresolvedCount;
@@ -74,6 +76,13 @@ final class LoadWorker implements Request.Listener {
     this.random = random;
     this.history = history;
     operations = new OperationFactory(merchants, profile, random);
+    this.merchants = merchants;
+    savedCards =
+        new SavedCards(
+            operations,
+            random,
+            profile.detachedShare,
+            Math.round(profile.savedCardCount * trafficShare));
     retryTargets = new RetryTargets(random);
     routes = new Routes(run, connectors, loop, this);
     maxUnresolvedCount = profile.maxUnresolvedCount / run.partition().count();
@@ -139,7 +148,10 @@ final class LoadWorker implements Request.Listener {
   private void submitPayments(ArrivalProcess arrivals, long nowUs) {
     for (int count = 0; count < MAX_ARRIVALS_PER_TICK && arrivals.isDue(nowUs); count++) {
       long dueAtUs = arrivals.takeDueTimeUs();
-      MerchantOperation payment = operations.createPayment(dueAtUs, false);
+      MerchantOperation payment =
+          profile.savedCardShare > 0 && random.nextDouble() < profile.savedCardShare
+              ? savedCards.createRequest(merchants, dueAtUs)
+              : operations.createPayment(dueAtUs, false);
       if (profile.isPooled() && profile.stormRate > 0) {
         payment.isAwaited = true;
         retryTargets.addAwaited(payment);
@@ -151,6 +163,7 @@ final class LoadWorker implements Request.Listener {
           boolean isChanged =
               completed.payment == null
                   && !completed.specification.isConfirmation()
+                  && !completed.specification.isCustomerChange()
                   && random.nextDouble() < CHANGED_REQUEST_SHARE;
           Cause cause = isChanged ? Cause.CHANGED_REQUEST : Cause.REPLAY;
           routes.send(createRequest(completed, cause, dueAtUs, nowUs));
@@ -259,6 +272,7 @@ final class LoadWorker implements Request.Listener {
     operations
         .continueCheckout(operation, exchange.getResult(), nowUs)
         .forEach(this::scheduleOperation);
+    savedCards.continueSubscription(operation, exchange).ifPresent(this::scheduleOperation);
   }
 
   private void scheduleOperation(MerchantOperation operation) {

@@ -2,6 +2,7 @@ package dev.lantern.sandbox.load;
 
 import dev.lantern.sandbox.history.proto.Operation;
 import dev.lantern.sandbox.history.proto.Result;
+import dev.lantern.sandbox.load.Merchants.Merchant;
 import io.netty.util.AsciiString;
 import java.time.Year;
 import java.time.ZoneOffset;
@@ -13,9 +14,9 @@ import java.util.stream.Stream;
 
 /** Creates payments with new keys and new cards, and their follow-ups. Owned by one worker. */
 final class OperationFactory {
-  private static final AsciiString PAYMENT_INTENTS_PATH = AsciiString.cached("/v1/payment_intents");
+  static final AsciiString PAYMENT_INTENTS_PATH = AsciiString.cached("/v1/payment_intents");
   private static final AsciiString REFUNDS_PATH = AsciiString.cached("/v1/refunds");
-  private static final String SUCCEEDED = "succeeded";
+  static final String SUCCEEDED = "succeeded";
   private static final String REQUIRES_CAPTURE = "requires_capture";
 
   /** Currencies with 0, 2 and 3 decimals; each entry is equally likely. */
@@ -65,6 +66,11 @@ final class OperationFactory {
                 PAYMENT_INTENTS_PATH, amount, currency, parameters + "&confirm=true&", "");
     return new MerchantOperation(
         merchants.drawMerchant(random), createKey(), specification, null, submittedAtUs, isProbe);
+  }
+
+  MerchantOperation createOperation(
+      Merchant merchant, OperationSpecification specification, long submittedAtUs) {
+    return new MerchantOperation(merchant, createKey(), specification, null, submittedAtUs, false);
   }
 
   /**
@@ -135,14 +141,7 @@ final class OperationFactory {
     String parameters =
         prefix
             + (isManualCapture ? "capture_method=manual&" : automaticCapture)
-            + "payment_method_data[type]=card&payment_method_data[card][number]="
-            + drawCardNumber()
-            + "&payment_method_data[card][exp_month]="
-            + random.nextInt(1, 13)
-            + "&payment_method_data[card][exp_year]="
-            + (currentYear + random.nextInt(1, 6))
-            + "&payment_method_data[card][cvc]="
-            + random.nextInt(100, 1000);
+            + drawCardParameters();
     return new OperationSpecification(
         Operation.AUTHORIZE,
         path,
@@ -151,6 +150,17 @@ final class OperationFactory {
         parameters,
         isManualCapture ? REQUIRES_CAPTURE : SUCCEEDED,
         checkoutId);
+  }
+
+  String drawCardParameters() {
+    return "payment_method_data[type]=card&payment_method_data[card][number]="
+        + drawCardNumber()
+        + "&payment_method_data[card][exp_month]="
+        + random.nextInt(1, 13)
+        + "&payment_method_data[card][exp_year]="
+        + (currentYear + random.nextInt(1, 6))
+        + "&payment_method_data[card][cvc]="
+        + random.nextInt(100, 1000);
   }
 
   private List<OperationSpecification> planFollowUps(
@@ -221,7 +231,7 @@ final class OperationFactory {
     return keyPrefix + keyCount++;
   }
 
-  private long drawAmount(String currency) {
+  long drawAmount(String currency) {
     long amount = 200 + (long) (random.nextExponential() * 4000);
     // Three-decimal currencies take only multiples of 10.
     return currency.equals("kwd") ? 10 * amount : amount;

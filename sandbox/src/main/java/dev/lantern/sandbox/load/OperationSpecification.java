@@ -18,7 +18,27 @@ record OperationSpecification(
     String currency,
     String parameters,
     String approvedStatus,
-    String checkoutId) {
+    String checkoutId,
+    SavedCards.Subscription subscription) {
+  OperationSpecification(
+      Operation type,
+      AsciiString path,
+      long amount,
+      String currency,
+      String parameters,
+      String approvedStatus,
+      String checkoutId) {
+    this(
+        type,
+        path,
+        amount,
+        currency,
+        parameters,
+        approvedStatus,
+        checkoutId,
+        SavedCards.Subscription.NONE);
+  }
+
   OperationSpecification(
       Operation type,
       AsciiString path,
@@ -33,16 +53,20 @@ record OperationSpecification(
     return type == Operation.AUTHORIZE && !checkoutId.isEmpty();
   }
 
+  boolean isCustomerChange() {
+    return type == Operation.CREATE_CUSTOMER || type == Operation.DETACH_CARD;
+  }
+
   boolean isUnconfirmed() {
     return type == Operation.CREATE || type == Operation.UPDATE;
   }
 
   String formatBody(long requestAmount) {
     return switch (type) {
-      case AUTHORIZE, CREATE, UPDATE, REFUND ->
+      case AUTHORIZE, CREATE, UPDATE, MISUSE_CARD, REFUND ->
           isConfirmation() ? parameters : "amount=" + requestAmount + parameters;
       case CAPTURE -> "amount_to_capture=" + requestAmount + parameters;
-      case CANCEL, UNRECOGNIZED -> parameters;
+      case CANCEL, CREATE_CUSTOMER, DETACH_CARD, UNRECOGNIZED -> parameters;
     };
   }
 }

@@ -18,6 +18,8 @@ final class ResponseBody {
   String currency = "";
   long amount = -1;
   long amountReceived = -1;
+  String customer = "";
+  String paymentMethod = "";
   String errorCode = "";
   String errorType = "";
   String declineCode = "";
@@ -48,6 +50,8 @@ final class ResponseBody {
         case "currency" -> currency = parser.getValueAsString("");
         case "amount" -> amount = parser.getLongValue();
         case "amount_received" -> amountReceived = parser.getLongValue();
+        case "customer" -> customer = parser.getValueAsString("");
+        case "payment_method" -> paymentMethod = parser.getValueAsString("");
         case "code" -> errorCode = parser.getValueAsString("");
         case "type" -> errorType = parser.getValueAsString("");
         case "decline_code" -> declineCode = parser.getValueAsString("");

@@ -104,9 +104,19 @@ final class ResponseChecker {
       requireCondition(CONFLICT_CODES.contains(body.errorCode), "Unexpected error.code");
       return Result.REJECTED;
     }
+    if (httpStatus == 400 && specification.type() == Operation.MISUSE_CARD) {
+      requireEqual("error.code", "payment_method_unexpected_state", body.errorCode);
+      return Result.REJECTED;
+    }
     exchange.setObjectId(body.id);
+    if (specification.isCustomerChange()) {
+      return checkCustomerChange(specification, httpStatus, body);
+    }
     Result result = classifyOutcome(specification, httpStatus, body);
     checkObject(request.operation, result, body);
+    if (!exchange.getCustomerId().isEmpty()) {
+      checkSavedCard(result, body, exchange);
+    }
     requireCondition(!exchange.getSite().isEmpty(), "Missing Lantern-Site");
     requireCondition(exchange.getEpoch() > 0, "Missing Lantern-Epoch");
     if (result == Result.PENDING) {
@@ -115,6 +125,29 @@ final class ResponseChecker {
       requireCondition(headers.contains(SERVER_TIMING), "First response without Server-Timing");
     }
     return result;
+  }
+
+  private static Result checkCustomerChange(
+      OperationSpecification specification, int httpStatus, ResponseBody body)
+      throws ContractViolationException {
+    requireEqual("HTTP status", 200, httpStatus);
+    requireEqual("customer", "", body.customer);
+    String idPrefix =
+        specification.type() == Operation.DETACH_CARD
+            ? specification.subscription().cardId()
+            : "cus_";
+    requireCondition(body.id.startsWith(idPrefix), "Unexpected id");
+    return Result.APPROVED;
+  }
+
+  private static void checkSavedCard(Result result, ResponseBody body, Exchange.Builder exchange)
+      throws ContractViolationException {
+    requireEqual("customer", exchange.getCustomerId(), body.customer);
+    if (result == Result.APPROVED) {
+      requireCondition(
+          body.paymentMethod.startsWith(exchange.getRequestedMethodId()), "Another card has paid");
+      exchange.setPaymentMethodId(body.paymentMethod);
+    }
   }
 
   private static Result classifyOutcome(
@@ -133,6 +166,7 @@ final class ResponseChecker {
     boolean hasOwnOutcome =
         result == Result.PENDING
             || specification.type() == Operation.AUTHORIZE
+            || specification.type() == Operation.MISUSE_CARD
             || specification.type() == Operation.REFUND;
     String outcome = OUTCOME_LABELS.get(hasOwnOutcome ? result.getNumber() : Result.APPROVED_VALUE);
     requireEqual("outcome", specification.isUnconfirmed() ? "" : outcome, body.outcome);
@@ -145,8 +179,8 @@ final class ResponseChecker {
     }
     boolean isPending = result == Result.PENDING;
     return switch (specification.type()) {
-      case AUTHORIZE -> isPending ? "processing" : "requires_payment_method";
-      case CREATE, UPDATE -> "that of a 200";
+      case AUTHORIZE, MISUSE_CARD -> isPending ? "processing" : "requires_payment_method";
+      case CREATE, UPDATE, CREATE_CUSTOMER, DETACH_CARD -> "that of a 200";
       case REFUND -> isPending ? "pending" : "failed";
       case CAPTURE, CANCEL, UNRECOGNIZED -> isPending ? "processing" : "requires_capture";
     };

@@ -34,6 +34,12 @@ public enum Check {
       "A PaymentIntent gets another attempt only after every earlier one has failed",
       "PaymentIntents with several confirmations",
       "no PaymentIntent was confirmed more than once"),
+  SAVED_CARD_PAYS(
+      "A saved card stays saved until it is detached", "renewals", "the history has no renewal"),
+  SAVED_CARD_ONLY_FOR_CUSTOMER(
+      "A saved card pays only for its customer, and never after it was detached",
+      "attempts to misuse one",
+      "no card was presented after its detachment or without its customer"),
   FENCED_WITHIN_3_SECONDS(
       "A site cut off from the witness stops approving within 3 seconds",
       "requests after the deadline",

@@ -57,7 +57,9 @@ final class LifecycleChecker {
           case CAPTURE -> payment.getAmountCaptured() == (isApproved ? answer.getAmount() : 0);
           case CANCEL -> payment.getStatus().equals("canceled") == isApproved;
           case REFUND -> isRefundConsistent(payment, answer);
-          case AUTHORIZE, CREATE, UPDATE, UNRECOGNIZED -> false;
+          // SavedCardChecker judges it.
+          case MISUSE_CARD -> true;
+          case AUTHORIZE, CREATE, UPDATE, CREATE_CUSTOMER, DETACH_CARD, UNRECOGNIZED -> false;
         };
     if (!isConsistent) {
       findings.addViolation(

@@ -109,7 +109,16 @@ public final class Verifier {
     KeyChecker keys = new KeyChecker(faults, inputs.isSettled(), findings);
     ReferenceChecker references =
         new ReferenceChecker(faults, exceptions, refunds, inputs.isSettled(), findings);
-    runTasks(executor, createJoinTasks(history, ledgerByKey, keys::checkKey));
+    SavedCardChecker savedCards = new SavedCardChecker(findings);
+    runTasks(
+        executor,
+        createJoinTasks(
+            history,
+            ledgerByKey,
+            (key, exchanges, payments) -> {
+              keys.checkKey(key, exchanges, payments);
+              savedCards.checkKey(key, exchanges, payments);
+            }));
     runTasks(
         executor, createJoinTasks(acquirerRecords, ledgerByReference, references::checkReference));
     runTasks(

@@ -127,6 +127,11 @@ public final class ModelTransaction {
     }
   }
 
+  /** Each key has a card number of its own, or a saved card and an amount of its own. */
+  public String identifyKey() {
+    return hasStoredCredential ? getCardNumber() + " " + operation.getAmount() : getCardNumber();
+  }
+
   /** Returns whether a partial reversal has released what the capture left. */
   public boolean isRemainderReleased() {
     return isRemainderReleased;

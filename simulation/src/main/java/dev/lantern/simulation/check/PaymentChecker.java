@@ -27,11 +27,15 @@ public final class PaymentChecker {
     return finalViewsByKey.containsKey(key);
   }
 
-  /** P1: nothing is sent twice. Each key has its own card number. */
+  /** P1: nothing is sent twice. Each key has its own card number, or a saved card and an amount. */
   public void checkSend(AcquirerCall call, long leaseEpoch) {
     checkLease(leaseEpoch);
-    if (call.hasAuthorize()) {
-      requireFirstSend("card=" + call.getAuthorize().getCardNumber());
+    if (call.hasAuthorize() && !call.getAuthorize().getIsVerification()) {
+      long amount = call.getAuthorize().getOperation().getAmount();
+      requireFirstSend(
+          "card="
+              + call.getAuthorize().getCardNumber()
+              + (call.getAuthorize().hasStoredCredential() ? " amount=" + amount : ""));
       requireFirstSend("reference=" + call.getAuthorize().getOperation().getReference());
     } else if (call.hasRefund()) {
       requireFirstSend("reference=" + call.getRefund().getOperation().getReference());

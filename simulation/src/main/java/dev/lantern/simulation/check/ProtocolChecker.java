@@ -84,7 +84,9 @@ public final class ProtocolChecker {
         };
     Optional<Set<LogPosition>> positions = intents.findPositions(reference);
     // Only a leader that resolves a capture sends without a grant (P8).
-    if (reference == 0 || (positions.isEmpty() && call.hasCapture())) {
+    if (reference == 0
+        || call.getAuthorize().getIsVerification()
+        || (positions.isEmpty() && call.hasCapture())) {
       return;
     }
     QuorumChecker shard = getQuorumChecker(References.getShard(reference));

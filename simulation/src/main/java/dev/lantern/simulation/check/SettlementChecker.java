@@ -117,7 +117,7 @@ public final class SettlementChecker {
           && charge.getOriginalId() == 0
           && sumCompensations(charge) < charge.getAmount()
           && !hasOpenException(charge)) {
-        requireInvariant(chargedKeys.add(charge.getCardNumber()), "a key is charged once", charge);
+        requireInvariant(chargedKeys.add(charge.identifyKey()), "a key is charged once", charge);
       }
     }
   }

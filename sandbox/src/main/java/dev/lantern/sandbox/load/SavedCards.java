@@ -1,0 +1,137 @@
+package dev.lantern.sandbox.load;
+
+import dev.lantern.sandbox.history.proto.ExchangeOrBuilder;
+import dev.lantern.sandbox.history.proto.Operation;
+import dev.lantern.sandbox.history.proto.Result;
+import dev.lantern.sandbox.load.Merchants.Merchant;
+import io.netty.util.AsciiString;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The customers of one worker's merchants. A customer's first payment saves its card, and later
+ * ones are renewals. A card has one open request at a time, so each answer has one right value.
+ */
+final class SavedCards {
+  private static final AsciiString CUSTOMERS_PATH = AsciiString.cached("/v1/customers");
+
+  /** {@code cardId} is empty until the card is saved. */
+  record Subscription(String customerId, String cardId) {
+    static final Subscription NONE = new Subscription("", "");
+  }
+
+  private record IdleCard(Merchant merchant, Subscription subscription) {}
+
+  private final OperationFactory operations;
+  private final RandomGenerator random;
+  private final double detachedShare;
+  private final long targetCardCount;
+  private final Queue<IdleCard> idleCards = new ArrayDeque<>();
+
+  /** Includes the cards in use, and those that are about to be saved. */
+  private long cardCount;
+
+  SavedCards(
+      OperationFactory operations,
+      RandomGenerator random,
+      double detachedShare,
+      long targetCardCount) {
+    this.operations = operations;
+    this.random = random;
+    this.detachedShare = detachedShare;
+    this.targetCardCount = targetCardCount;
+  }
+
+  /** Returns the renewal of the card that has been idle longest, or else a new customer. */
+  MerchantOperation createRequest(Merchants merchants, long submittedAtUs) {
+    if (cardCount >= targetCardCount && idleCards.poll() instanceof IdleCard card) {
+      return operations.createOperation(
+          card.merchant(), planPayment(Operation.AUTHORIZE, card.subscription()), submittedAtUs);
+    }
+    cardCount++;
+    return operations.createOperation(
+        merchants.drawMerchant(random),
+        planChange(
+            Operation.CREATE_CUSTOMER,
+            CUSTOMERS_PATH,
+            "name=Customer&email=" + random.nextInt(Integer.MAX_VALUE) + "%40example.com",
+            Subscription.NONE),
+        submittedAtUs);
+  }
+
+  /** Returns what the merchant does after the final response to {@code previous}, if anything. */
+  Optional<MerchantOperation> continueSubscription(
+      MerchantOperation previous, ExchangeOrBuilder response) {
+    return Optional.ofNullable(planNextStep(previous, response))
+        .map(step ->
+            operations.createOperation(previous.merchant, step, response.getReceivedAtUs()));
+  }
+
+  private @Nullable OperationSpecification planNextStep(
+      MerchantOperation previous, ExchangeOrBuilder response) {
+    Operation type = previous.specification.type();
+    Subscription subscription = previous.specification.subscription();
+    boolean isApproved = response.getResult() == Result.APPROVED;
+    if (type == Operation.DETACH_CARD) {
+      return isApproved ? planPayment(Operation.MISUSE_CARD, subscription) : null;
+    }
+    if (type == Operation.MISUSE_CARD
+        || (type != Operation.CREATE_CUSTOMER && subscription.equals(Subscription.NONE))) {
+      return null;
+    }
+    if (subscription.cardId().isEmpty() && !isApproved) {
+      cardCount--;
+      return null;
+    }
+    if (type == Operation.CREATE_CUSTOMER) {
+      return planPayment(Operation.AUTHORIZE, new Subscription(response.getObjectId(), ""));
+    }
+    return planCardUse(
+        previous.merchant,
+        new Subscription(subscription.customerId(), response.getPaymentMethodId()));
+  }
+
+  private @Nullable OperationSpecification planCardUse(Merchant merchant, Subscription saved) {
+    if (random.nextDouble() < detachedShare) {
+      cardCount--;
+      return planChange(
+          Operation.DETACH_CARD,
+          AsciiString.of("/v1/payment_methods/" + saved.cardId() + "/detach"),
+          "",
+          saved);
+    }
+    idleCards.add(new IdleCard(merchant, saved));
+    // Without its customer, a saved card must not pay.
+    return random.nextDouble() < detachedShare
+        ? planPayment(Operation.MISUSE_CARD, new Subscription("", saved.cardId()))
+        : null;
+  }
+
+  private OperationSpecification planPayment(Operation type, Subscription subscription) {
+    String card =
+        subscription.cardId().isEmpty()
+            ? "setup_future_usage=off_session&" + operations.drawCardParameters()
+            : "payment_method=" + subscription.cardId();
+    boolean isRenewal = type == Operation.AUTHORIZE && !subscription.cardId().isEmpty();
+    return new OperationSpecification(
+        type,
+        OperationFactory.PAYMENT_INTENTS_PATH,
+        operations.drawAmount("usd"),
+        "usd",
+        "&currency=usd&confirm=true&customer="
+            + subscription.customerId()
+            + (isRenewal ? "&off_session=true&" : "&")
+            + card,
+        OperationFactory.SUCCEEDED,
+        "",
+        subscription);
+  }
+
+  private static OperationSpecification planChange(
+      Operation type, AsciiString path, String parameters, Subscription subscription) {
+    return new OperationSpecification(type, path, 0, "", parameters, "", "", subscription);
+  }
+}
