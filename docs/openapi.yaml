@@ -277,6 +277,21 @@ paths:
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
+    get:
+      operationId: listPaymentMethods
+      summary: List the cards of a customer
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/StartingAfter"
+        - $ref: "#/components/parameters/EndingBefore"
+        - {name: customer, in: query, required: true, schema: {type: string}}
+        - {name: type, in: query, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/PaymentMethodList"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
 
   /v1/payment_methods/{id}:
     get:
@@ -286,6 +301,223 @@ paths:
         - $ref: "#/components/parameters/Id"
       responses:
         "200": {$ref: "#/components/responses/PaymentMethod"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+    post:
+      operationId: updatePaymentMethod
+      summary: Change an attached card
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/OptionalKey"
+      requestBody: {$ref: "#/components/requestBodies/PaymentMethodUpdate"}
+      responses:
+        "200": {$ref: "#/components/responses/PaymentMethod"}
+        "402": {$ref: "#/components/responses/CardError"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/payment_methods/{id}/attach:
+    post:
+      operationId: attachPaymentMethod
+      summary: Verify a card, and save it for a customer
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/OptionalKey"
+      requestBody: {$ref: "#/components/requestBodies/Attachment"}
+      responses:
+        "200": {$ref: "#/components/responses/PaymentMethod"}
+        "402": {$ref: "#/components/responses/CardError"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/payment_methods/{id}/detach:
+    post:
+      operationId: detachPaymentMethod
+      summary: Remove a saved card, which then never pays again
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/OptionalKey"
+      responses:
+        "200": {$ref: "#/components/responses/PaymentMethod"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/customers:
+    post:
+      operationId: createCustomer
+      summary: Create a customer
+      parameters:
+        - $ref: "#/components/parameters/OptionalKey"
+      requestBody: {$ref: "#/components/requestBodies/Customer"}
+      responses:
+        "200": {$ref: "#/components/responses/Customer"}
+        "402": {$ref: "#/components/responses/CardError"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+    get:
+      operationId: listCustomers
+      summary: List customers
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/StartingAfter"
+        - $ref: "#/components/parameters/EndingBefore"
+        - $ref: "#/components/parameters/Created"
+        - {name: email, in: query, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/CustomerList"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/customers/{id}:
+    get:
+      operationId: retrieveCustomer
+      summary: Get a customer, also a deleted one
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200": {$ref: "#/components/responses/Customer"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+    post:
+      operationId: updateCustomer
+      summary: Change the named fields of a customer
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/OptionalKey"
+      requestBody: {$ref: "#/components/requestBodies/Customer"}
+      responses:
+        "200": {$ref: "#/components/responses/Customer"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+    delete:
+      operationId: deleteCustomer
+      summary: Delete a customer, and detach its cards
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200": {$ref: "#/components/responses/Customer"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/customers/{id}/payment_methods:
+    get:
+      operationId: listCustomerPaymentMethods
+      summary: List the cards of a customer
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/StartingAfter"
+        - $ref: "#/components/parameters/EndingBefore"
+        - {name: type, in: query, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/PaymentMethodList"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/setup_intents:
+    post:
+      operationId: createSetupIntent
+      summary: Create a SetupIntent, and confirm it if confirm is true
+      parameters:
+        - $ref: "#/components/parameters/OptionalKey"
+      requestBody: {$ref: "#/components/requestBodies/SetupIntent"}
+      responses:
+        "200": {$ref: "#/components/responses/SetupIntent"}
+        "402": {$ref: "#/components/responses/CardError"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+    get:
+      operationId: listSetupIntents
+      summary: List SetupIntents
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/StartingAfter"
+        - $ref: "#/components/parameters/EndingBefore"
+        - $ref: "#/components/parameters/Created"
+        - {name: customer, in: query, schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/SetupIntentList"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/setup_intents/{id}:
+    get:
+      operationId: retrieveSetupIntent
+      summary: Get a SetupIntent
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - {name: "expand[]", in: query, schema: {const: payment_method}}
+      responses:
+        "200": {$ref: "#/components/responses/SetupIntent"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+    post:
+      operationId: updateSetupIntent
+      summary: Change the customer, card, description or metadata of an open SetupIntent
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/OptionalKey"
+      requestBody: {$ref: "#/components/requestBodies/SetupIntent"}
+      responses:
+        "200": {$ref: "#/components/responses/SetupIntent"}
+        "402": {$ref: "#/components/responses/CardError"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/setup_intents/{id}/confirm:
+    post:
+      operationId: confirmSetupIntent
+      summary: Verify a card, and save it for the customer
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/OptionalKey"
+      requestBody: {$ref: "#/components/requestBodies/SetupIntent"}
+      responses:
+        "200": {$ref: "#/components/responses/SetupIntent"}
+        "402": {$ref: "#/components/responses/CardError"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/setup_intents/{id}/cancel:
+    post:
+      operationId: cancelSetupIntent
+      summary: Cancel an open SetupIntent
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/OptionalKey"
+      requestBody: {$ref: "#/components/requestBodies/SetupCancellation"}
+      responses:
+        "200": {$ref: "#/components/responses/SetupIntent"}
         "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
@@ -588,7 +820,82 @@ components:
     ServerTiming: {description: "acquirer;dur=MS, on a first final response.", schema: {type: string}}
     RetryAfter: {required: true, description: Seconds., schema: {type: integer}}
 
+  requestBodies:
+    Attachment:
+      content:
+        application/x-www-form-urlencoded:
+          schema: {$ref: "#/components/schemas/AttachmentRequest"}
+        application/json:
+          schema: {$ref: "#/components/schemas/AttachmentRequest"}
+    Customer:
+      content:
+        application/x-www-form-urlencoded:
+          schema: {$ref: "#/components/schemas/CustomerRequest"}
+        application/json:
+          schema: {$ref: "#/components/schemas/CustomerRequest"}
+    PaymentMethodUpdate:
+      content:
+        application/x-www-form-urlencoded:
+          schema: {$ref: "#/components/schemas/PaymentMethodUpdateRequest"}
+        application/json:
+          schema: {$ref: "#/components/schemas/PaymentMethodUpdateRequest"}
+    SetupCancellation:
+      content:
+        application/x-www-form-urlencoded:
+          schema: {$ref: "#/components/schemas/SetupCancellationRequest"}
+        application/json:
+          schema: {$ref: "#/components/schemas/SetupCancellationRequest"}
+    SetupIntent:
+      content:
+        application/x-www-form-urlencoded:
+          schema: {$ref: "#/components/schemas/SetupIntentRequest"}
+        application/json:
+          schema: {$ref: "#/components/schemas/SetupIntentRequest"}
+
   responses:
+    Customer:
+      description: The Customer.
+      content:
+        application/json:
+          schema:
+            oneOf:
+              - $ref: "#/components/schemas/Customer"
+              - type: object
+                additionalProperties: false
+                required: [id, object, deleted]
+                properties:
+                  id: {type: string, pattern: "^cus_"}
+                  object: {const: customer}
+                  deleted: {const: true}
+    SetupIntent:
+      description: The SetupIntent.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/SetupIntent"}
+    CustomerList:
+      description: One page, newest first.
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/List"
+            properties:
+              data: {items: {$ref: "#/components/schemas/Customer"}}
+    PaymentMethodList:
+      description: One page, newest first.
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/List"
+            properties:
+              data: {items: {$ref: "#/components/schemas/PaymentMethod"}}
+    SetupIntentList:
+      description: One page, newest first.
+      content:
+        application/json:
+          schema:
+            $ref: "#/components/schemas/List"
+            properties:
+              data: {items: {$ref: "#/components/schemas/SetupIntent"}}
     WebhookEndpoint:
       description: The endpoint.
       content:
@@ -697,6 +1004,8 @@ components:
       description: Latin characters with at least one letter, and none of < > \ ' " *.
       type: string
       maxLength: 22
+    CustomerId: {type: [string, "null"], pattern: "^cus_"}
+    CardCheck: {enum: [pass, fail, unavailable, unchecked, null]}
     Outcome: {enum: [approved, declined, pending, failed]}
     Expansion:
       type: array
@@ -786,7 +1095,8 @@ components:
                 request_overcapture: {enum: [if_available, never]}
                 request_three_d_secure: {const: automatic}
                 require_cvc_recollection: {const: false}
-                setup_future_usage: {const: none}
+                setup_future_usage: {enum: [none, off_session, on_session]}
+                three_d_secure: {$ref: "#/components/schemas/ThreeDSecureRequest"}
         payment_method_types: {type: array, contains: {const: card}}
         allowed_payment_method_types: {type: array, contains: {const: card}}
         automatic_payment_methods:
@@ -797,7 +1107,9 @@ components:
             allow_redirects: {enum: [always, never]}
         confirmation_method: {enum: [automatic, manual]}
         error_on_requires_action: {type: boolean}
-        off_session: {const: false}
+        customer: {type: string}
+        setup_future_usage: {enum: [off_session, on_session]}
+        off_session: {enum: [true, false, one_off, recurring], description: Needs an attached card.}
         return_url: {type: string, maxLength: 2048}
         statement_descriptor: {$ref: "#/components/schemas/Descriptor"}
         statement_descriptor_suffix: {$ref: "#/components/schemas/Descriptor"}
@@ -828,6 +1140,93 @@ components:
           required: [payment_method]
           properties:
             payment_method: {type: string, description: The stored card to copy.}
+    ThreeDSecureRequest:
+      description: The result of an authentication with another provider. Only in a confirmation.
+      type: object
+      additionalProperties: false
+      required: [version, cryptogram, transaction_id]
+      properties:
+        version: {enum: [1.0.2, 2.1.0, 2.2.0, 2.3.0, 2.3.1]}
+        cryptogram: {type: string, description: 20 to 24 bytes in Base64.}
+        transaction_id: {type: string, maxLength: 40}
+        electronic_commerce_indicator: {enum: ["01", "02", "05", "06", "07"]}
+        exemption_indicator: {const: none}
+        ares_trans_status: {enum: [A, C, I, "N", R, U, "Y"], description: Has no effect.}
+        requestor_challenge_indicator: {type: string, maxLength: 2, description: Has no effect.}
+    CustomerRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        business_name: {$ref: "#/components/schemas/Text"}
+        description: {$ref: "#/components/schemas/Text"}
+        email: {$ref: "#/components/schemas/Text"}
+        individual_name: {$ref: "#/components/schemas/Text"}
+        name: {$ref: "#/components/schemas/Text"}
+        phone: {$ref: "#/components/schemas/Text"}
+        address: {$ref: "#/components/schemas/Address"}
+        shipping: {$ref: "#/components/schemas/Shipping", description: Without a carrier or a number.}
+        metadata: {$ref: "#/components/schemas/Metadata"}
+        preferred_locales: {type: array, maxItems: 20, items: {type: string}}
+        tax_exempt: {enum: [exempt, none, reverse]}
+        invoice_settings: {$ref: "#/components/schemas/InvoiceSettings"}
+        payment_method: {type: string, description: Only on creation. The card to attach.}
+    InvoiceSettings:
+      type: object
+      additionalProperties: false
+      properties:
+        default_payment_method: {$ref: "#/components/schemas/Text"}
+    AttachmentRequest:
+      type: object
+      additionalProperties: false
+      required: [customer]
+      properties:
+        customer: {type: string}
+    PaymentMethodUpdateRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        card:
+          type: object
+          additionalProperties: false
+          properties:
+            exp_month: {type: integer, minimum: 1, maximum: 12}
+            exp_year: {type: integer}
+        billing_details: {$ref: "#/components/schemas/BillingDetails"}
+        metadata: {$ref: "#/components/schemas/Metadata"}
+        allow_redisplay: {type: string, description: Has no effect.}
+    SetupIntentRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        confirm: {type: boolean, description: Only on creation.}
+        usage: {enum: [off_session, on_session], default: off_session, description: Only on creation.}
+        automatic_payment_methods: {type: object, description: Only on creation. Has no effect.}
+        customer: {type: string, description: Not in /confirm.}
+        description: {type: string, maxLength: 1000, description: Not in /confirm.}
+        metadata: {$ref: "#/components/schemas/Metadata", description: Not in /confirm.}
+        payment_method_types: {type: array, contains: {const: card}, description: Not in /confirm.}
+        payment_method: {type: string}
+        payment_method_data: {$ref: "#/components/schemas/PaymentMethodRequest"}
+        payment_method_options:
+          type: object
+          additionalProperties: false
+          properties:
+            card:
+              type: object
+              additionalProperties: false
+              properties:
+                moto: {const: false}
+                request_three_d_secure: {const: automatic}
+                three_d_secure: {$ref: "#/components/schemas/ThreeDSecureRequest"}
+        return_url: {type: string, description: Not in an update. Has no effect.}
+        use_stripe_sdk: {type: boolean, description: Not in an update. Has no effect.}
+        expand: {type: array, items: {const: payment_method}}
+    SetupCancellationRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        cancellation_reason: {enum: [abandoned, duplicate, requested_by_customer]}
+        expand: {type: array, items: {const: payment_method}}
     CaptureRequest:
       type: object
       additionalProperties: false
@@ -896,6 +1295,8 @@ components:
           type: [string, "null"]
           pattern: "^pi_[0-9A-Z]{12}_secret_[0-9a-f]{32}$"
         next_action: {type: "null"}
+        customer: {$ref: "#/components/schemas/CustomerId", description: Can be absent if it is null.}
+        setup_future_usage: {enum: [off_session, on_session, null], description: Can be absent too.}
         payment_method_types: {const: [card]}
         latest_charge:
           oneOf:
@@ -938,6 +1339,7 @@ components:
         status: {enum: [succeeded, failed], description: Of the authorization; see captured.}
         paid: {type: boolean, description: The authorization is approved.}
         disputed: {const: false}
+        customer: {$ref: "#/components/schemas/CustomerId", description: Can be absent if it is null.}
         statement_descriptor: {type: string, description: Present if it was given.}
         calculated_statement_descriptor:
           {type: [string, "null"], maxLength: 22, description: What the acquirer received.}
@@ -979,14 +1381,21 @@ components:
               unevaluatedProperties: false
               required: [three_d_secure, checks]
               properties:
-                three_d_secure: {type: "null"}
+                network_transaction_id: {type: string, description: Present if the card was saved.}
+                three_d_secure:
+                  type: [object, "null"]
+                  additionalProperties: false
+                  properties:
+                    version: {type: string}
+                    transaction_id: {type: string}
+                    electronic_commerce_indicator: {$ref: "#/components/schemas/Text"}
                 checks:
                   type: object
                   additionalProperties: false
                   properties:
-                    address_line1_check: {enum: [unchecked, null]}
-                    address_postal_code_check: {enum: [unchecked, null]}
-                    cvc_check: {type: "null"}
+                    address_line1_check: {$ref: "#/components/schemas/CardCheck"}
+                    address_postal_code_check: {$ref: "#/components/schemas/CardCheck"}
+                    cvc_check: {$ref: "#/components/schemas/CardCheck"}
         description: {$ref: "#/components/schemas/Text"}
         receipt_email: {$ref: "#/components/schemas/Text"}
         statement_descriptor_suffix: {$ref: "#/components/schemas/Text"}
@@ -1001,6 +1410,7 @@ components:
         exp_month: {type: integer, minimum: 1, maximum: 12}
         exp_year: {type: integer, minimum: 2000}
         funding: {const: unknown}
+        fingerprint: {type: string, description: Equal for equal numbers of one merchant.}
     PaymentMethod:
       type: object
       additionalProperties: false
@@ -1011,9 +1421,65 @@ components:
         created: {type: integer}
         type: {const: card}
         livemode: {type: boolean}
-        customer: {type: "null"}
+        customer: {$ref: "#/components/schemas/CustomerId"}
         card: {$ref: "#/components/schemas/Card", unevaluatedProperties: false}
         billing_details: {$ref: "#/components/schemas/BillingDetails"}
+        metadata: {$ref: "#/components/schemas/Metadata"}
+    Customer:
+      type: object
+      additionalProperties: false
+      required: [id, object, created, livemode, email, name, invoice_settings, metadata]
+      properties:
+        id: {type: string, pattern: "^cus_"}
+        object: {const: customer}
+        created: {type: integer}
+        livemode: {type: boolean}
+        business_name: {$ref: "#/components/schemas/Text"}
+        description: {$ref: "#/components/schemas/Text"}
+        email: {$ref: "#/components/schemas/Text"}
+        individual_name: {$ref: "#/components/schemas/Text"}
+        name: {$ref: "#/components/schemas/Text"}
+        phone: {$ref: "#/components/schemas/Text"}
+        address:
+          oneOf:
+            - {type: "null"}
+            - $ref: "#/components/schemas/Address"
+        shipping: {$ref: "#/components/schemas/Shipping"}
+        balance: {const: 0}
+        currency: {type: "null"}
+        default_source: {type: "null"}
+        delinquent: {const: false}
+        tax_exempt: {enum: [exempt, none, reverse]}
+        invoice_settings: {$ref: "#/components/schemas/InvoiceSettings"}
+        preferred_locales: {type: array, items: {type: string}}
+        metadata: {$ref: "#/components/schemas/Metadata"}
+    SetupIntent:
+      type: object
+      additionalProperties: false
+      required:
+        [id, object, created, livemode, status, client_secret, next_action, payment_method_types,
+         customer, usage, payment_method, last_setup_error, cancellation_reason, description, metadata]
+      properties:
+        id: {type: string, pattern: "^seti_"}
+        object: {const: setup_intent}
+        created: {type: integer}
+        livemode: {type: boolean}
+        status: {enum: [requires_payment_method, requires_confirmation, succeeded, canceled]}
+        client_secret: {type: string}
+        next_action: {type: "null"}
+        payment_method_types: {const: [card]}
+        customer: {$ref: "#/components/schemas/CustomerId"}
+        usage: {enum: [off_session, on_session]}
+        payment_method:
+          oneOf:
+            - {type: [string, "null"], pattern: "^pm_"}
+            - $ref: "#/components/schemas/PaymentMethod"
+        last_setup_error:
+          oneOf:
+            - {type: "null"}
+            - $ref: "#/components/schemas/Error"
+        cancellation_reason: {enum: [abandoned, duplicate, requested_by_customer, null]}
+        description: {$ref: "#/components/schemas/Text"}
         metadata: {$ref: "#/components/schemas/Metadata"}
     Refund:
       type: object
@@ -1104,6 +1570,16 @@ components:
             - charge.expired
             - charge.refunded
             - charge.refund.updated
+            - customer.created
+            - customer.updated
+            - customer.deleted
+            - payment_method.attached
+            - payment_method.updated
+            - payment_method.detached
+            - setup_intent.created
+            - setup_intent.succeeded
+            - setup_intent.setup_failed
+            - setup_intent.canceled
         api_version: {type: string, description: The request's Stripe-Version if it has one.}
         livemode: {type: boolean}
         pending_webhooks: {type: integer}
@@ -1124,6 +1600,9 @@ components:
                 - $ref: "#/components/schemas/PaymentIntent"
                 - $ref: "#/components/schemas/Refund"
                 - $ref: "#/components/schemas/Charge"
+                - $ref: "#/components/schemas/Customer"
+                - $ref: "#/components/schemas/PaymentMethod"
+                - $ref: "#/components/schemas/SetupIntent"
     WebhookEndpointRequest:
       type: object
       additionalProperties: false
@@ -1188,3 +1667,4 @@ components:
         payment_intent: {$ref: "#/components/schemas/PaymentIntent"}
         payment_method: {$ref: "#/components/schemas/PaymentMethod"}
         refund: {$ref: "#/components/schemas/Refund"}
+        setup_intent: {$ref: "#/components/schemas/SetupIntent"}

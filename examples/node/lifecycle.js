@@ -185,3 +185,37 @@ console.log(`latest event: ${event.type} ${eventPayment.metadata.name}`);
 
 const balance = await stripe.balance.retrieve();
 console.log(`balance: ${balance.pending[0].amount + balance.available[0].amount}`);
+
+const customer = await performOnce(`${orderId}-customer`, (options) =>
+  stripe.customers.create({ email: `${orderId}@example.com`, name: 'Ada' }, options),
+);
+console.log(`customer: ${customer.name}`);
+
+const plan = { amount: 900, currency: 'usd', confirm: true, customer: customer.id };
+const signUp = await performOnce(`${orderId}-sign-up`, (options) =>
+  stripe.paymentIntents.create(
+    { ...plan, payment_method: method.id, setup_future_usage: 'off_session' },
+    options,
+  ),
+);
+const setup = await performOnce(`${orderId}-setup`, (options) =>
+  stripe.setupIntents.create(
+    { customer: customer.id, payment_method: 'pm_card_mastercard', confirm: true },
+    options,
+  ),
+);
+const cards = await stripe.customers.listPaymentMethods(customer.id);
+const lastDigits = cards.data.map((card) => card.card?.last4).sort();
+console.log(`saved cards: ${signUp.status} ${setup.status} ${lastDigits.join(' ')}`);
+
+/** @param {string} month */
+const renewPlan = (month) =>
+  performOnce(`${orderId}-${month}`, (options) =>
+    stripe.paymentIntents.create({ ...plan, payment_method: method.id, off_session: true }, options),
+  );
+console.log(`renewal: ${(await renewPlan('february')).status}`);
+
+await performOnce(`${orderId}-detach`, (options) =>
+  stripe.paymentMethods.detach(method.id, {}, options),
+);
+console.log(`detached card: ${(await expectError(renewPlan('march'))).code}`);

@@ -6,13 +6,16 @@ import com.stripe.exception.InvalidRequestException;
 import com.stripe.exception.StripeException;
 import com.stripe.model.Balance;
 import com.stripe.model.Charge;
+import com.stripe.model.Customer;
 import com.stripe.model.Event;
 import com.stripe.model.PaymentIntent;
 import com.stripe.model.PaymentMethod;
 import com.stripe.model.Refund;
+import com.stripe.model.SetupIntent;
 import com.stripe.model.StripeObjectInterface;
 import com.stripe.net.RequestOptions;
 import com.stripe.param.BalanceTransactionListParams;
+import com.stripe.param.CustomerCreateParams;
 import com.stripe.param.EventListParams;
 import com.stripe.param.PaymentIntentCancelParams;
 import com.stripe.param.PaymentIntentCaptureParams;
@@ -23,6 +26,7 @@ import com.stripe.param.PaymentIntentRetrieveParams;
 import com.stripe.param.PaymentIntentUpdateParams;
 import com.stripe.param.PaymentMethodCreateParams;
 import com.stripe.param.RefundCreateParams;
+import com.stripe.param.SetupIntentCreateParams;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -71,6 +75,7 @@ public final class Lifecycle {
     lifecycle.refundSale(lifecycle.chargeCard(method));
     lifecycle.captureAndCancel(method);
     lifecycle.printReports(method.getCreated() - 1);
+    lifecycle.renewAndDetach(lifecycle.saveCards(method), method);
   }
 
   /**
@@ -292,6 +297,61 @@ public final class Lifecycle {
     printStep(
         "balance",
         balance.getPending().get(0).getAmount() + balance.getAvailable().get(0).getAmount());
+  }
+
+  private Customer saveCards(PaymentMethod method) throws StripeException, InterruptedException {
+    CustomerCreateParams person =
+        CustomerCreateParams.builder().setEmail(orderId + "@example.com").setName("Ada").build();
+    Customer customer =
+        performOnce("customer", options -> stripe.v1().customers().create(person, options));
+    printStep("customer", customer.getName());
+
+    PaymentIntentCreateParams firstPayment =
+        describePlan(customer, method)
+            .setSetupFutureUsage(PaymentIntentCreateParams.SetupFutureUsage.OFF_SESSION)
+            .build();
+    PaymentIntent signUp =
+        performOnce(
+            "sign-up", options -> stripe.v1().paymentIntents().create(firstPayment, options));
+    SetupIntentCreateParams secondCard =
+        SetupIntentCreateParams.builder()
+            .setCustomer(customer.getId())
+            .setPaymentMethod("pm_card_mastercard")
+            .setConfirm(true)
+            .build();
+    SetupIntent setup =
+        performOnce("setup", options -> stripe.v1().setupIntents().create(secondCard, options));
+    String lastDigits =
+        stripe.v1().customers().paymentMethods().list(customer.getId()).getData().stream()
+            .map(card -> card.getCard().getLast4())
+            .sorted()
+            .collect(Collectors.joining(" "));
+    printStep("saved cards", signUp.getStatus(), setup.getStatus(), lastDigits);
+    return customer;
+  }
+
+  private void renewAndDetach(Customer customer, PaymentMethod method)
+      throws StripeException, InterruptedException {
+    PaymentIntentCreateParams renewal = describePlan(customer, method).setOffSession(true).build();
+    Request<PaymentIntent> renew = options -> stripe.v1().paymentIntents().create(renewal, options);
+    printStep("renewal", performOnce("february", renew).getStatus());
+
+    performOnce("detach", options -> stripe.v1().paymentMethods().detach(method.getId(), options));
+    try {
+      performOnce("march", renew);
+    } catch (InvalidRequestException e) {
+      printStep("detached card", e.getCode());
+    }
+  }
+
+  private static PaymentIntentCreateParams.Builder describePlan(
+      Customer customer, PaymentMethod method) {
+    return PaymentIntentCreateParams.builder()
+        .setAmount(900L)
+        .setCurrency("usd")
+        .setConfirm(true)
+        .setCustomer(customer.getId())
+        .setPaymentMethod(method.getId());
   }
 
   private static void printStep(String step, Object... values) {

@@ -1,15 +1,21 @@
 package dev.lantern.simulation;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.payments.client.PaymentQueries;
 import dev.lantern.payments.client.SubmissionResult;
+import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.OperationView;
 import dev.lantern.simulation.acquirer.ModelProfiles;
 import dev.lantern.simulation.check.PaymentChecker;
 import dev.lantern.simulation.check.SavedCardChecker;
 import dev.lantern.simulation.machine.GatewayMachine;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -24,6 +30,8 @@ final class CustomerSchedule {
   private final RetryingClient client;
   private final SavedCardChecker checker;
   private final List<Shopper> shoppers = new ArrayList<>();
+  private final Map<ByteString, Operation> outcomesByKey = new LinkedHashMap<>();
+  private final Map<ByteString, Operation> unobservedByKey = new LinkedHashMap<>();
   private boolean isStopped;
 
   private CustomerSchedule(long seed, Consumer<String> trace) {
@@ -61,14 +69,9 @@ final class CustomerSchedule {
     waiter.requireCondition("every request gets an outcome", this::isFinished);
     shoppers.forEach(Shopper::checkCardList);
     waiter.requireCondition("every list is read", this::isFinished);
+    waiter.requireCondition("every payment is found", this::findUnobservedPayments);
     Schedule.checkSettlement(
-        cluster,
-        waiter,
-        new BatchCloser(cluster),
-        () ->
-            cluster.getPaymentChecker().getFinalOperations().stream()
-                .filter(operation -> operation.getAmount() > 0)
-                .toList());
+        cluster, waiter, new BatchCloser(cluster), () -> List.copyOf(outcomesByKey.values()));
     return Schedule.Result.create(cluster, waiter);
   }
 
@@ -97,6 +100,41 @@ final class CustomerSchedule {
     PaymentChecker payments = cluster.getPaymentChecker();
     ByteString key = request.getIdempotencyKey();
     boolean wasFinal = payments.isFinal(key);
-    return result -> payments.checkAnswer(key, wasFinal, result, gateway.getLeaseEpoch());
+    boolean isPayment = request.getKind() == OperationKind.SALE;
+    if (isPayment && !wasFinal) {
+      unobservedByKey.put(key, request);
+    }
+    return result -> {
+      payments.checkAnswer(key, wasFinal, result, gateway.getLeaseEpoch());
+      if (isPayment && result instanceof SubmissionResult.Completed completed) {
+        recordOutcome(key, completed.view());
+      }
+    };
+  }
+
+  /** The retry of a payment whose card is gone is answered from its key, without a submission. */
+  private boolean findUnobservedPayments() {
+    for (Operation request : unobservedByKey.values()) {
+      ByteString key = request.getIdempotencyKey();
+      FindOperation query =
+          FindOperation.newBuilder()
+              .setMerchant(request.getMerchant())
+              .setIdempotencyKey(key)
+              .build();
+      cluster
+          .pickGateway()
+          .useShardClient(shards ->
+              new PaymentQueries(shards, cluster.getTopology())
+                  .findOperation(query, found -> recordOutcome(key, found.getView()), () -> {}));
+    }
+    return unobservedByKey.isEmpty();
+  }
+
+  /** {@code view} is empty for a key that is unused. */
+  private void recordOutcome(ByteString key, OperationView view) {
+    unobservedByKey.remove(key);
+    if (view.hasOperation()) {
+      outcomesByKey.put(key, view.getOperation());
+    }
   }
 }

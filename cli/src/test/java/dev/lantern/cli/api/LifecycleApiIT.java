@@ -22,7 +22,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 /**
  * Captures, cancellations, refunds, stored cards, lists and isolation. Each test has a merchant.
  */
-final class LifecycleApiIT {
+final class LifecycleApiIT extends CustomerCases {
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
 
   private static final AtomicInteger NEXT_MERCHANT_INDEX = new AtomicInteger();
@@ -91,7 +91,11 @@ final class LifecycleApiIT {
     assertThat(other.get(chargePath + "/refunds").describeError())
         .isEqualTo("404 resource_missing id");
     assertThat(merchant.get(chargePath + "/refunds").listTexts("/id")).hasSize(3);
+    String checkout = PAYMENTS + "/" + merchant.post(PAYMENTS, "amount=50&currency=usd").getId();
+    merchant.post(checkout, "payment_method=pm_card_visa").requireSuccess();
+    merchant.post(checkout + "/confirm", "").requireSuccess();
     merchant.get("/ready");
+    checkCustomerRoutes(createMerchant(), createMerchant());
     WebhookEndpointChecks.checkRoutes(createMerchant(), createMerchant());
     assertThat(openApi.listUncoveredOperations()).isEmpty();
   }
@@ -387,7 +391,18 @@ final class LifecycleApiIT {
     }
   }
 
-  private MerchantClient createMerchant() throws IOException {
+  @Override
+  MerchantClient getMerchant() {
+    return merchant;
+  }
+
+  @Override
+  TestCluster getCluster() {
+    return CLUSTER;
+  }
+
+  @Override
+  MerchantClient createMerchant() throws IOException {
     return new MerchantClient(CLUSTER, openApi, NEXT_MERCHANT_INDEX.getAndIncrement());
   }
 

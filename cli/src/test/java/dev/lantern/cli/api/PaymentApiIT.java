@@ -109,7 +109,7 @@ final class PaymentApiIT {
             merchant
                 .get("/v1/charges/" + response.getText("/latest_charge"))
                 .getText("/payment_method_details/card/checks/address_postal_code_check"))
-        .isEqualTo("unchecked");
+        .isEqualTo("pass");
     assertThat(
             merchant
                 .get(PAYMENTS + "/" + response.getId() + "?expand%5B%5D=payment_method")
@@ -212,7 +212,7 @@ final class PaymentApiIT {
     "[card][request_three_d_secure], challenge, 400",
     "[card][require_cvc_recollection], true, 400",
     "[card][moto], true, 400",
-    "[card][setup_future_usage], off_session, 400",
+    "[card][setup_future_usage], always, 400",
     "[card][request_overcapture], always, 400",
     "[card][request_3d_secure], any, 400 parameter_unknown",
     "[card][network], visa, 400 parameter_unknown",

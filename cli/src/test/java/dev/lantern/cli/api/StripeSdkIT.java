@@ -53,6 +53,10 @@ final class StripeSdkIT {
       transactions: 2500 -1500 -500 2000
       latest event: payment_intent.canceled unneeded
       balance: 2500
+      customer: Ada
+      saved cards: succeeded succeeded 4242 4444
+      renewal: succeeded
+      detached card: payment_method_unexpected_state
       """;
 
   private record Program(Process process, Path outputFile, Path errorFile) {
@@ -106,9 +110,11 @@ final class StripeSdkIT {
     startExamples();
     requireExpectedOutputs();
 
-    // Two pairs, so that the site is lost during refunds in one and during sales in the other.
+    // Three pairs, so that the site is lost during refunds, sales and the saving of cards.
+    List<Program> customerPair = startPausedExamples("customer:");
     List<Program> refundPair = startPausedExamples("decline:");
     List<Program> salePair = startPausedExamples("stored card:");
+    customerPair.forEach(program -> program.sendSignal("CONT"));
     refundPair.forEach(program -> program.sendSignal("CONT"));
     salePair.forEach(program -> program.sendSignal("CONT"));
     cluster.injectFault("kill a");
@@ -116,7 +122,7 @@ final class StripeSdkIT {
     requireExpectedOutputs();
 
     cluster.runCommand("settlement", "close");
-    assertThat(sumSettledAmounts()).isEqualTo(2500L * programs.size());
+    assertThat(sumSettledAmounts()).isEqualTo((2500L + 2 * 900) * programs.size());
 
     programs.add(startProgram(List.of("node", "node/webhooks.js"), 0));
     assertThat(programs.getLast().awaitOutput())

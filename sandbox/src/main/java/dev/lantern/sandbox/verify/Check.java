@@ -40,6 +40,10 @@ public enum Check {
       "A saved card pays only for its customer, and never after it was detached",
       "attempts to misuse one",
       "no card was presented after its detachment or without its customer"),
+  STORED_CREDENTIAL_SENT(
+      "The acquirer learns who initiated a saved card's payment, and its first use",
+      "authorizations",
+      "no card was saved"),
   FENCED_WITHIN_3_SECONDS(
       "A site cut off from the witness stops approving within 3 seconds",
       "requests after the deadline",

@@ -120,7 +120,14 @@ public final class Verifier {
               savedCards.checkKey(key, exchanges, payments);
             }));
     runTasks(
-        executor, createJoinTasks(acquirerRecords, ledgerByReference, references::checkReference));
+        executor,
+        createJoinTasks(
+            acquirerRecords,
+            ledgerByReference,
+            (reference, records, payments) -> {
+              references.checkReference(reference, records, payments);
+              savedCards.checkReference(records, payments);
+            }));
     runTasks(
         executor,
         createJoinTasks(

@@ -62,6 +62,18 @@ final class RunRecords {
     findLedgerPayment("second card").setId("pi_checkout").setRevision(2);
     addExchange("double click", 9_200, Result.REJECTED, "a", 1).setCheckoutId("pi_checkout");
 
+    addApprovedPayment("renewal", 16_000, "b", 2)
+        .setCompletedOperation(true)
+        .setCustomerId("cus_1")
+        .setRequestedMethodId("pm_1");
+    findLedgerPayment("renewal").setCustomer("cus_1").setCardUsage("merchant_initiated");
+    findAcquirerRecord("authorization", "renewal")
+        .setCardUsage("merchant_initiated")
+        .setHasNetworkTransactionId(true);
+    addExchange("misuse", 17_000, Result.REJECTED, "b", 2)
+        .setCompletedOperation(true)
+        .setOperation(Operation.MISUSE_CARD);
+
     addLedgerPayment("unvoidable", Result.FAILED, 2);
     addAcquirerRecord("authorization", "unvoidable").setApproved(true);
     addAcquirerRecord("reversal", "unvoidable").setFault("rejected");

@@ -452,6 +452,25 @@ class VerifierTest {
     assertFailures(RESPONSES_VALID);
   }
 
+  @Test
+  void detectsADetachedCardThatReachedItsAcquirer() throws Exception {
+    records.addLedgerPayment("misuse", Result.DECLINED, 2);
+    records.addAcquirerRecord("authorization", "misuse");
+    assertFailures(Check.SAVED_CARD_ONLY_FOR_CUSTOMER);
+  }
+
+  @Test
+  void detectsARenewalForAnotherCustomer() throws Exception {
+    records.findLedgerPayment("renewal").setCustomer("cus_2");
+    assertFailures(Check.SAVED_CARD_PAYS);
+  }
+
+  @Test
+  void detectsARenewalThatDoesNotCiteTheFirstUse() throws Exception {
+    records.findAcquirerRecord("authorization", "renewal").setHasNetworkTransactionId(false);
+    assertFailures(Check.STORED_CREDENTIAL_SENT);
+  }
+
   private void assertFailures(Check... expected) throws Exception {
     VerificationReport report = Verifier.verify(records.toInputs());
     assertThat(findChecks(report, Status.FAIL)).as(report.format()).containsExactly(expected);

@@ -1,17 +1,17 @@
 package dev.lantern.simulation.check;
 
-import java.util.List;
-import dev.lantern.simulation.acquirer.ModelAcquirer;
-import dev.lantern.simulation.acquirer.ModelTransaction;
-import java.util.stream.Stream;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.acquirer.proto.StoredCredential;
+import dev.lantern.simulation.acquirer.ModelAcquirer;
+import dev.lantern.simulation.acquirer.ModelTransaction;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Checks the calls that acquirers receive against what the merchant knew when it asked for them.
@@ -54,7 +54,8 @@ public final class SavedCardChecker {
             ? Purpose.FIRST_USE
             : Objects.requireNonNull(
                 purposesByAmount.get(authorization.getOperation().getAmount()));
-    Set<Long> firstReferences = firstReferencesByCard.computeIfAbsent(authorization.getCardNumber(), _ -> new HashSet<>());
+    Set<Long> firstReferences =
+        firstReferencesByCard.computeIfAbsent(authorization.getCardNumber(), _ -> new HashSet<>());
     StoredCredential.Usage expectedUsage =
         switch (purpose) {
           case FIRST_USE -> StoredCredential.Usage.FIRST;
@@ -71,14 +72,20 @@ public final class SavedCardChecker {
     }
     if (purpose == Purpose.FIRST_USE) {
       firstReferences.add(authorization.getOperation().getReference());
-    } else if (firstReferences.stream().flatMap(this::listNetworkIds).noneMatch(credential.getNetworkTransactionId()::equals)) {
+    } else if (firstReferences.stream()
+        .flatMap(this::listNetworkIds)
+        .noneMatch(credential.getNetworkTransactionId()::equals)) {
       throw new InvariantViolation("a later use cites the first", firstReferences + ": " + call);
     }
   }
 
   /** Returns the ids that {@link ModelAcquirer} gives the verification or the payment. */
   private Stream<String> listNetworkIds(long reference) {
-    Stream<Long> paymentIds = acquirers.stream().flatMap(acquirer -> acquirer.getTransactions().stream()).filter(transaction -> transaction.getReference() == reference).map(ModelTransaction::getId);
+    Stream<Long> paymentIds =
+        acquirers.stream()
+            .flatMap(acquirer -> acquirer.getTransactions().stream())
+            .filter(transaction -> transaction.getReference() == reference)
+            .map(ModelTransaction::getId);
     return Stream.concat(Stream.of(Long.MAX_VALUE - reference), paymentIds).map(id -> "N" + id);
   }
 }

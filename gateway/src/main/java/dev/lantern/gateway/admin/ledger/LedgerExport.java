@@ -4,6 +4,11 @@ import com.google.protobuf.ByteString;
 import dev.lantern.common.Json;
 import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.runtime.MessageTypes;
+import dev.lantern.gateway.objects.ObjectFields;
+import dev.lantern.gateway.objects.ObjectType;
+import dev.lantern.gateway.proto.CardUsage;
+import dev.lantern.gateway.proto.FutureUsage;
+import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.merchants.MerchantIds;
 import dev.lantern.payments.operation.Attempts;
@@ -119,8 +124,9 @@ public final class LedgerExport {
         .writeStringProperty(
             "capture_method", payment.getKind() == OperationKind.SALE ? "automatic" : "manual")
         .writeStringProperty("status", PaymentStatus.getStatus(payment, state).getLabel())
-        .writeNumberProperty("amount_captured", state.getCapturedAmount())
-        .writeArrayPropertyStart("refunds");
+        .writeNumberProperty("amount_captured", state.getCapturedAmount());
+    writeCardUsage(json, payment);
+    json.writeArrayPropertyStart("refunds");
     for (Operation followUp : followUps.getOperationsList()) {
       if (followUp.getKind() == OperationKind.REFUND) {
         writeOperation(json.writeStartObject(), "re_", followUp);
@@ -129,6 +135,22 @@ public final class LedgerExport {
       }
     }
     json.writeEndArray().writeEndObject().writeRaw('\n');
+  }
+
+  /** Writes nothing for a payment that has no customer and no stored credential. */
+  private static void writeCardUsage(JsonGenerator json, Operation payment) {
+    ObjectDetails details = ObjectFields.parseDetails(payment.getDetails());
+    CardUsage usage = details.getCardUsage();
+    if (usage.getCustomerReference() != 0) {
+      json.writeStringProperty(
+          "customer", ObjectType.CUSTOMER.formatId(usage.getCustomerReference()));
+    }
+    if (details.getPaymentMethod().getCustomerReference() != 0) {
+      json.writeStringProperty(
+          "card_usage", usage.getIsOffSession() ? "merchant_initiated" : "customer_initiated");
+    } else if (usage.getFutureUsage() != FutureUsage.NO_FUTURE_USAGE) {
+      json.writeStringProperty("card_usage", "first");
+    }
   }
 
   /** An adopted capture can be of a duplicate, which then settles in place of the approval. */
