@@ -1,5 +1,8 @@
 package dev.lantern.cli;
 
+import dev.lantern.common.warmup.WarmUpLoop;
+import ch.qos.logback.core.spi.FilterReply;
+import ch.qos.logback.core.filter.Filter;
 import ch.qos.logback.classic.AsyncAppender;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
@@ -35,6 +38,7 @@ public final class Logging {
     appender.setContext(getContext());
     appender.setQueueSize(QUEUE_CAPACITY);
     appender.setNeverBlock(true);
+    appender.addFilter(new WarmUpFilter());
     appender.addFilter(new WarningLimiter(System::nanoTime));
     appender.addAppender(createConsoleAppender(new JsonLayout(node)));
     appender.start();
@@ -67,6 +71,19 @@ public final class Logging {
 
   private static LoggerContext getContext() {
     return (LoggerContext) LoggerFactory.getILoggerFactory();
+  }
+
+  /** The terms and payments of a warm-up are synthetic, and would mislead an operator. */
+  private static final class WarmUpFilter extends Filter<ILoggingEvent> {
+    private static final String THREAD_PREFIX = WarmUpLoop.ADDRESS.node() + "-";
+
+    @Override
+    public FilterReply decide(ILoggingEvent event) {
+      return event.getThreadName().startsWith(THREAD_PREFIX)
+              && !event.getLevel().isGreaterOrEqual(Level.ERROR)
+          ? FilterReply.DENY
+          : FilterReply.NEUTRAL;
+    }
   }
 
   private static final class JsonLayout extends LayoutBase<ILoggingEvent> {
