@@ -437,6 +437,7 @@ class LostDecisionTest {
 
   private static ModelTransaction sendWithoutResponse(
       SettlementFixture fixture, Operation.Builder request) {
+    fixture.acquirer.approveAuthorizations();
     fixture.acquirer.setMode(Mode.DROP_RESPONSES);
     fixture.submitOperation(request);
     fixture.runFor(Duration.ofSeconds(8));

@@ -15,7 +15,7 @@ final class InvalidKeyFilter {
   private static final int BIT_COUNT = 1 << 22;
 
   /** An evicted mark keeps its bit, so the filter is loaded again after this many new marks. */
-  private static final int MAX_ADDED_COUNT = BIT_COUNT / 4;
+  static final int MAX_ADDED_COUNT = BIT_COUNT / 4;
 
   private static final byte[] FIRST_KEY = TableKeys.INVALID_KEY.createKey(0);
   private static final byte[] END_KEY = createSuccessor(TableKeys.INVALID_KEY.createKey(-1));
