@@ -49,7 +49,6 @@ final class IntentPrefetcher {
     for (Operation intent : intents) {
       sum += intent.getIdempotencyKey().size() + intent.getFingerprint().size();
       sum += intent.getEncryptedCard().size() + intent.getDetails().size();
-      sum += intent.getCurrency().length() + intent.getAcquirer().length();
     }
     checksum = sum;
   }

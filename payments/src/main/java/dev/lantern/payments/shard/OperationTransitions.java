@@ -1,5 +1,8 @@
 package dev.lantern.payments.shard;
 
+import java.util.function.Function;
+import java.util.HashMap;
+import java.util.Map;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.operation.Operations;
@@ -21,6 +24,9 @@ final class OperationTransitions {
   private final AppliedState state;
   private final OperationTable operations;
   private final PaymentLifecycle lifecycle;
+
+  /** The names of acquirers and currencies. */
+  private final Map<String, String> internedNames = new HashMap<>();
 
   OperationTransitions(AppliedState state) {
     this.state = state;
@@ -67,7 +73,9 @@ final class OperationTransitions {
         request
             .setReference(operations.assignReference())
             .setCreatedAtMs(state.getJournalTimeMs())
-            .setIntentEpoch(state.getEpoch());
+            .setIntentEpoch(state.getEpoch())
+            .setAcquirer(internName(request.getAcquirer()))
+            .setCurrency(internName(request.getCurrency()));
     OperationKind kind = builder.getKind();
     if (Operations.isSettleable(kind) && !builder.hasDeferral()) {
       builder.setBatchId(state.getSettlement().assignBatch(builder.build()));
@@ -83,6 +91,11 @@ final class OperationTransitions {
     operations.addIntent(intent);
     lifecycle.recordIntent(intent);
     return intent;
+  }
+
+  /** An intent has left the CPU cache by the time of its result, and shared strings have not. */
+  private String internName(String name) {
+    return internedNames.computeIfAbsent(name, Function.identity());
   }
 
   void listIntent(Operation intent) {
