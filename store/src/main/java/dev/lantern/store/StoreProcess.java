@@ -64,7 +64,10 @@ public final class StoreProcess {
     new BackupRoutes(runtime, node).addRoutes();
     RoleObserver roles = new RoleObserver();
     WarmUpRunner.startThread(
-        () -> new LeaderWarmUp(runtime.getNode().dataDirectory().resolve("warm-up"), runtime.getConfiguration().acquirers()),
+        () ->
+            new LeaderWarmUp(
+                runtime.getNode().dataDirectory().resolve("warm-up"),
+                runtime.getConfiguration().acquirers()),
         () -> roles.observeReplicas(node.createReport().getReplicasList()),
         roles::isWarm);
   }

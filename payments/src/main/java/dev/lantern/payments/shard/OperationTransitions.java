@@ -1,8 +1,5 @@
 package dev.lantern.payments.shard;
 
-import java.util.function.Function;
-import java.util.HashMap;
-import java.util.Map;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.operation.Operations;
@@ -17,6 +14,9 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ResultCommand;
 import dev.lantern.payments.shard.PaymentLifecycle.Admission;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and decides operations, with their listings, postings and events, on every replica. */

@@ -1,8 +1,7 @@
 package dev.lantern.store.warmup;
 
-import java.nio.file.Files;
-import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.DurableFiles;
+import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.warmup.WarmUpLoop;
 import dev.lantern.common.warmup.WarmUpRunner;
@@ -10,6 +9,7 @@ import dev.lantern.payments.proto.BeginIntentResponse;
 import dev.lantern.store.storage.StorageEngine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +50,8 @@ public final class LeaderWarmUp implements WarmUpRunner.Workload {
     }
     this.warmUpLoop = new WarmUpLoop();
     this.loop = warmUpLoop.getLoop();
-    this.cluster = loop.callAndWait(() -> new WarmUpCluster(loop, directory, storageEngine, acquirers));
+    this.cluster =
+        loop.callAndWait(() -> new WarmUpCluster(loop, directory, storageEngine, acquirers));
     this.payments = new SyntheticPayments(loop, cluster, acquirers);
   }
 

@@ -1,6 +1,5 @@
 package dev.lantern.store.warmup;
 
-import dev.lantern.payments.operation.References;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
@@ -8,7 +7,9 @@ import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.DeclineReason;
+import dev.lantern.payments.acquirer.proto.NetworkDecline;
 import dev.lantern.payments.operation.KeyHash;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.BeginIntentResponse;
 import dev.lantern.payments.proto.Operation;
@@ -26,7 +27,8 @@ import java.util.function.Consumer;
 
 /**
  * Sends a {@link WarmUpCluster} what gateways send in a takeover: new payments, their results, the
- * results of the previous epoch, and retries. No acquirer is called. Confined to the cluster's loop.
+ * results of the previous epoch, and retries. No acquirer is called. Confined to the cluster's
+ * loop.
  */
 final class SyntheticPayments {
   static final int PAYMENTS_PER_ROUND = 1_000;
@@ -34,6 +36,7 @@ final class SyntheticPayments {
   /** Each sends its next payment when the previous one is answered. */
   private static final int CLIENT_COUNT = 200;
 
+  private static final int MAX_AMOUNT = 100_000;
   private static final int MERCHANT_COUNT = 2_000;
   private static final long START_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
   private static final long RETRANSMISSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -67,10 +70,12 @@ final class SyntheticPayments {
     for (int client = 0; client < CLIENT_COUNT; client++) {
       // Clients that start together would share a few large replication rounds.
       openCallCount++;
-      scheduler.schedule(random.nextLong(START_PERIOD_NANOS), () -> {
-        sendPayment();
-        finishCall();
-      });
+      scheduler.schedule(
+          random.nextLong(START_PERIOD_NANOS),
+          () -> {
+            sendPayment();
+            finishCall();
+          });
     }
   }
 
@@ -139,7 +144,7 @@ final class SyntheticPayments {
                 .setAttemptId(random.nextLong())
                 .setCallTag(number % 4 == 0 ? 0 : random.nextInt())
                 .setAcquirer(acquirers.get(fields.nextInt(acquirers.size())).name())
-                .setAmount(fields.nextInt(50, 100_000))
+                .setAmount(fields.nextInt(50, MAX_AMOUNT))
                 .setCurrency(fields.nextBoolean() ? "usd" : "eur")
                 .setEncryptedCard(FILLER.substring(0, 43))
                 .setDetails(FILLER.substring(fields.nextInt(FILLER.size()))))
@@ -156,12 +161,18 @@ final class SyntheticPayments {
       case 1 ->
           result
               .setStatus(AcquirerResult.Status.DECLINED)
-              .setDeclineReason(DeclineReason.DECLINE_REASON_INSUFFICIENT_FUNDS);
+              .setDeclineReason(DeclineReason.DECLINE_REASON_INSUFFICIENT_FUNDS)
+              .setNetworkDecline(NetworkDecline.newBuilder().setResponseCode("51"));
       default ->
           result
               .setStatus(AcquirerResult.Status.APPROVED)
               .setTransactionId(reference)
-              .setApprovalCode(Long.hashCode(reference));
+              .setApprovalCode(Long.hashCode(reference))
+              .addTransactionsBuilder()
+              .setReference(reference)
+              .setTransactionId(reference)
+              .setAmount(MAX_AMOUNT)
+              .setCurrency("usd");
     }
     callLeader(
         RecordOutcome.newBuilder().setReference(reference).setResult(result).build(),
@@ -169,7 +180,8 @@ final class SyntheticPayments {
         _ -> onRecorded.run());
   }
 
-  private <R extends Message> void callLeader(Message request, R prototype, Consumer<R> onResponse) {
+  private <R extends Message> void callLeader(
+      Message request, R prototype, Consumer<R> onResponse) {
     openCallCount++;
     Cancellable[] retransmissions = new Cancellable[1];
     var call =
@@ -182,8 +194,9 @@ final class SyntheticPayments {
                 response -> {
                   retransmissions[0].cancel();
                   onResponse.accept(response);
-finishCall();
+                  finishCall();
                 });
+    call.limitResponse(Integer.MAX_VALUE, _ -> {});
     Runnable send = () -> call.sendTo(cluster.getLeaderAddress());
     retransmissions[0] = scheduler.schedulePeriodically(RETRANSMISSION_NANOS, send);
     send.run();

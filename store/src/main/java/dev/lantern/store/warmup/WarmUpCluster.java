@@ -1,7 +1,5 @@
 package dev.lantern.store.warmup;
 
-import dev.lantern.replication.journal.FileDisk;
-import java.nio.file.Path;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.rpc.Rpc;
@@ -14,6 +12,7 @@ import dev.lantern.payments.settlement.ShardSettlement;
 import dev.lantern.payments.shard.BulkReadQueue;
 import dev.lantern.payments.shard.PaymentShard;
 import dev.lantern.replication.cluster.ClusterFormat;
+import dev.lantern.replication.journal.FileDisk;
 import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.MembershipChange;
@@ -23,6 +22,7 @@ import dev.lantern.replication.shard.StateMachine;
 import dev.lantern.replication.shard.UnwitnessedReplicas;
 import dev.lantern.store.storage.StorageEngine;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +61,8 @@ final class WarmUpCluster {
   private final ShardConfiguration.Builder shard =
       ShardConfiguration.newBuilder().setShard(SHARD).addAllReplicas(STORES);
 
-  WarmUpCluster(NodeLoop loop, Path directory, StorageEngine storageEngine, List<AcquirerProfile> acquirers)
+  WarmUpCluster(
+      NodeLoop loop, Path directory, StorageEngine storageEngine, List<AcquirerProfile> acquirers)
       throws IOException {
     this.loop = loop;
     this.storageEngine = storageEngine;
@@ -89,10 +90,11 @@ final class WarmUpCluster {
     return topology.getShardAddress(shard.getLeader().getNode(), SHARD);
   }
 
-  /** Starts an epoch at the other site. */
+  /** Starts an epoch at the other site. In every other takeover by site b, site a is lost. */
   void startTakeover() {
     long epoch = view.getEpoch() + 1;
     String leader = STORES.get((int) (epoch % 2));
+    network.setCutNode(epoch % 4 == 3 ? STORES.getFirst() : null);
     view.setEpoch(epoch).setActiveSite(topology.getNode(leader).location().getLabel());
     shard.setEpoch(epoch).setTerm(epoch).setLeader(replicasByNode.get(leader).getMember());
     publishView();
@@ -107,7 +109,11 @@ final class WarmUpCluster {
     Network nodeNetwork = network.connectNode(node);
     Journal.Environment environment =
         new Journal.Environment(
-            new UnsyncedDisk(new FileDisk(directory.resolve(node))), loop, loop, loop::getMonotonicNanos, loop.getRandom());
+            new UnsyncedDisk(new FileDisk(directory.resolve(node))),
+            loop,
+            loop,
+            loop::getMonotonicNanos,
+            loop.getRandom());
     replicasByNode.put(
         node,
         new UnwitnessedReplicas(

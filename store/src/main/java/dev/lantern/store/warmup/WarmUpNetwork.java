@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Connects the nodes of a {@link WarmUpCluster} to each other, on one loop and without sockets. */
 final class WarmUpNetwork {
@@ -22,6 +23,7 @@ final class WarmUpNetwork {
   private final Scheduler scheduler;
   private final Topology topology;
   private final Map<Port, BiConsumer<Address, ByteString>> receivers = new HashMap<>();
+  private @Nullable String cutNode;
 
   WarmUpNetwork(Scheduler scheduler, Topology topology) {
     this.scheduler = scheduler;
@@ -40,7 +42,7 @@ final class WarmUpNetwork {
       public void send(Address destination, Message message) {
         BiConsumer<Address, ByteString> receiver =
             receivers.get(new Port(destination.node(), message.getClass()));
-        if (receiver != null) {
+        if (receiver != null && !node.equals(cutNode) && !destination.node().equals(cutNode)) {
           ByteString bytes = message.toByteString();
           scheduleDelivery(node, destination.node(), () -> receiver.accept(localAddress, bytes));
         }
@@ -53,6 +55,11 @@ final class WarmUpNetwork {
             (source, bytes) -> handler.accept(source, MessageTypes.parseMessage(prototype, bytes)));
       }
     };
+  }
+
+  /** Drops the later messages from and to {@code node}, in place of any node that was cut off. */
+  void setCutNode(@Nullable String node) {
+    cutNode = node;
   }
 
   /** Drops every later message. */

@@ -20,7 +20,7 @@ final class LeaderWarmUpTest {
         new LeaderWarmUp(directory, List.of(TestAcquirers.createProfile("a")))) {
       assertThat(directory.resolve("left-by-a-crash")).doesNotExist();
       assertThat(warmUp.servePayments()).isEmpty();
-      for (int round = 0; round < 3; round++) {
+      for (int round = 0; round < 4; round++) {
         assertThat(warmUp.servePayments())
             .filteredOn(response -> response.hasView() && !response.hasGrant())
             .hasSizeGreaterThan(SyntheticPayments.PAYMENTS_PER_ROUND / 2)
