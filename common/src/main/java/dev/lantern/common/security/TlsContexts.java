@@ -1,5 +1,6 @@
 package dev.lantern.common.security;
 
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.runtime.WallClock;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
@@ -157,6 +158,16 @@ public final class TlsContexts {
   }
 
   private static SslContextBuilder createServerBuilder(TlsIdentity identity) {
+    // Netty's defaults would enter the handshake twice, for a task that runs on the same thread,
+    // and compress the same certificates anew for each client.
+    return createKeyedBuilder(identity)
+        .option(OpenSslContextOption.USE_TASKS, false)
+        .option(
+            OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+            OpenSslCertificateCompressionConfig.newBuilder().build());
+  }
+
+  private static SslContextBuilder createKeyedBuilder(TlsIdentity identity) {
     PrivateKey key = Pem.readPrivateKey(identity);
     X509Certificate[] chain = Pem.readCertificates(identity.certificateFile());
     try {

@@ -75,7 +75,7 @@ public final class HttpWebhookSender implements WebhookSender {
             json -> writer.writeEvent(json, event, endpoint.getApiVersion()));
     long unixSeconds = TimeUnit.MILLISECONDS.toSeconds(loop.getWallClockMillis());
     return client.postJson(
-        URI.create(endpoint.getUrl()), signer.signBody(endpoint, body, unixSeconds), body);
+        endpoint.getUrl(), signer.signBody(endpoint, body, unixSeconds), body);
   }
 
   /** Trusts the JDK's public authorities. */

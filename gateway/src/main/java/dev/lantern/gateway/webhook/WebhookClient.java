@@ -1,5 +1,8 @@
 package dev.lantern.gateway.webhook;
 
+import dev.lantern.common.transport.PacedIoHandler;
+import dev.lantern.common.transport.PacedIoHandler.Pacing;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.payments.webhook.WebhookSender.Result;
 import io.netty.bootstrap.Bootstrap;
@@ -49,6 +52,11 @@ public final class WebhookClient implements AutoCloseable {
 
   private static final int MAX_IDLE_COUNT = 1_024;
 
+  /** No merchant waits for a webhook, so a busy thread may share each wake-up among many. */
+  private static final Pacing PACING = new Pacing(Duration.ofMillis(5), 0.05, 0.15);
+
+  private static final int MAX_PARSED_URL_COUNT = 4_096;
+
   private record Origin(boolean isSecure, String host, int port) {
     static Origin ofUrl(WebhookUrl url) {
       int defaultPort = url.isSecure() ? 443 : 80;
@@ -58,7 +66,7 @@ public final class WebhookClient implements AutoCloseable {
 
   private final EventLoop loop =
       new MultiThreadIoEventLoopGroup(
-              1, new DefaultThreadFactory("webhook", true), EpollIoHandler.newFactory())
+              1, new DefaultThreadFactory("webhook", true), PacedIoHandler.newFactory(PACING))
           .next();
 
   /** Lookups block, and one slow name must not hold up another. */
@@ -67,7 +75,8 @@ public final class WebhookClient implements AutoCloseable {
 
   private final Map<Origin, Deque<Channel>> idleChannels = new HashMap<>();
   private final Map<String, CompletableFuture<List<InetAddress>>> openLookups = new HashMap<>();
-  private final AddressPolicy policy;
+  private final Map<String, WebhookUrl> parsedUrls = new ConcurrentHashMap<>();
+private final AddressPolicy policy;
   private final SslContext tlsContext;
   private final Duration timeout;
   private int idleCount;
@@ -88,11 +97,11 @@ public final class WebhookClient implements AutoCloseable {
    * Posts {@code body} once. Callable from any thread. The result never fails, and canceling it on
    * this client's thread closes the connection.
    */
-  CompletableFuture<Result> postJson(URI url, String signature, byte[] body) {
+  CompletableFuture<Result> postJson(String url, String signature, byte[] body) {
     WebhookUrl parsedUrl;
     FullHttpRequest request;
     try {
-      parsedUrl = WebhookUrl.parseUrl(url.toString());
+      parsedUrl = parseUrl(url);
       request = createRequest(parsedUrl, signature, body);
     } catch (IllegalArgumentException e) {
       // The URL is a merchant's stored input. Thrown, this would halt each gateway in turn.
@@ -108,6 +117,13 @@ public final class WebhookClient implements AutoCloseable {
   public void close() {
     resolverThreads.shutdownNow();
     var unused = loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+  }
+
+  private WebhookUrl parseUrl(String url) {
+    if (parsedUrls.size() >= MAX_PARSED_URL_COUNT) {
+      parsedUrls.clear();
+    }
+    return parsedUrls.computeIfAbsent(url, WebhookUrl::parseUrl);
   }
 
   private static FullHttpRequest createRequest(WebhookUrl url, String signature, byte[] body) {
