@@ -1,10 +1,10 @@
 package dev.lantern.common.security;
 
-import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.runtime.WallClock;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.OpenSslX509KeyManagerFactory;
 import io.netty.handler.ssl.SslContext;
@@ -158,10 +158,8 @@ public final class TlsContexts {
   }
 
   private static SslContextBuilder createServerBuilder(TlsIdentity identity) {
-    // Netty's defaults would enter the handshake twice, for a task that runs on the same thread,
-    // and compress the same certificates anew for each client.
+    // By default Netty compresses the same certificates anew for each client.
     return createKeyedBuilder(identity)
-        .option(OpenSslContextOption.USE_TASKS, false)
         .option(
             OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
             OpenSslCertificateCompressionConfig.newBuilder().build());

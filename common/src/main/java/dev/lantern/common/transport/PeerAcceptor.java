@@ -7,7 +7,6 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.security.NodeNames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -36,10 +35,9 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
   private static final Logger LOG = LoggerFactory.getLogger(PeerAcceptor.class);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** A buffer that shrank to the usual batch would leave a larger one for the next iteration. */
-  private static final int MIN_READ_BYTES = 16 * 1024;
-
-  private static final int MAX_READ_BYTES = 64 * 1024;
+  private static final ReadBuffers READ_BUFFERS =
+      new ReadBuffers(DirectSslHandler.MAX_DIRECT_BYTES);
+  private static final int MAX_READS_PER_ITERATION = 16;
 
   private static final int READS_PER_ACK_DELAY = 32;
 
@@ -61,8 +59,7 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
     if (unauthenticated.tryAdd(channel)) {
       channel
           .config()
-          .setRecvByteBufAllocator(
-              new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+          .setRecvByteBufAllocator(READ_BUFFERS.createAllocator(MAX_READS_PER_ITERATION));
       channel.pipeline().addLast(new PreambleHandler(channel));
     } else {
       Dialer.abortConnection(channel);

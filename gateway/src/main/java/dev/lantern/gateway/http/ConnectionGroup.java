@@ -1,15 +1,16 @@
 package dev.lantern.gateway.http;
 
 import dev.lantern.common.transport.PeriodicTimer;
+import dev.lantern.common.transport.ReadBuffers;
 import dev.lantern.gateway.request.MerchantHandler;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
@@ -54,6 +55,7 @@ public final class ConnectionGroup {
   private static final int MAX_READ_BYTES = 16 * 1024;
 
   private static final int MAX_READS_PER_ITERATION = 16;
+  private static final ReadBuffers READ_BUFFERS = new ReadBuffers(MAX_READ_BYTES);
 
   /** Covers the largest request with its headers and its TLS framing. */
   private static final int MAX_PENDING_READ_COUNT = 2 * HttpLimits.MAX_BODY_BYTES / MAX_READ_BYTES;
@@ -71,8 +73,8 @@ public final class ConnectionGroup {
           .toList();
   private final Set<MerchantConnection> http2Connections = new HashSet<>();
   private final AtomicInteger channelCount = new AtomicInteger();
-  private final AdaptiveRecvByteBufAllocator readAllocator =
-      new AdaptiveRecvByteBufAllocator(MAX_READ_BYTES / 16, MAX_READ_BYTES / 4, MAX_READ_BYTES);
+  private final RecvByteBufAllocator readAllocator =
+      READ_BUFFERS.createAllocator(MAX_READS_PER_ITERATION);
   private final Http1Responses http1Responses = new Http1Responses();
   private final ReadScheduler readScheduler;
   private final IdleConnections idleConnections;
@@ -90,7 +92,6 @@ public final class ConnectionGroup {
     this.readScheduler = new ReadScheduler(loop, overloadControl);
     this.idleConnections = new IdleConnections(loop, limits.receiveTimeout());
 
-    readAllocator.maxMessagesPerRead(MAX_READS_PER_ITERATION);
     long slicePeriodNanos =
         Math.round(
             limits.receiveTimeout().toNanos()

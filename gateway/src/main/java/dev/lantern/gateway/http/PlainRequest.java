@@ -28,6 +28,7 @@ final class PlainRequest {
   private static final int MAX_LENGTH_DIGITS = 4;
   private static final int LOWER_CASE_BIT = 0x20;
   private static final long ONE_IN_EACH_BYTE = 0x0101_0101_0101_0101L;
+  private static final long HIGH_BIT_OF_EACH_BYTE = 0x8080_8080_8080_8080L;
   private static final VarHandle LITTLE_ENDIAN_LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final String[] METHODS = {"POST", "GET", "DELETE"};
@@ -238,7 +239,7 @@ final class PlainRequest {
       // A carry or a borrow changes only bytes after the first one that is outside the range.
       long outsideBits =
           ((word - lowest * ONE_IN_EACH_BYTE) | (word + ONE_IN_EACH_BYTE) | word)
-              & 0x80 * ONE_IN_EACH_BYTE;
+              & HIGH_BIT_OF_EACH_BYTE;
       if (outsideBits != 0) {
         position = index + Long.numberOfTrailingZeros(outsideBits) / Byte.SIZE;
         return;

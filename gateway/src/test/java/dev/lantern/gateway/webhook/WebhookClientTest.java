@@ -130,8 +130,7 @@ final class WebhookClientTest {
         "https://localhost:" + server.getAddress().getPort() + path + Character.toString(codePoint);
 
     assertThat(AddressPolicy.UNRESTRICTED.findRefusal(url)).contains("it is not a valid URL");
-    assertThat(client.postJson(url, "signature", new byte[0]).join())
-        .isEqualTo(Result.UNREACHABLE);
+    assertThat(client.postJson(url, "signature", new byte[0]).join()).isEqualTo(Result.UNREACHABLE);
   }
 
   @Test
@@ -149,7 +148,8 @@ final class WebhookClientTest {
   void cancelingClosesTheConnection() throws IOException {
     try (ServerSocket silent = new ServerSocket(0, 1, LOOPBACK)) {
       URI url = URI.create("http://localhost:" + silent.getLocalPort());
-      CompletableFuture<Result> result = client.postJson(url.toString(), "signature", new byte[] {'1'});
+      CompletableFuture<Result> result =
+          client.postJson(url.toString(), "signature", new byte[] {'1'});
       try (Socket connection = silent.accept()) {
         connection.setSoTimeout(5_000);
         assertThat(connection.getInputStream().read()).isEqualTo('P');
