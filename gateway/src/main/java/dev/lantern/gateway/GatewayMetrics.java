@@ -61,14 +61,10 @@ final class GatewayMetrics {
         "queued_requests",
         "Requests that wait because their shard is overloaded or unavailable",
         worker -> worker.getStatistics().queuedCount());
-    registerGauge(
-        "merchant_rate_limit",
-        "Lowest per-merchant limit of any worker loop in requests a second; +Inf if none",
-        () ->
-            workers.stream()
-                .mapToDouble(GatewayWorker::getMerchantRateLimit)
-                .min()
-                .orElse(Double.POSITIVE_INFINITY));
+    registerSum(
+        "edge_credits",
+        "Requests that each edge loop may have on their way to this gateway",
+        worker -> worker.getStatistics().edgeCreditCount());
     GaugeWithCallback.builder()
         .name("lantern_gateway_merchant_request_rate")
         .help("Requests a second of the ten heaviest merchants, over about 5 s")

@@ -16,6 +16,7 @@ import dev.lantern.gateway.card.CardCipher;
 import dev.lantern.gateway.dispatch.RequestDispatcher;
 import dev.lantern.gateway.dispatch.RequestPipeline;
 import dev.lantern.gateway.http.ConnectionGroup;
+import dev.lantern.gateway.http.OverloadControl;
 import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.gateway.webhook.HttpWebhookSender;
 import dev.lantern.gateway.webhook.WebhookSigner;
@@ -46,11 +47,17 @@ public final class GatewayWorker {
    * A recent state of the loop, for other threads.
    *
    * @param inFlightCount admitted requests and uncommitted outcomes; a switchover waits for 0
-   * @param queuedCount requests that wait for a slot at their shard
+   * @param queuedCount requests that wait for a credit
    * @param unansweredCount requests that are being served, held or forwarded
+   * @param edgeCreditCount the credits of each edge loop
    */
   record Statistics(
-      long requestCount, int inFlightCount, int heldCount, int queuedCount, int unansweredCount) {}
+      long requestCount,
+      int inFlightCount,
+      int heldCount,
+      int queuedCount,
+      int unansweredCount,
+      int edgeCreditCount) {}
 
   private final NodeLoop loop;
   private final ShardClient shardClient;
@@ -64,7 +71,7 @@ public final class GatewayWorker {
   private final RequestPipeline pipeline;
   private final ConnectionGroup connections;
   private final LoopActivity activity = new LoopActivity(System.nanoTime());
-  private volatile Statistics statistics = new Statistics(0, 0, 0, 0, 0);
+  private volatile Statistics statistics = new Statistics(0, 0, 0, 0, 0, 0);
 
   GatewayWorker(NodeRuntime runtime, NodeLoop loop, GatewayProcess process) {
     Topology topology = runtime.getTopology();
@@ -117,10 +124,7 @@ public final class GatewayWorker {
                 lease,
                 new HttpWebhookSender(runtime, loop, signer, process.getApiSettings().cardKeys()))
             : null;
-    connections =
-        process
-            .getPort()
-            .addLoop(loop, pipeline.getDispatcher(), pipeline.getAdmission().getRateLimiter());
+    connections = process.getPort().addLoop(loop, pipeline.getDispatcher(), OverloadControl.NONE);
     loop.schedulePeriodically(PUBLISH_PERIOD_NANOS, this::publishStatistics);
   }
 
@@ -157,13 +161,8 @@ public final class GatewayWorker {
   }
 
   /** Callable from any thread. */
-  double getMerchantRateLimit() {
-    return pipeline.getAdmission().getRateLimiter().getRateLimit();
-  }
-
-  /** Callable from any thread. */
   HeaviestMerchants getHeaviestMerchants() {
-    return pipeline.getAdmission().getRateLimiter().getHeaviestMerchants();
+    return pipeline.getAdmission().getHeaviestMerchants();
   }
 
   void updateLoopExclusions(Map<String, Set<Integer>> excludedLoopsByAcquirer) {
@@ -197,7 +196,8 @@ public final class GatewayWorker {
             Math.max(admission.getOpenRequestCount(), paymentClient.getUnfinishedCount()),
             dispatcher.getHeldCount(),
             admission.getWaitingRequestCount(),
-            dispatcher.getUnansweredCount());
+            dispatcher.getUnansweredCount(),
+            pipeline.getEdgeCreditCount());
   }
 
   private final class DispatchHost implements RequestDispatcher.Host {

@@ -19,12 +19,14 @@ public final class FairQueue<T> {
   public static final class Entry<T> implements Comparable<Entry<T>> {
     private final long key;
     private final long startTime;
+    private final long endTime;
     private final long number;
     private @Nullable T item;
 
-    private Entry(long key, long startTime, long number, T item) {
+    private Entry(long key, long startTime, long cost, long number, T item) {
       this.key = key;
       this.startTime = startTime;
+      this.endTime = startTime + cost;
       this.number = number;
       this.item = item;
     }
@@ -71,9 +73,14 @@ public final class FairQueue<T> {
     return entries.isEmpty();
   }
 
-  /** Returns the cost that each backlogged key has been served since the start. */
-  public long getVirtualTime() {
-    return virtualTime;
+  /** Returns the start time that a new item of {@code key} would get. */
+  public long getClock(long key) {
+    return Math.max(clocksByKey.get(key), virtualTime - burstCost);
+  }
+
+  /** Returns the start time of the next item. The queue must not be empty. */
+  public long getFirstStartTime() {
+    return entries.getFirst().startTime;
   }
 
   /** Returns the cost by which {@code key} exceeds its share. It is negative within the share. */
@@ -87,15 +94,15 @@ public final class FairQueue<T> {
   }
 
   public Entry<T> addItem(long key, long cost, T item) {
-    Entry<T> entry = new Entry<>(key, getClock(key), entryCount++, item);
+    Entry<T> entry = new Entry<>(key, getClock(key), cost, entryCount++, item);
     entries.add(entry);
-    setClock(key, entry.startTime + cost);
+    setClock(key, entry.endTime);
     return entry;
   }
 
-  /** Returns the entry to serve next. The queue must not be empty. */
-  public Entry<T> getFirst() {
-    return entries.getFirst();
+  /** Returns whether the next item precedes those of every backlogged key. */
+  public boolean hasItemWithinShare() {
+    return !entries.isEmpty() && entries.getFirst().startTime < virtualTime;
   }
 
   /** Returns the newest entry of the key with the largest excess. The queue must not be empty. */
@@ -123,16 +130,23 @@ public final class FairQueue<T> {
     return takeItem(entry);
   }
 
+  /**
+   * Removes the oldest queued {@code entry} of a key unserved. If it is also the newest, the key no
+   * longer pays for the items that were not served.
+   */
+  public T expireEntry(Entry<T> entry) {
+    if (entry.endTime == getClock(entry.key)) {
+      setClock(entry.key, Math.min(entry.startTime, virtualTime));
+    }
+    return removeEntry(entry);
+  }
+
   /** Restores every key's burst if the queue is empty. Call it when contention has ended. */
   public void forgetUsage() {
     if (entries.isEmpty() && !clocksByKey.isEmpty()) {
       clocksByKey = new Long2LongHashMap(NO_CLOCK);
       purgeKeyCount = MIN_PURGE_KEY_COUNT;
     }
-  }
-
-  private long getClock(long key) {
-    return Math.max(clocksByKey.get(key), virtualTime - burstCost);
   }
 
   private void setClock(long key, long clock) {

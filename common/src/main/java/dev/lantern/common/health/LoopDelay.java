@@ -22,24 +22,35 @@ public final class LoopDelay {
     this(scheduler, () -> {});
   }
 
-  /** {@code listener} runs after each sample. */
+  /** {@code listener} runs after each sample. A time without work counts as one sample of 0. */
   public LoopDelay(Scheduler scheduler, Runnable listener) {
     this.scheduler = scheduler;
     this.listener = listener;
+    this.dueNanos = scheduler.getMonotonicNanos();
   }
 
   /** Starts a sample unless one is in progress. Call it for each request or batch. */
   public void recordWork() {
-    if (!isSampling) {
-      isSampling = true;
-      dueNanos = scheduler.getMonotonicNanos() + SAMPLE_PERIOD_NANOS;
-      scheduler.schedule(SAMPLE_PERIOD_NANOS, sampleTask);
+    if (isSampling) {
+      return;
     }
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (isIdle(nowNanos)) {
+      delayNanos = 0;
+      listener.run();
+    }
+    isSampling = true;
+    dueNanos = nowNanos + SAMPLE_PERIOD_NANOS;
+    scheduler.schedule(SAMPLE_PERIOD_NANOS, sampleTask);
   }
 
-  /** Returns the latest sample. */
+  /** Returns the latest sample, or 0 if the loop has been without work since. */
   public long getDelayNanos() {
-    return delayNanos;
+    return !isSampling && isIdle(scheduler.getMonotonicNanos()) ? 0 : delayNanos;
+  }
+
+  private boolean isIdle(long nowNanos) {
+    return nowNanos - dueNanos - delayNanos > Math.max(SAMPLE_PERIOD_NANOS, delayNanos / 2);
   }
 
   private void finishSample() {

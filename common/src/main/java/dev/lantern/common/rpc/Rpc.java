@@ -3,6 +3,7 @@ package dev.lantern.common.rpc;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.collections.SequenceMap;
+import dev.lantern.common.health.LoopDelay;
 import dev.lantern.common.proto.RpcRequest;
 import dev.lantern.common.proto.RpcResponse;
 import dev.lantern.common.runtime.Address;
@@ -14,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -33,11 +35,13 @@ public final class Rpc {
       new Long2ObjectHashMap<>();
   private final SequenceMap<Call<?>> openCalls = new SequenceMap<>();
   private final Map<Integer, ArrayDeque<Runnable>> deferredRequestsByScope = new HashMap<>();
+  private final LoopDelay loopDelay;
   private long nextCallId;
 
   public Rpc(Scheduler scheduler, Network network) {
     this.scheduler = scheduler;
     this.network = network;
+    this.loopDelay = new LoopDelay(scheduler);
     // A random first id keeps responses to an earlier incarnation from matching new calls.
     this.nextCallId = scheduler.getRandom().nextLong();
     network.register(RpcRequest.getDefaultInstance(), this::handleRequest);
@@ -127,7 +131,7 @@ public final class Rpc {
    */
   public static Consumer<Message> removeResponseLimit(Consumer<Message> responder) {
     return responder instanceof Responder limited
-        ? new Responder(limited.network(), limited.caller(), limited.id(), 0)
+        ? new Responder(limited.rpc(), limited.caller(), limited.id(), 0)
         : responder;
   }
 
@@ -144,9 +148,12 @@ public final class Rpc {
       }
       return;
     }
+    if (request.getScope() != 0) {
+      loopDelay.recordWork();
+    }
     handler.accept(
         request.getPayload(),
-        new Responder(network, source, request.getId(), request.getMaxResponseBytes()));
+        new Responder(this, source, request.getId(), request.getMaxResponseBytes()));
   }
 
   private void handleResponse(Address unusedSource, RpcResponse response) {
@@ -157,6 +164,7 @@ public final class Rpc {
     if (response.getWithheldBytes() > 0) {
       call.onWithheld.accept(response.getWithheldBytes());
     } else {
+      call.queueDelayNanos = TimeUnit.MICROSECONDS.toNanos(response.getQueueDelayMicros());
       call.complete(response.getPayload());
     }
   }
@@ -171,7 +179,7 @@ public final class Rpc {
     }
   }
 
-  private record Responder(Network network, Address caller, long id, int maxBytes)
+  private record Responder(Rpc rpc, Address caller, long id, int maxBytes)
       implements Consumer<Message> {
     @Override
     public void accept(Message message) {
@@ -181,7 +189,9 @@ public final class Rpc {
       } else {
         response.setPayload(message.toByteString());
       }
-      network.send(caller, response.build());
+      long delayMicros = TimeUnit.NANOSECONDS.toMicros(rpc.loopDelay.getDelayNanos());
+      response.setQueueDelayMicros((int) Math.min(delayMicros, Integer.MAX_VALUE));
+      rpc.network.send(caller, response.build());
     }
   }
 
@@ -192,6 +202,7 @@ public final class Rpc {
     private RpcRequest envelope;
     private IntConsumer onWithheld = _ -> {};
     private Cancellable timeout = () -> {};
+    private long queueDelayNanos;
 
     private Call(RpcRequest envelope, R responsePrototype, Consumer<R> onResponse) {
       this.envelope = envelope;
@@ -206,6 +217,11 @@ public final class Rpc {
     public void limitResponse(int maxBytes, IntConsumer onWithheld) {
       this.envelope = envelope.toBuilder().setMaxResponseBytes(maxBytes).build();
       this.onWithheld = onWithheld;
+    }
+
+    /** Returns the queue delay that the server of a scoped request reported with its response. */
+    public long getQueueDelayNanos() {
+      return queueDelayNanos;
     }
 
     /** Transmits the request. A loop that has no handler for it does not respond. */

@@ -51,6 +51,15 @@ final class FairQueueTest {
   }
 
   @Test
+  void chargesAKeyNothingForABacklogThatHasExpired() {
+    List<FairQueue.Entry<String>> entries =
+        Stream.generate(() -> queue.addItem(1, 1, "a")).limit(100).toList();
+    entries.forEach(queue::expireEntry);
+
+    assertThat(queue.getExcess(1)).isZero();
+  }
+
+  @Test
   void remembersAHeavyKeyThroughAFloodOfInventedOnes() {
     queue.chargeKey(0, 100);
     for (int key = 1; key < 1_000_000; key++) {

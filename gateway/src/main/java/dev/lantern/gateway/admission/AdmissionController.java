@@ -1,58 +1,122 @@
 package dev.lantern.gateway.admission;
 
+import dev.lantern.common.health.LoopDelay;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.request.RefusalReason;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when one event loop starts each request. A refused request has not been decoded, and has
- * caused no journal write. A request passes the {@link RateLimiter}, the {@link RequestBudget} and
- * its shard's {@link ShardQueue}, so that a slow or dead shard delays only its own requests.
+ * Decides when one gateway loop starts each request. A refused request has not been decoded, and
+ * has caused no journal write. An operation needs room in the {@link RequestBudget}, a credit of
+ * the acquirers until its response, and a credit of its shard until its intent. A slow or dead
+ * shard therefore delays only its own requests. Reads have credits of their own.
  */
 public final class AdmissionController {
   /** Stands for the shard of a request whose idempotency key does not determine one. */
   public static final int ANY_SHARD = 0;
 
-  /** Shared equally by the shards. It allows 60,000 intents a second that take 65 ms each. */
-  private static final int MAX_OPEN_COUNT = 4_096;
+  // Shared equally by the shards. The credits at rest allow 60,000 intents a second of 65 ms each.
+  private static final int REST_CREDIT_COUNT = 4_096;
+  private static final int START_CREDIT_COUNT = 256;
 
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final int MIN_SHARD_CREDIT_COUNT = 8;
+
+  private static final CreditLimit.Bounds ANY_SHARD_BOUNDS =
+      new CreditLimit.Bounds(
+          /* minCount= */ 64, /* startCount= */ 256, /* restCount= */ 2_048, /* maxCount= */ 2_048);
+
+  /**
+   * A disk, a follower or a store of release 0.3.0 reports no delay. An intent's latency above this
+   * counts as one, so that intents still meet their send deadline.
+   */
+  private static final long MAX_INTENT_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
+  /** The edges' credits act first. This delay of the loop limits direct connections too. */
+  private static final long ALLOWED_LOOP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** A shard without a commit for this long is unavailable, and not just overloaded. */
+  private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Held requests and retries follow a takeover. They are finite, so they are not refused. */
+  public static final long TAKEOVER_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long COLD_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /** Held requests are released while fewer than this many wait for a credit. */
+  private static final int MAX_RELEASE_BACKLOG_COUNT = 32;
 
   private final Scheduler scheduler;
+  private final IntToLongFunction storeDelays;
+  private final LoopDelay loopDelay;
   private final IntentLatency intentLatency;
-  private final RateLimiter rateLimiter;
+  private final MerchantRates rates = new MerchantRates(WaitQueue.TICK_NANOS / 1e9);
   private final RequestBudget budget;
-  private final List<ShardQueue> queues;
+  private final AcquirerCredits acquirerCredits = new AcquirerCredits();
+  private final CreditQueue<Ticket> acquirerQueue;
 
-  /** Half of {@code maxRequestCount} may wait for the shards; the rest is for started requests. */
-  public AdmissionController(Scheduler scheduler, int paymentShardCount, int maxRequestCount) {
+  /** Indexed by shard, from {@link #ANY_SHARD}. */
+  private final List<Shard> shards;
+
+  private final List<CreditQueue<Ticket>> queues;
+  private final int[] waitingCounts;
+  private int tickStartCount;
+  private int previousTickStartCount;
+
+  /**
+   * Half of {@code maxRequestCount} may wait for the shards. {@code storeDelays} maps a shard to
+   * the queue delay that its leader has reported, in nanoseconds, or to 0.
+   */
+  public AdmissionController(
+      Scheduler scheduler,
+      int paymentShardCount,
+      int maxRequestCount,
+      IntToLongFunction storeDelays) {
     this.scheduler = scheduler;
+    this.storeDelays = storeDelays;
+    loopDelay = new LoopDelay(scheduler);
     intentLatency = new IntentLatency(scheduler.getMonotonicNanos());
-    rateLimiter = new RateLimiter(scheduler);
     budget = new RequestBudget(maxRequestCount);
-    int maxOpenCount = Math.ceilDiv(MAX_OPEN_COUNT, paymentShardCount);
+    waitingCounts = new int[paymentShardCount];
+    acquirerQueue =
+        new CreditQueue<>(
+            scheduler,
+            acquirerCredits::getCount,
+            maxRequestCount / 4,
+            Ticket::requestShardCredit,
+            Ticket::refuseRequest);
+    int restCount = Math.max(MIN_SHARD_CREDIT_COUNT, REST_CREDIT_COUNT / paymentShardCount);
+    int startCount = Math.max(MIN_SHARD_CREDIT_COUNT, START_CREDIT_COUNT / paymentShardCount);
+    CreditLimit.Bounds bounds =
+        new CreditLimit.Bounds(MIN_SHARD_CREDIT_COUNT, startCount, restCount, restCount);
     int maxWaitingCount = maxRequestCount / 2 / paymentShardCount;
-    queues =
-        Stream.generate(() ->
-                new ShardQueue(scheduler, budget, intentLatency, maxOpenCount, maxWaitingCount))
-            .limit(paymentShardCount)
+    shards =
+        IntStream.rangeClosed(ANY_SHARD, paymentShardCount)
+            .mapToObj(number ->
+                new Shard(number, number == ANY_SHARD ? ANY_SHARD_BOUNDS : bounds, maxWaitingCount))
             .toList();
-    scheduler.schedulePeriodically(TICK_NANOS, this::runTick);
+    queues =
+        Stream.concat(Stream.of(acquirerQueue), shards.stream().map(shard -> shard.queue)).toList();
+    scheduler.schedulePeriodically(WaitQueue.TICK_NANOS, this::runTick);
   }
 
   /** Starts, queues or refuses {@code request}. {@code shard} counts from 1, or is ANY_SHARD. */
   public void submitRequest(AdmissionRequest request, int shard) {
-    double merchantRate = rateLimiter.recordRequest(request.getMerchantNumber());
-    if (!rateLimiter.tryAdmit(merchantRate)) {
-      request.refuse(ShardQueue.describeOverload(merchantRate));
-    } else if (budget.tryAcquire(request.getSizeBytes())) {
-      ShardQueue queue = shard == ANY_SHARD ? findLeastLoadedQueue() : queues.get(shard - 1);
-      queue.submitRequest(request, merchantRate);
-    } else {
+    rates.recordRequest(request.getMerchantNumber());
+    loopDelay.recordWork();
+    if (!budget.tryAcquire(request.getSizeBytes())) {
       request.refuse(RefusalReason.MEMORY_BUDGET);
+      return;
     }
+    Ticket ticket = new Ticket(request, shards.get(shard));
+    (shard == ANY_SHARD ? ticket.shard.queue : acquirerQueue)
+        .submitRequest(request.getMerchantNumber(), ticket);
   }
 
   /**
@@ -67,13 +131,28 @@ public final class AdmissionController {
     budget.release(sizeBytes);
   }
 
-  /** Refuses every request that has not started. A deposed gateway could not serve them. */
-  public void refuseWaitingRequests() {
-    queues.forEach(ShardQueue::refuseWaitingRequests);
+  /** Reports that a payment was refused because every acquirer is at its in-flight cap. */
+  public void recordFullAcquirers() {
+    acquirerCredits.recordFullAcquirers(acquirerQueue.getOpenCount());
   }
 
-  public RateLimiter getRateLimiter() {
-    return rateLimiter;
+  /** Reports that the gateway has started to serve, and that its stores may be cold. */
+  public void expectTakeoverBacklog() {
+    queues.forEach(queue -> queue.suspendShedding(TAKEOVER_BACKLOG_NANOS));
+    shards.forEach(shard -> shard.limit.restartLimit(scheduler.getMonotonicNanos()));
+  }
+
+  /**
+   * Reports that merchants are waiting for a process that has not served yet. It will be behind
+   * until its code is compiled, and refusals do not shorten that time (journal/start-up.md).
+   */
+  public void expectBacklog() {
+    queues.forEach(queue -> queue.suspendShedding(COLD_BACKLOG_NANOS));
+  }
+
+  /** Refuses every request that has not started. A deposed gateway could not serve them. */
+  public void refuseWaitingRequests() {
+    queues.forEach(CreditQueue::refuseWaitingRequests);
   }
 
   /** Returns the number of requests that are waiting or started, and have no response. */
@@ -82,7 +161,24 @@ public final class AdmissionController {
   }
 
   public int getWaitingRequestCount() {
-    return queues.stream().mapToInt(ShardQueue::getWaitingCount).sum();
+    return queues.stream().mapToInt(CreditQueue::getWaitingCount).sum();
+  }
+
+  /**
+   * Returns the wait that the requests of most shards have. A few slow shards leave it empty, and
+   * their excess is refused here, because an edge does not know a request's shard.
+   */
+  public EdgeCredits.Backlog getBacklog() {
+    int count = countBacklog();
+    int startCount = Math.max(1, Math.max(tickStartCount, previousTickStartCount));
+    return count == 0
+        ? EdgeCredits.Backlog.NONE
+        : new EdgeCredits.Backlog(count, count * WaitQueue.TICK_NANOS / startCount);
+  }
+
+  /** Returns whether a held request would start without delaying the new ones. */
+  public boolean hasSpareCredits() {
+    return countBacklog() < MAX_RELEASE_BACKLOG_COUNT;
   }
 
   /** Returns the recent latency of intents, which is negative if there were none. */
@@ -90,23 +186,148 @@ public final class AdmissionController {
     return intentLatency.getLatencyNanos(scheduler.getMonotonicNanos());
   }
 
-  private void runTick() {
-    IntentWindow.equalizeWindows(
-        queues.stream()
-            .filter(queue -> queue.getWaitingCount() > 0)
-            .map(ShardQueue::getWindow)
-            .toList());
-    queues.forEach(ShardQueue::runTick);
+  /** Callable from any thread. */
+  public HeaviestMerchants getHeaviestMerchants() {
+    return rates.getHeaviestMerchants();
   }
 
-  /** Reads take slots as well, so that they cannot displace payments, but never a dead shard's. */
-  private ShardQueue findLeastLoadedQueue() {
-    ShardQueue leastLoaded = queues.getFirst();
-    for (ShardQueue queue : queues) {
-      if (queue.getFreeSlotCount() > leastLoaded.getFreeSlotCount()) {
-        leastLoaded = queue;
+  private int countBacklog() {
+    for (int index = 0; index < waitingCounts.length; index++) {
+      waitingCounts[index] = shards.get(index + 1).queue.getWaitingCount();
+    }
+    Arrays.sort(waitingCounts);
+    int medianCount = waitingCounts[(waitingCounts.length - 1) / 2];
+    return acquirerQueue.getWaitingCount() + medianCount * waitingCounts.length;
+  }
+
+  private void runTick() {
+    previousTickStartCount = tickStartCount;
+    tickStartCount = 0;
+    rates.startTick();
+    acquirerCredits.runTick(acquirerQueue.getOpenCount());
+    queues.forEach(CreditQueue::runTick);
+  }
+
+  /** The credits and the waiting requests of one shard. */
+  private final class Shard {
+    private final int number;
+    private final CreditLimit limit;
+    private final CreditQueue<Ticket> queue;
+    private long lastProgressNanos = scheduler.getMonotonicNanos();
+
+    private Shard(int number, CreditLimit.Bounds bounds, int maxWaitingCount) {
+      this.number = number;
+      limit = new CreditLimit(bounds, lastProgressNanos);
+      queue =
+          new CreditQueue<>(
+              scheduler,
+              limit::getCount,
+              maxWaitingCount,
+              Ticket::startRequest,
+              this::refuseTicket);
+    }
+
+    private void refuseTicket(Ticket ticket, RefusalReason reason) {
+      boolean isStalled =
+          reason != RefusalReason.NOT_ACTIVE
+              && scheduler.getMonotonicNanos() - lastProgressNanos >= STALL_NANOS;
+      ticket.refuseRequest(isStalled ? RefusalReason.SHARD_STALLED : reason);
+    }
+
+    /**
+     * Takes the queue delays at the end of a request that took its credit at {@code startNanos}.
+     */
+    private void recordDelay(long startNanos, long nowNanos) {
+      long delayNanos = loopDelay.getDelayNanos() - ALLOWED_LOOP_DELAY_NANOS;
+      int storeShard = number;
+      if (number == ANY_SHARD) {
+        storeShard = 1 + scheduler.getRandom().nextInt(waitingCounts.length);
+      } else {
+        delayNanos = Math.max(delayNanos, nowNanos - startNanos - MAX_INTENT_LATENCY_NANOS);
+      }
+      limit.recordUsage(queue.getOpenCount());
+      limit.recordDelay(
+          Math.max(delayNanos, storeDelays.applyAsLong(storeShard)), startNanos, nowNanos);
+    }
+  }
+
+  /** One request's entry in the queues, and then its credits. */
+  private final class Ticket implements AdmissionRequest.Permit {
+    private final Shard shard;
+    private final int sizeBytes;
+
+    /** Null from the start on, because it holds a card number. */
+    private @Nullable AdmissionRequest request;
+
+    private long startNanos;
+    private boolean hasAcquirerCredit;
+    private boolean hasShardCredit;
+
+    private Ticket(AdmissionRequest request, Shard shard) {
+      this.request = request;
+      this.shard = shard;
+      this.sizeBytes = request.getSizeBytes();
+    }
+
+    @Override
+    public void recordIntent() {
+      if (hasShardCredit) {
+        long nowNanos = scheduler.getMonotonicNanos();
+        shard.lastProgressNanos = nowNanos;
+        shard.recordDelay(startNanos, nowNanos);
+        intentLatency.recordIntent(startNanos, nowNanos);
+        releaseShardCredit(nowNanos);
       }
     }
-    return leastLoaded;
+
+    @Override
+    public void release() {
+      budget.release(sizeBytes);
+      if (hasShardCredit) {
+        long nowNanos = scheduler.getMonotonicNanos();
+        if (shard.number == ANY_SHARD) {
+          shard.lastProgressNanos = nowNanos;
+          shard.recordDelay(startNanos, nowNanos);
+        } else if (nowNanos - startNanos > MAX_INTENT_LATENCY_NANOS) {
+          // A fast replay says nothing about commits. A slow one does, as does a timeout.
+          shard.recordDelay(startNanos, nowNanos);
+        }
+        releaseShardCredit(nowNanos);
+      }
+      if (hasAcquirerCredit) {
+        acquirerQueue.releaseCredit();
+      }
+    }
+
+    private void requestShardCredit() {
+      hasAcquirerCredit = true;
+      shard.queue.submitRequest(getRequest().getMerchantNumber(), this);
+    }
+
+    private void startRequest() {
+      AdmissionRequest startedRequest = getRequest();
+      request = null;
+      hasShardCredit = true;
+      startNanos = scheduler.getMonotonicNanos();
+      tickStartCount++;
+      intentLatency.recordStart(startNanos);
+      shard.limit.recordUsage(shard.queue.getOpenCount());
+      startedRequest.start(this);
+    }
+
+    private void refuseRequest(RefusalReason reason) {
+      release();
+      getRequest().refuse(reason);
+    }
+
+    private void releaseShardCredit(long nowNanos) {
+      hasShardCredit = false;
+      intentLatency.recordEnd(nowNanos);
+      shard.queue.releaseCredit();
+    }
+
+    private AdmissionRequest getRequest() {
+      return Objects.requireNonNull(request, "The request has started");
+    }
   }
 }

@@ -95,7 +95,7 @@ public final class MerchantApi {
 
   /** Reports that a request was refused because the merchants are not loaded. */
   public void recordEarlyRequest() {
-    admission.getRateLimiter().expectBacklog();
+    admission.expectBacklog();
   }
 
   /** Serves {@code request} and calls {@code responder} exactly once. */

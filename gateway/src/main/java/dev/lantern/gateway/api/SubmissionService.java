@@ -277,7 +277,7 @@ final class SubmissionService {
         }
         if (result instanceof SubmissionResult.Unavailable(SubmissionResult.Reason reason)
             && isOverload(reason, kind)) {
-          admission.getRateLimiter().recordFullAcquirers();
+          admission.recordFullAcquirers();
         }
         if (submission.staleHandler() instanceof Runnable staleHandler
             && result.equals(STALE_REVISION)) {

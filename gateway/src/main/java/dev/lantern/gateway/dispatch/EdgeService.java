@@ -4,6 +4,7 @@ import dev.lantern.common.health.PeerSignal;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.gateway.admission.EdgeCredits;
 import dev.lantern.gateway.proto.EdgeMessage;
 import dev.lantern.gateway.proto.GatewayMessage;
 import dev.lantern.gateway.proto.GatewayStatus;
@@ -28,8 +29,8 @@ public final class EdgeService {
     /** Returns whether the loop holds a lease and should get new requests. */
     boolean isServing();
 
-    /** Returns how many requests wait for a slot at their shard. */
-    int getQueuedCount();
+    /** Returns the requests that wait for the stores or the acquirers. */
+    EdgeCredits.Backlog getBacklog();
 
     /** Returns the recent latency of intents, or {@link PeerSignal#UNKNOWN_LATENCY}. */
     long getIntentLatencyNanos();
@@ -49,13 +50,8 @@ public final class EdgeService {
   /** An edge has certainly given up a session that was silent or unconfirmed for this long. */
   private static final long ABANDONED_SESSION_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  // Held requests are released slowly while the shards elect leaders and the JIT compiles.
-  private static final double FIRST_RELEASES_PER_SECOND = 1_000;
-  private static final double RELEASE_GROWTH_PER_SECOND = 4_000;
-  private static final double MAX_RELEASES_PER_SECOND = 8_000;
-
-  /** With this many requests queued for the shards, held ones are better off at the edge. */
-  private static final int MAX_QUEUED_COUNT = 256;
+  /** Credits return with any message, and with one of their own once this share is used. */
+  private static final int CREDIT_RETURN_DIVISOR = 4;
 
   /** A watch can outlive its call by half a minute, so the edges' budgets do not bound them. */
   public static final int MAX_WATCH_COUNT = 16_384;
@@ -75,11 +71,11 @@ public final class EdgeService {
   private final Scheduler scheduler;
   private final Network network;
   private final Host host;
+  private final EdgeCredits credits;
   private final Map<Address, Session> sessionsByEdge = new LinkedHashMap<>();
   private final EdgeDirectory edges = new EdgeDirectory();
   private ClusterView view = ClusterView.getDefaultInstance();
   private boolean isServing;
-  private long servingStartNanos;
   private int watchCount;
   private int openRequestCount;
 
@@ -87,7 +83,7 @@ public final class EdgeService {
     this.scheduler = scheduler;
     this.network = network;
     this.host = host;
-    this.servingStartNanos = scheduler.getMonotonicNanos();
+    this.credits = new EdgeCredits(scheduler, host::getBacklog);
     network.register(EdgeMessage.getDefaultInstance(), this::handleMessage);
     scheduler.schedulePeriodically(STALE_SESSION_NANOS, this::removeAbandonedSessions);
   }
@@ -96,11 +92,16 @@ public final class EdgeService {
     view = newView;
   }
 
+  /** Returns the credits that each edge loop has now. */
+  public int getCreditCount() {
+    return credits.getCount();
+  }
+
   /** Tells the edges at once if the loop has started or stopped serving. */
   public void publishStatus() {
     if (host.isServing() != isServing) {
       isServing = !isServing;
-      servingStartNanos = scheduler.getMonotonicNanos();
+      credits.restartCredits();
       sessionsByEdge
           .values()
           .forEach(session -> session.sendStatus(/* needsConfirmation= */ false));
@@ -110,6 +111,7 @@ public final class EdgeService {
   /** An unconfirmed request holds a card number. */
   private void removeAbandonedSessions() {
     sessionsByEdge.values().removeIf(Session::tryAbandon);
+    credits.setSessionCount(sessionsByEdge.size());
   }
 
   private void handleMessage(Address edge, EdgeMessage message) {
@@ -119,6 +121,7 @@ public final class EdgeService {
       if (sessionsByEdge.put(edge, session) instanceof Session replaced) {
         replaced.breakSession();
       }
+      credits.setSessionCount(sessionsByEdge.size());
     }
     session.handleMessage(message);
   }
@@ -150,6 +153,7 @@ public final class EdgeService {
     private final Address edge;
     private final long id;
     private final List<EdgeMessage> unconfirmedMessages = new ArrayList<>();
+    private final EdgeCredits.Usage usage = new EdgeCredits.Usage();
     private long receivedPosition;
 
     /** Stays behind while messages are unconfirmed, so that the edge's window bounds them. */
@@ -161,9 +165,9 @@ public final class EdgeService {
     private long sentCount;
     private long unreadBytes;
     private long lastMessageNanos = scheduler.getMonotonicNanos();
-    private long lastStatusNanos = lastMessageNanos;
     private long lastConfirmedNanos = lastMessageNanos;
-    private double releaseCredit;
+    private long reportedPosition;
+    private int reportedCreditCount = -1;
     private int sessionRequestCount;
     private boolean canResume;
     private boolean acceptsHeaderLines;
@@ -216,12 +220,20 @@ public final class EdgeService {
         edges.recordStatus(edge, message.getEdgeStatus(), nowNanos);
       }
       if (isProbe) {
+        credits.recordProbe();
         publishStatus();
         sendStatus(/* needsConfirmation= */ false);
       } else if (confirmationNumber >= 0) {
         unconfirmedMessages.add(message);
       } else {
         startAttempt(message);
+        returnCredits();
+      }
+    }
+
+    private void returnCredits() {
+      if (acknowledgedPosition - reportedPosition > reportedCreditCount / CREDIT_RETURN_DIVISOR) {
+        sendMessage(GatewayMessage.newBuilder());
       }
     }
 
@@ -235,6 +247,7 @@ public final class EdgeService {
 
     private void startAttempt(EdgeMessage message) {
       long attemptNumber = message.getAttemptNumber();
+      credits.recordRequest(usage);
       if (message.hasRequest()) {
         acceptsHeaderLines = message.getRequest().getAcceptsHeaderLines();
         sessionRequestCount++;
@@ -283,7 +296,7 @@ public final class EdgeService {
           GatewayStatus.newBuilder()
               .setIsServing(isServing)
               .setMonotonicNanos(nowNanos)
-              .setReleaseCount(grantReleases())
+              .setReleaseCount(credits.getCount())
               .setViewRevision(view.getRevision())
               .setEpoch(view.getEpoch())
               .setIsActiveSiteLive(view.getLiveGatewaysCount() > 0)
@@ -297,24 +310,13 @@ public final class EdgeService {
       return status;
     }
 
-    /** Probes that a busy loop reads together share the grant of one. */
-    private int grantReleases() {
-      long nowNanos = scheduler.getMonotonicNanos();
-      double periodSeconds = Math.min(nowNanos - lastStatusNanos, SessionProtocol.TICK_NANOS) / 1e9;
-      lastStatusNanos = nowNanos;
-      double servingSeconds =
-          host.getQueuedCount() < MAX_QUEUED_COUNT ? (nowNanos - servingStartNanos) / 1e9 : 0;
-      double rate =
-          Math.min(
-              MAX_RELEASES_PER_SECOND,
-              FIRST_RELEASES_PER_SECOND + servingSeconds * RELEASE_GROWTH_PER_SECOND);
-      releaseCredit += rate * periodSeconds / sessionsByEdge.size();
-      int releaseCount = (int) releaseCredit;
-      releaseCredit -= releaseCount;
-      return releaseCount;
-    }
-
     private void sendMessage(GatewayMessage.Builder message) {
+      int creditCount = credits.getCount();
+      if (creditCount != reportedCreditCount || message.hasStatus()) {
+        message.setCreditCount(creditCount);
+      }
+      reportedCreditCount = creditCount;
+      reportedPosition = acknowledgedPosition;
       network.send(
           edge,
           message

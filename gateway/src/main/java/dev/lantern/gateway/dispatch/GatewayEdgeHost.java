@@ -1,6 +1,7 @@
 package dev.lantern.gateway.dispatch;
 
 import dev.lantern.gateway.admission.AdmissionController;
+import dev.lantern.gateway.admission.EdgeCredits;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.payments.client.PaymentQueries;
@@ -16,8 +17,8 @@ public record GatewayEdgeHost(
   }
 
   @Override
-  public int getQueuedCount() {
-    return admission.getWaitingRequestCount();
+  public EdgeCredits.Backlog getBacklog() {
+    return admission.getBacklog();
   }
 
   @Override
@@ -27,7 +28,6 @@ public record GatewayEdgeHost(
 
   @Override
   public void serveRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
-    admission.getRateLimiter().recordEdgeRequest();
     dispatcher.handleEdgeRequest(request, responder);
   }
 

@@ -9,6 +9,7 @@ import dev.lantern.replication.gateway.GatewayMode;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -16,19 +17,16 @@ import java.util.function.Predicate;
  * A bounded queue of requests that wait for the gateway's lease (E3). Nothing is written yet.
  *
  * <p>New requests do not join the queue once the lease is there. The queue is released in the
- * loop's spare time, at a rate that starts low, while the shards elect leaders and the JIT
- * compiles, and then rises. A backlog therefore delays only itself (journal/takeover-gap.md).
+ * loop's spare time, as the shards have spare credits. A backlog therefore delays only itself.
  */
 final class HeldRequests {
-  private static final long BATCH_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long BATCH_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** A loop that starts a batch this late has no time to spare. */
   private static final long BUSY_LOOP_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-  /** A batch grows by one request in this time. */
-  private static final long BATCH_GROWTH_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
-
   private static final int MIN_BATCH_SIZE = 2;
+  private static final int MAX_BATCH_SIZE = 64;
   private static final int MAX_EXPIRIES_PER_BATCH = 256;
 
   /**
@@ -46,16 +44,21 @@ final class HeldRequests {
       long deadlineNanos) {}
 
   private final Scheduler scheduler;
+  private final BooleanSupplier hasSpareCredits;
   private final Predicate<Entry> dispatcher;
   private final Queue<Entry> entries = new ArrayDeque<>();
   private final RequestBudget budget;
   private boolean isBatchScheduled;
-  private long releaseStartNanos;
 
   /** {@code dispatcher} serves, forwards or refuses an entry, or returns false to keep it. */
-  HeldRequests(Scheduler scheduler, int maxCount, Predicate<Entry> dispatcher) {
+  HeldRequests(
+      Scheduler scheduler,
+      int maxCount,
+      BooleanSupplier hasSpareCredits,
+      Predicate<Entry> dispatcher) {
     this.budget = new RequestBudget(maxCount);
     this.scheduler = scheduler;
+    this.hasSpareCredits = hasSpareCredits;
     this.dispatcher = dispatcher;
   }
 
@@ -67,7 +70,6 @@ final class HeldRequests {
   /** Starts to dispatch entries, oldest first, until one has to stay. */
   void dispatchRequests() {
     if (!isBatchScheduled) {
-      releaseStartNanos = scheduler.getMonotonicNanos();
       dispatchBatch(MIN_BATCH_SIZE);
     }
   }
@@ -88,6 +90,8 @@ final class HeldRequests {
       if (nowNanos - entries.element().deadlineNanos() >= 0) {
         expiredCount++;
         removeEntry().responder().accept(RefusalReason.NOT_ACTIVE.createResponse());
+      } else if (!hasSpareCredits.getAsBoolean()) {
+        break;
       } else if (dispatcher.test(entries.element())) {
         releasedCount++;
         removeEntry();
@@ -102,9 +106,7 @@ final class HeldRequests {
 
   private long computeBatchSize(long dueNanos) {
     long nowNanos = scheduler.getMonotonicNanos();
-    return nowNanos - dueNanos >= BUSY_LOOP_LAG_NANOS
-        ? MIN_BATCH_SIZE
-        : MIN_BATCH_SIZE + (nowNanos - releaseStartNanos) / BATCH_GROWTH_NANOS;
+    return nowNanos - dueNanos >= BUSY_LOOP_LAG_NANOS ? MIN_BATCH_SIZE : MAX_BATCH_SIZE;
   }
 
   private Entry removeEntry() {

@@ -3,6 +3,7 @@ package dev.lantern.gateway.dispatch;
 import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.api.MerchantApi;
 import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.request.ArrivalClock;
@@ -99,6 +100,7 @@ public final class RequestDispatcher implements MerchantHandler {
       Lease lease,
       MerchantApi api,
       RequestForwarder forwarder,
+      AdmissionController admission,
       int maxHeldCount,
       Host host) {
     this.scheduler = scheduler;
@@ -106,7 +108,9 @@ public final class RequestDispatcher implements MerchantHandler {
     this.api = api;
     this.forwarder = forwarder;
     this.host = host;
-    this.heldRequests = new HeldRequests(scheduler, maxHeldCount, this::dispatchRequest);
+    this.heldRequests =
+        new HeldRequests(
+            scheduler, maxHeldCount, admission::hasSpareCredits, this::dispatchRequest);
     this.headers = new ResponseHeaders(site, scheduler.getRandom());
     this.arrivalClock = new ArrivalClock(scheduler);
     this.forwardingEndNanos = scheduler.getMonotonicNanos();

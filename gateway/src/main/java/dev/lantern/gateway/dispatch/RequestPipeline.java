@@ -49,7 +49,12 @@ public final class RequestPipeline {
     Address address = context.network().getLocalAddress();
     PaymentQueries queries = new PaymentQueries(context.shardClient(), topology);
     this.submitter = submitter;
-    admission = new AdmissionController(scheduler, settings.paymentShardCount(), maxRequestCount);
+    admission =
+        new AdmissionController(
+            scheduler,
+            settings.paymentShardCount(),
+            maxRequestCount,
+            context.shardClient()::getQueueDelayNanos);
     api = new MerchantApi(scheduler, settings, submitter, queries, admission);
     RequestForwarder forwarder =
         new RequestForwarder(
@@ -66,6 +71,7 @@ public final class RequestPipeline {
             context.lease(),
             api,
             forwarder,
+            admission,
             maxRequestCount,
             host);
     edges =
@@ -75,6 +81,10 @@ public final class RequestPipeline {
 
   public AdmissionController getAdmission() {
     return admission;
+  }
+
+  public int getEdgeCreditCount() {
+    return edges.getCreditCount();
   }
 
   public MerchantApi getApi() {
@@ -99,7 +109,7 @@ public final class RequestPipeline {
       admission.refuseWaitingRequests();
       submitter.abandonWaitingAttempts();
     } else if (mode == GatewayMode.SERVING) {
-      admission.getRateLimiter().expectTakeoverBacklog();
+      admission.expectTakeoverBacklog();
     }
   }
 }

@@ -120,10 +120,10 @@ final class CallBudget {
    * Returns whether a connection holds more than {@code callCount}, and over twice as much as the
    * connection of {@code call}. Connections that carry the same merchants differ by less.
    */
-  boolean hasHeavierConnection(MerchantCall call, double callCount) {
+  boolean hasHeavierConnection(MerchantCall call, long callCount) {
     Share share = Objects.requireNonNull(sharesByConnection.get(call.request.getConnectionKey()));
     return !heavyShares.isEmpty()
-        && heavyShares.getLast().weight > Math.max(callCount, 2.0 * share.weight);
+        && heavyShares.getLast().weight > Math.max(callCount, 2 * share.weight);
   }
 
   private void addWeight(Share share, int weight) {

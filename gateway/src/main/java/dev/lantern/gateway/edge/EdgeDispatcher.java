@@ -5,7 +5,6 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
-import dev.lantern.gateway.admission.EdgeQueue;
 import dev.lantern.gateway.proto.EdgeStatus;
 import dev.lantern.gateway.proto.ForwardResponse;
 import dev.lantern.gateway.request.ApiError;
@@ -18,11 +17,8 @@ import dev.lantern.gateway.request.Readiness;
 import dev.lantern.gateway.request.RefusalReason;
 import dev.lantern.gateway.request.ResponseHeaders;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -32,9 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Passes the requests of one edge loop to the gateways, and holds, repeats or waits on each until
  * it has an answer that is worth giving (I2, I3).
  *
- * <p>A new request goes out at once if a gateway has room, and waits in a fair queue if the serving
- * ones have none. Held requests follow oldest first, at the pace that the gateways grant, so a
- * backlog delays only itself.
+ * <p>A new request goes out at once if a gateway has granted a credit for it. Otherwise it waits in
+ * the {@link CallQueues}, or is refused as its merchant's excess.
  */
 public final class EdgeDispatcher implements MerchantHandler {
   /** The process around a dispatcher. Called on the dispatcher's loop. */
@@ -104,12 +99,7 @@ public final class EdgeDispatcher implements MerchantHandler {
   private final ArrivalClock arrivalClock;
   private final long instanceId;
   private final SequenceMap<MerchantCall> openCalls = new SequenceMap<>();
-  private final Queue<MerchantCall> heldCalls =
-      new PriorityQueue<>(Comparator.comparingLong(call -> call.number));
-
-  /** The numbers of new calls. A call that ends meanwhile is not retained (I5). */
-  private final EdgeQueue<Long> queuedCalls;
-
+  private final CallQueues queues;
   private long epoch;
   private long lastServingNanos;
 
@@ -117,7 +107,6 @@ public final class EdgeDispatcher implements MerchantHandler {
   private long lastInterruptionNanos;
 
   private long callCount;
-  private long replayCount;
   private int waitingCount;
 
   public EdgeDispatcher(
@@ -132,7 +121,7 @@ public final class EdgeDispatcher implements MerchantHandler {
     this.slowness = new SlowEdgeDetector(scheduler, new SlownessHost());
     this.lastServingNanos = scheduler.getMonotonicNanos();
     this.lastInterruptionNanos = lastServingNanos;
-    this.queuedCalls = new EdgeQueue<>(scheduler, this::refuseQueuedCall);
+    this.queues = new CallQueues(scheduler, this::expireCall);
     scheduler.schedulePeriodically(SWEEP_PERIOD_NANOS, this::sweepCalls);
   }
 
@@ -142,6 +131,8 @@ public final class EdgeDispatcher implements MerchantHandler {
       responder.accept(headers.addHeaders(Readiness.createResponse(isReady()), null));
     } else if (gateways.isCutOff()) {
       responder.accept(completeResponse(RefusalReason.NOT_ACTIVE.createResponse(), request));
+    } else if (queues.tryShedArrival(request)) {
+      responder.accept(completeResponse(RefusalReason.MERCHANT_EXCESS.createResponse(), request));
     } else {
       startCall(request, responder);
     }
@@ -155,9 +146,9 @@ public final class EdgeDispatcher implements MerchantHandler {
   public Statistics getStatistics() {
     return new Statistics(
         openCalls.size(),
-        heldCalls.size() + queuedCalls.getSize() + gateways.getSuspendedCount(),
+        queues.getSize() + gateways.getSuspendedCount(),
         waitingCount,
-        replayCount,
+        queues.getReplayCount(),
         gateways.listReachableGateways(),
         gateways.listServingGateways(),
         slowness.getMeanLagNanos(),
@@ -181,18 +172,23 @@ public final class EdgeDispatcher implements MerchantHandler {
     }
     openCalls.add(call.number, call);
     gateways.recordNewCall();
-    if (gateways.selectSession() instanceof GatewaySession session) {
+    if (!queues.hasQueuedCalls()
+        && gateways.selectSession(/* mayOverdraw= */ false) instanceof GatewaySession session) {
       session.sendRequest(call);
-    } else if (queuedCalls.getSize() > 0 || gateways.hasServingSession()) {
-      queuedCalls.addRequest(call.number, request.getHead().authorization());
+    } else if (queues.hasQueuedCalls() || gateways.hasServingSession()) {
+      queues.queueCall(call);
+      if (queues.hasLightCall()
+          && gateways.selectSession(/* mayOverdraw= */ true) instanceof GatewaySession session) {
+        queues.sendCalls(session, /* mayRelease= */ false);
+      }
     } else {
-      heldCalls.add(call);
+      queues.holdCall(call);
     }
   }
 
   /** A heavy merchant's queued calls yield first, because they may be on any connection. */
   private boolean tryDisplaceCall(MerchantRequest request) {
-    if (queuedCalls.tryShedHeavyRequest(this::mayShedCall)) {
+    if (queues.tryShedHeavyCall(budget)) {
       return true;
     }
     if (budget.findDisplacedCall(request) instanceof MerchantCall call) {
@@ -202,60 +198,13 @@ public final class EdgeDispatcher implements MerchantHandler {
     return false;
   }
 
-  /** A connection that invents an API key for each request has no heavy merchant. */
-  private boolean mayShedCall(long number, double merchantCallCount) {
-    MerchantCall call = openCalls.get(number);
-    return call == null || !budget.hasHeavierConnection(call, merchantCallCount);
-  }
-
-  private void sendQueuedCalls(GatewaySession session) {
-    while (queuedCalls.getSize() > 0 && session.hasRoom()) {
-      if (openCalls.get(queuedCalls.removeRequest()) instanceof MerchantCall call) {
-        session.sendRequest(call);
-      }
-    }
-  }
-
-  private void holdQueuedCalls() {
-    while (queuedCalls.getSize() > 0) {
-      if (openCalls.get(queuedCalls.removeRequest()) instanceof MerchantCall call) {
-        heldCalls.add(call);
-      }
-    }
-  }
-
-  private void refuseQueuedCall(long number, RefusalReason reason) {
-    if (openCalls.get(number) instanceof MerchantCall call) {
-      expireCall(call, reason);
-    }
-  }
-
   private void adoptStatus(GatewaySession session) {
     headers.updateActiveSite(session.getStatus().getActiveSite(), session.getStatus().getEpoch());
     if (session.getStatus().getEpoch() > epoch) {
       epoch = session.getStatus().getEpoch();
       lastInterruptionNanos = scheduler.getMonotonicNanos();
-      // The new active site is cold, and must get the backlog at the pace that it grants.
-      holdQueuedCalls();
+      queues.holdQueuedCalls();
       gateways.restartFailedSessions();
-    }
-    if (gateways.isPreferred(session)) {
-      releaseCalls(session);
-    }
-  }
-
-  private void releaseCalls(GatewaySession session) {
-    while (heldCalls.peek() instanceof MerchantCall call) {
-      if (call.isFinished || call.request.isAbandoned()) {
-        heldCalls.remove();
-        dropCall(call);
-      } else if (session.tryRelease()) {
-        heldCalls.remove();
-        replayCount += call.attemptNumber == 0 ? 0 : 1;
-        session.sendRequest(call);
-      } else {
-        return;
-      }
     }
   }
 
@@ -266,10 +215,10 @@ public final class EdgeDispatcher implements MerchantHandler {
     if (nowNanos - call.arrivalNanos >= call.waitNanos
         || !budget.tryRetainResponse(call, response)) {
       finishCall(call, ForwardingCodec.decodeResponse(response));
-    } else if (gateways.selectSession() instanceof GatewaySession session) {
+    } else if (gateways.selectSession(/* mayOverdraw= */ true) instanceof GatewaySession session) {
       session.sendWatch(call, response.getPendingReference());
     } else {
-      heldCalls.add(call);
+      queues.holdCall(call);
     }
   }
 
@@ -290,7 +239,7 @@ public final class EdgeDispatcher implements MerchantHandler {
     if (nowNanos - call.firstRefusalNanos < REFUSAL_TIMEOUT_NANOS || call.pendingResponse != null) {
       call.retryDelayNanos =
           Math.clamp(2 * call.retryDelayNanos, FIRST_RETRY_DELAY_NANOS, MAX_RETRY_DELAY_NANOS);
-      scheduler.schedule(call.retryDelayNanos, () -> heldCalls.add(call));
+      scheduler.schedule(call.retryDelayNanos, () -> queues.holdCall(call));
     } else {
       expireCall(call, RefusalReason.GATEWAY_FAILURE);
     }
@@ -299,7 +248,7 @@ public final class EdgeDispatcher implements MerchantHandler {
   /** Holds {@code call} after the loss of its gateway, whose refusals no longer count. */
   private void holdCall(MerchantCall call) {
     call.retryDelayNanos = 0;
-    heldCalls.add(call);
+    queues.holdCall(call);
   }
 
   private void sweepCalls() {
@@ -309,7 +258,7 @@ public final class EdgeDispatcher implements MerchantHandler {
     } else {
       lastInterruptionNanos = nowNanos;
       if (nowNanos - lastServingNanos >= OUTAGE_NANOS) {
-        holdQueuedCalls();
+        queues.holdQueuedCalls();
       }
     }
     List<MerchantCall> endedCalls = new ArrayList<>();
@@ -330,8 +279,7 @@ public final class EdgeDispatcher implements MerchantHandler {
             call.attemptNumber == 0 ? RefusalReason.NOT_ACTIVE : RefusalReason.GATEWAY_FAILURE);
       }
     }
-    // A finished call holds a card number (I5).
-    heldCalls.removeIf(call -> call.isFinished);
+    queues.removeFinishedCalls();
     if (gateways.isCutOff()) {
       host.closeConnections();
     }
@@ -364,6 +312,7 @@ public final class EdgeDispatcher implements MerchantHandler {
       call.isFinished = true;
       openCalls.remove(call.number);
       budget.removeCall(call);
+      queues.cancelCall(call);
       if (call.session instanceof GatewaySession session) {
         session.removeAttempt(call.attemptNumber);
       }
@@ -402,12 +351,12 @@ public final class EdgeDispatcher implements MerchantHandler {
 
     @Override
     public void handleMessage(GatewaySession session) {
-      sendQueuedCalls(session);
+      queues.sendCalls(session, queues.hasHeldCalls() && gateways.isPreferred(session));
     }
 
     @Override
     public boolean hasHeldCalls() {
-      return !heldCalls.isEmpty();
+      return queues.hasHeldCalls();
     }
 
     @Override
@@ -434,6 +383,7 @@ public final class EdgeDispatcher implements MerchantHandler {
       } else if (status == 503 || isMisleading) {
         handleRefusal(call, response, isGatewayServing);
       } else {
+        queues.recordStatus(call.request, status);
         finishCall(call, ForwardingCodec.decodeResponse(response));
       }
     }

@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +28,10 @@ import org.jspecify.annotations.Nullable;
 final class GatewayPool {
   /** The dispatcher around the pool. */
   interface Owner extends GatewaySession.Listener {
-    /** Runs after each status, which may have granted releases. */
+    /** Runs after each status. */
     void handleStatus(GatewaySession session);
 
-    /** Runs after every message, which may have made room. */
+    /** Runs after every message, which may have returned credits. */
     void handleMessage(GatewaySession session);
 
     boolean hasHeldCalls();
@@ -48,9 +47,6 @@ final class GatewayPool {
 
   /** A loop without a request for this long leaves the probing to others. */
   private static final int IDLE_TICK_COUNT = 40;
-
-  /** A gateway that takes longer to read a request has a backlog, to which replays would add. */
-  private static final long MAX_REPLAY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final Scheduler scheduler;
   private final Network network;
@@ -87,9 +83,9 @@ final class GatewayPool {
     replayBudget.recordNewCall();
   }
 
-  /** Returns the best serving session that has room, if any has. */
-  @Nullable GatewaySession selectSession() {
-    return selector.selectSession();
+  /** Returns the best serving session that has a credit, if any has. */
+  @Nullable GatewaySession selectSession(boolean mayOverdraw) {
+    return selector.selectSession(mayOverdraw);
   }
 
   /** Returns whether no other serving gateway loop is much faster than that of {@code session}. */
@@ -178,7 +174,7 @@ final class GatewayPool {
     probeGateways(nowNanos);
     selector.evaluateGateways(gateways, nowNanos);
     replayBudget.limitDebt(owner.getOpenCallCount());
-    moveSuspendedAttempts(nowNanos);
+    moveSuspendedAttempts();
     updateReachability();
   }
 
@@ -196,24 +192,19 @@ final class GatewayPool {
   }
 
   /**
-   * A silent gateway may be alive and starved. Repeating its attempts helps only if another one can
-   * take them at once. Otherwise the session is kept, and resumes when the gateway does.
+   * A silent gateway may be alive and starved. Repeating its attempts helps only if another one
+   * serves, whose credits then pace them. Otherwise the session is kept, and resumes when the
+   * gateway does.
    */
-  private void moveSuspendedAttempts(long nowNanos) {
+  private void moveSuspendedAttempts() {
     for (GatewaySession session : sessions) {
       if (session.isFailed()
           && session.getAttemptCount() > 0
-          && hasPromptSession(nowNanos)
+          && hasServingSession()
           && replayBudget.tryAcquire(session.getAttemptCount(), owner.getOpenCallCount())) {
         session.restartSession();
       }
     }
-  }
-
-  private boolean hasPromptSession(long nowNanos) {
-    return sessions.stream()
-        .anyMatch(session ->
-            session.hasRoom() && session.getDelayNanos(nowNanos) < MAX_REPLAY_DELAY_NANOS);
   }
 
   private void updateReachability() {

@@ -15,7 +15,7 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One edge loop's session with one gateway loop: the attempts in flight, flow control, the delay
+ * One edge loop's session with one gateway loop: the attempts in flight, the credits, the delay
  * until the gateway reads a message, and the detection of loss and silence. Silence is counted in
  * ticks, so a pause of the edge is not mistaken for it.
  */
@@ -32,11 +32,8 @@ final class GatewaySession {
   /** Half of the silence after which a gateway asks for a confirmation of the session. */
   private static final int KEEP_ALIVE_TICK_COUNT = 10;
 
-  /** Bounds what waits unread for a saturated gateway, far below the transport's buffer. */
-  private static final int WINDOW_WEIGHT = 2_048;
-
-  /** Held requests may exceed the window by this much, so that queued ones cannot starve them. */
-  private static final int RELEASE_EXCESS_WEIGHT = 256;
+  /** For a gateway of release 0.3.0, which grants none. */
+  private static final int DEFAULT_CREDIT_COUNT = 256;
 
   /** Receives the end of each attempt. */
   interface Listener {
@@ -68,7 +65,7 @@ final class GatewaySession {
   private long roundTripNanos;
   private int silentTickCount = ABANDONED_TICK_COUNT;
   private int unprobedTickCount;
-  private int releaseCount;
+  private int creditCount = DEFAULT_CREDIT_COUNT;
   private int watchCount;
 
   GatewaySession(
@@ -96,8 +93,10 @@ final class GatewaySession {
     return isResponsive() && status.getIsServing();
   }
 
-  boolean hasRoom() {
-    return isServing() && sentPosition - acknowledgedPosition < WINDOW_WEIGHT;
+  /** Returns whether the gateway serves and permits another attempt. */
+  boolean hasCredit(boolean mayOverdraw) {
+    return isServing()
+        && SessionProtocol.hasCredit(sentPosition - acknowledgedPosition, creditCount, mayOverdraw);
   }
 
   /** Returns whether the silence is long enough to repeat the attempts at another gateway. */
@@ -122,16 +121,6 @@ final class GatewaySession {
     long pendingNanos =
         unansweredProbes.peek() instanceof Probe oldest ? nowNanos - oldest.sentNanos() : 0;
     return Math.max(roundTripNanos, Math.max(pendingNanos, gateway.getSilenceNanos(nowNanos)));
-  }
-
-  /** Takes one of the releases that the gateway has granted, if there is one and room for it. */
-  boolean tryRelease() {
-    boolean isGranted =
-        releaseCount > 0
-            && isServing()
-            && sentPosition - acknowledgedPosition < WINDOW_WEIGHT + RELEASE_EXCESS_WEIGHT;
-    releaseCount -= isGranted ? 1 : 0;
-    return isGranted;
   }
 
   void sendRequest(MerchantCall call) {
@@ -190,10 +179,12 @@ final class GatewaySession {
     }
     acknowledgePosition(message.getReceivedPosition(), nowNanos);
     readBodyBytes += message.getResponse().getBody().size();
+    if (message.hasCreditCount()) {
+      creditCount = message.getCreditCount();
+    }
     if (message.hasStatus()) {
       status = message.getStatus();
       clockOffsetNanos = status.getMonotonicNanos() - nowNanos;
-      releaseCount = status.getReleaseCount();
       if (status.getNeedsConfirmation()) {
         sendProbe(edgeStatus);
       }
@@ -213,6 +204,7 @@ final class GatewaySession {
     acknowledgedPosition = 0;
     receivedCount = 0;
     readBodyBytes = 0;
+    creditCount = DEFAULT_CREDIT_COUNT;
     unansweredProbes.clear();
     status = status.toBuilder().setIsServing(false).build();
     for (MerchantCall call : List.copyOf(callsByAttempt.values())) {

@@ -1,5 +1,6 @@
 package dev.lantern.gateway.edge;
 
+import dev.lantern.common.fairness.FairQueue;
 import dev.lantern.gateway.proto.ForwardResponse;
 import dev.lantern.gateway.proto.ForwardedContent;
 import dev.lantern.gateway.request.ForwardingCodec;
@@ -32,6 +33,9 @@ final class MerchantCall {
   final MerchantRequest request;
   final ForwardedContent content;
   final Consumer<MerchantResponse> responder;
+
+  /** Set if the call has been in the fair queue. */
+  FairQueue.@Nullable Entry<MerchantCall> queueEntry;
 
   /** The session of the attempt in flight, if there is one. */
   @Nullable GatewaySession session;

@@ -76,14 +76,15 @@ final class SessionSelector {
     candidatesBySession.put(session, candidate);
   }
 
-  /** Returns the best serving session that has room, if any has. */
-  @Nullable GatewaySession selectSession() {
+  /** Returns the best serving session that has a credit, if any has. */
+  @Nullable GatewaySession selectSession(boolean mayOverdraw) {
     Candidate selected = null;
     // Equally loaded sessions take turns.
     nextIndex = nextIndex >= candidates.size() ? 0 : nextIndex + 1;
     for (int offset = 0; offset < candidates.size(); offset++) {
       Candidate candidate = candidates.get((nextIndex + offset) % candidates.size());
-      if (candidate.session.hasRoom() && (selected == null || candidate.isBetterThan(selected))) {
+      if (candidate.session.hasCredit(mayOverdraw)
+          && (selected == null || candidate.isBetterThan(selected))) {
         selected = candidate;
       }
     }

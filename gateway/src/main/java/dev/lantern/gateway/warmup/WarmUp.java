@@ -9,7 +9,6 @@ import dev.lantern.common.security.CardKeyRing;
 import dev.lantern.common.security.TlsContexts;
 import dev.lantern.common.warmup.WarmUpLoop;
 import dev.lantern.common.warmup.WarmUpRunner;
-import dev.lantern.gateway.admission.RateLimiter;
 import dev.lantern.gateway.api.ApiSettings;
 import dev.lantern.gateway.dispatch.RequestDispatcher;
 import dev.lantern.gateway.dispatch.RequestPipeline;
@@ -17,6 +16,7 @@ import dev.lantern.gateway.http.ConnectionGroup;
 import dev.lantern.gateway.http.HttpLimits;
 import dev.lantern.gateway.http.MerchantListener;
 import dev.lantern.gateway.http.MerchantTls;
+import dev.lantern.gateway.http.OverloadControl;
 import dev.lantern.gateway.request.MerchantHandler;
 import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.payments.client.PaymentClient;
@@ -84,14 +84,12 @@ public final class WarmUp implements WarmUpRunner.Workload {
     http1Context = TlsContexts.createClientContext(certificateFile);
     http2Context =
         TlsContexts.createClientContext(certificateFile, ApplicationProtocolNames.HTTP_2);
-    // Not the API's limiter: the warm-up saturates its loop, and must not be refused for that.
-    RateLimiter overloadControl = loop.callAndWait(() -> new RateLimiter(loop));
     ConnectionGroup connections =
         new ConnectionGroup(
             loop.getEventLoop(),
             HttpLimits.createDefaults(1),
             loop.callAndWait(this::createHandler),
-            overloadControl);
+            OverloadControl.NONE);
     listener =
         new MerchantListener(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls, List.of(connections));

@@ -2,7 +2,6 @@ package dev.lantern.gateway.admission;
 
 import static dev.lantern.gateway.admission.SimulatedTraffic.CAPACITY;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.gateway.admission.SimulatedTraffic.Figures;
@@ -271,9 +270,10 @@ final class AdmissionControllerTest {
     traffic.offerTraffic(0.3, 0.5, 10);
     Figures figures = traffic.offerTraffic(0.3, 0.5, 20);
 
-    // Without admission control, three eighths of every merchant's payments find no slot.
-    assertThat(figures.zipfRefusedCount / (20 * 0.3 * CAPACITY)).isLessThan(0.15);
-    assertThat(figures.goodput).isGreaterThan(0.9 * CAPACITY / 2);
+    // Without admission control, a fifth of the Zipf merchants' payments find no slot.
+    assertThat(figures.zipfRefusedCount / (20 * 0.3 * CAPACITY)).isLessThan(0.01);
+    // Three loops serve their Zipf merchants, and the flash sale fills the fourth one's slots.
+    assertThat(figures.goodput).isGreaterThan(0.75 * 0.3 * CAPACITY + 0.9 * CAPACITY / 8);
   }
 
   @Test
@@ -284,74 +284,5 @@ final class AdmissionControllerTest {
     traffic.offerTraffic(0.3, 0.3, 2);
 
     assertThat(traffic.offerTraffic(0.3, 0.3, 5).refusedCount).isZero();
-  }
-
-  @Test
-  void refusesATenthOfTheRequestsFromTheHeaviestMerchantWhileInputWaitsInTheSockets() {
-    RateLimiter limiter = traffic.loops.getFirst().getRateLimiter();
-    limiter.recordReadBacklog(MILLISECONDS.toNanos(900));
-    assertThat(traffic.offerTraffic(0.1, 0.5, 5).refusedCount).isZero();
-
-    limiter.recordReadBacklog(SECONDS.toNanos(1));
-    traffic.offerTraffic(0.1, 0.5, 2);
-    long initialRequestCount = limiter.getRequestCount();
-    long initialRefusalCount = limiter.getRefusalCount();
-    Figures figures = traffic.offerTraffic(0.1, 0.5, 10);
-    assertThat((double) figures.refusedCount / (limiter.getRequestCount() - initialRequestCount))
-        .isBetween(0.09, 0.11);
-    assertThat(limiter.getRefusalCount() - initialRefusalCount).isEqualTo(figures.refusedCount);
-    assertThat(figures.zipfRefusedCount).isZero();
-
-    limiter.recordReadBacklog(0);
-    traffic.offerTraffic(0.1, 0.5, 1);
-    assertThat(traffic.offerTraffic(0.1, 0.5, 5).refusedCount).isZero();
-  }
-
-  @Test
-  void refusesTheHeaviestMerchantWhileTheLoopLagsExceptJustAfterATakeover() {
-    RateLimiter limiter = traffic.loops.getFirst().getRateLimiter();
-    assertThat(offerTrafficWithLag(limiter, 24, 5).refusedCount).isZero();
-
-    limiter.expectTakeoverBacklog();
-    for (int second = 0; second < 10; second++) {
-      assertThat(offerTrafficWithLag(limiter, 200, 1).refusedCount).isZero();
-    }
-    offerTrafficWithLag(limiter, 200, 3);
-    double firstLimit = limiter.getRateLimit();
-    assertThat(offerTrafficWithLag(limiter, 200, 1).refusedCount).isPositive();
-    assertThat(limiter.getRateLimit()).isLessThan(firstLimit).isGreaterThanOrEqualTo(32);
-
-    offerTrafficWithLag(limiter, 1, 2);
-    assertThat(offerTrafficWithLag(limiter, 1, 5).refusedCount).isZero();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"149, false", "150, true"})
-  void toleratesALongerLagBehindEdgesWhichQueueTheExcess(int lagMillis, boolean isLimited) {
-    RateLimiter limiter = traffic.loops.getFirst().getRateLimiter();
-    traffic.isBehindEdges = true;
-    traffic.offerTraffic(0.1, 0.5, 1);
-
-    assertThat(offerTrafficWithLag(limiter, lagMillis, 5).refusedCount > 0).isEqualTo(isLimited);
-  }
-
-  /** Returns the figures of the last second. */
-  private Figures offerTrafficWithLag(RateLimiter limiter, int lagMillis, int seconds) {
-    if (seconds > 1) {
-      offerTrafficWithLag(limiter, lagMillis, seconds - 1);
-    }
-    limiter.recordLoopLag(MILLISECONDS.toNanos(lagMillis));
-    return traffic.offerTraffic(0.1, 0.5, 1);
-  }
-
-  @Test
-  void limitsNoMerchantForTheFirstSecondsOfABacklogThatAColdStartCaused() {
-    RateLimiter limiter = traffic.loops.getFirst().getRateLimiter();
-    limiter.expectBacklog();
-    limiter.recordReadBacklog(SECONDS.toNanos(1));
-    assertThat(traffic.offerTraffic(0.1, 0.5, 20).refusedCount).isZero();
-
-    limiter.recordReadBacklog(SECONDS.toNanos(21));
-    assertThat(traffic.offerTraffic(0.1, 0.5, 5).refusedCount).isPositive();
   }
 }

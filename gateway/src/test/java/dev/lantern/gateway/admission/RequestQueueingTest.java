@@ -12,42 +12,51 @@ import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
-/** Follows single requests through a loop whose window at shard 1 of 2 is full. */
+/** Follows single requests through a loop whose credits at shard 1 of 2 are in use. */
 final class RequestQueueingTest {
   private static final int MAX_REQUEST_COUNT = 40_000;
   private static final int MAX_WAITING_COUNT = MAX_REQUEST_COUNT / 4;
   private static final int HEAVY_MERCHANT = 0;
-  private static final int WINDOW_SIZE = 2_048;
+  private static final int CREDIT_COUNT = 2_048;
+
+  private static final int BURST_COUNT = 8;
 
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final AdmissionController admission =
-      new AdmissionController(world.startProcess("gateway"), 2, MAX_REQUEST_COUNT);
+      new AdmissionController(world.startProcess("gateway"), 2, MAX_REQUEST_COUNT, _ -> 0);
   private final Queue<Permit> permits = new ArrayDeque<>();
+  private final List<Permit> committedPermits = new ArrayList<>();
   private final List<Integer> startedMerchants = new ArrayList<>();
   private final List<String> refusals = new ArrayList<>();
   private boolean areRequestsInvalid;
 
   RequestQueueingTest() {
-    submitRequests(HEAVY_MERCHANT, WINDOW_SIZE);
+    submitRequests(HEAVY_MERCHANT, CREDIT_COUNT + BURST_COUNT);
+    commitIntents(BURST_COUNT);
+    // Merchants 1 and 2 use up their bursts too, and so wait for a credit.
+    submitRequests(1, BURST_COUNT);
+    submitRequests(2, BURST_COUNT);
+    commitIntents(2 * BURST_COUNT);
+    committedPermits.forEach(Permit::release);
     startedMerchants.clear();
   }
 
   @Test
-  void startsALightMerchantBeyondTheWindowWhileHeavierRequestsWait() {
+  void startsALightMerchantBeyondTheCreditsWhileHeavierRequestsWait() {
     submitRequests(HEAVY_MERCHANT, 1);
-    submitRequests(1, 1);
+    submitRequests(3, 1);
 
-    assertThat(startedMerchants).containsExactly(1);
+    assertThat(startedMerchants).containsExactly(3);
   }
 
   @Test
-  void servesTheLighterMerchantFirst() {
+  void servesTheWaitingMerchantsInTurn() {
     submitRequests(1, 1);
     submitRequests(HEAVY_MERCHANT, 3);
     submitRequests(2, 1);
     commitIntents(3);
 
-    assertThat(startedMerchants).hasSize(3).contains(1, 2).endsWith(HEAVY_MERCHANT);
+    assertThat(startedMerchants).containsExactly(1, HEAVY_MERCHANT, 2);
   }
 
   @Test
@@ -57,15 +66,15 @@ final class RequestQueueingTest {
     submitRequests(2, 1);
 
     assertThat(refusals).containsExactly(HEAVY_MERCHANT + " MERCHANT_EXCESS");
-    assertThat(admission.getOpenRequestCount()).isEqualTo(WINDOW_SIZE + MAX_WAITING_COUNT);
+    assertThat(admission.getOpenRequestCount()).isEqualTo(CREDIT_COUNT + MAX_WAITING_COUNT);
   }
 
   @Test
   void refusesARequestThatHasWaitedForTheTimeout() {
     submitRequests(1, 1);
-    world.runFor(ShardQueue.WAIT_TIMEOUT_NANOS / 2);
+    world.runFor(CreditQueue.WAIT_TIMEOUT_NANOS / 2);
     submitRequests(2, 1);
-    world.runFor(ShardQueue.WAIT_TIMEOUT_NANOS * 3 / 4);
+    world.runFor(CreditQueue.WAIT_TIMEOUT_NANOS * 3 / 4);
     commitIntents(2);
 
     assertThat(refusals).containsExactly("1 SHARD_STALLED");
@@ -93,7 +102,7 @@ final class RequestQueueingTest {
   }
 
   @Test
-  void startsAReadAtAShardThatHasRoom() {
+  void startsAReadWithACreditOfItsOwn() {
     admission.submitRequest(new Request(1, 0), ANY_SHARD);
 
     assertThat(startedMerchants).containsExactly(1);
@@ -111,7 +120,7 @@ final class RequestQueueingTest {
 
   @Test
   void boundsTheNumberOfOpenRequests() {
-    for (int count = WINDOW_SIZE; count < MAX_REQUEST_COUNT; count++) {
+    for (int count = CREDIT_COUNT; count < MAX_REQUEST_COUNT; count++) {
       submitRequests(1, 1);
       commitIntents(1);
     }
@@ -140,7 +149,8 @@ final class RequestQueueingTest {
 
   private void commitIntents(int count) {
     for (int index = 0; index < count; index++) {
-      permits.remove().recordIntent();
+      committedPermits.add(permits.remove());
+      committedPermits.getLast().recordIntent();
     }
   }
 

@@ -7,7 +7,9 @@ import dev.lantern.gateway.request.RefusalReason;
 import dev.lantern.testkit.SimulatedProcess;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -46,13 +48,15 @@ final class SimulatedTraffic {
   double delayedShare = 1;
   double firstShardQueueingFactor = 1;
   int deadShard = -1;
-  boolean isBehindEdges;
   int acquirerSlotCount = Integer.MAX_VALUE;
 
   private final SimulatedWorld world;
   private Figures figures = new Figures();
   private long bottleneckFreeNanos;
-  private int acquirerCallCount;
+  private long reportedDelayNanos;
+
+  /** As in the product, each loop has an equal share of the acquirers' caps. */
+  private final Map<AdmissionController, Integer> callCountsByLoop = new HashMap<>();
 
   SimulatedTraffic(int loopCount) {
     this(loopCount, 1);
@@ -62,7 +66,9 @@ final class SimulatedTraffic {
     world = new SimulatedWorld(seed);
     SimulatedProcess process = world.startProcess("gateway");
     loops =
-        Stream.generate(() -> new AdmissionController(process, SHARD_COUNT, MAX_REQUEST_COUNT))
+        Stream.generate(() ->
+                new AdmissionController(
+                    process, SHARD_COUNT, MAX_REQUEST_COUNT, _ -> reportedDelayNanos))
             .limit(loopCount)
             .toList();
   }
@@ -88,9 +94,6 @@ final class SimulatedTraffic {
           new Request(
               loops.get(isFlashSale ? 0 : world.getRandom().nextInt(loops.size())),
               isFlashSale ? FLASH_SALE_MERCHANT : zipfMerchant);
-      if (isBehindEdges) {
-        request.loop.getRateLimiter().recordEdgeRequest();
-      }
       request.loop.submitRequest(request, request.shard);
     }
     figures.goodput /= seconds;
@@ -102,6 +105,7 @@ final class SimulatedTraffic {
     private final int merchant;
     private final int shard = 1 + world.getRandom().nextInt(SHARD_COUNT);
     private final long arrivalNanos = world.getNowNanos();
+    private long queueDelayNanos;
 
     private Request(AdmissionController loop, int merchant) {
       this.loop = loop;
@@ -122,15 +126,17 @@ final class SimulatedTraffic {
     public void start(Permit permit) {
       if (shard == deadShard) {
         world.schedule(INTENT_TIMEOUT_NANOS, permit::release);
-      } else if (acquirerCallCount >= acquirerSlotCount) {
-        loop.getRateLimiter().recordFullAcquirers();
+      } else if (callCountsByLoop.getOrDefault(loop, 0) >= acquirerSlotCount / loops.size()) {
+        loop.recordFullAcquirers();
         permit.release();
         refuse(RefusalReason.NO_ACQUIRER);
       } else {
-        acquirerCallCount++;
+        callCountsByLoop.merge(loop, 1, Integer::sum);
         long acquirerMillis = world.getRandom().nextLong(200, 1_800);
-        world.schedule(MILLISECONDS.toNanos(acquirerMillis), () -> acquirerCallCount--);
-        writeIntent(permit);
+        world.schedule(
+            MILLISECONDS.toNanos(acquirerMillis),
+            () -> callCountsByLoop.merge(loop, -1, Integer::sum));
+        writeIntent(permit, world.getNowNanos() + MILLISECONDS.toNanos(acquirerMillis));
       }
     }
 
@@ -142,7 +148,7 @@ final class SimulatedTraffic {
       figures.zipfRefusedCount += merchant == FLASH_SALE_MERCHANT ? 0 : 1;
     }
 
-    private void writeIntent(Permit permit) {
+    private void writeIntent(Permit permit, long acquirerEndNanos) {
       long nowNanos = world.getNowNanos();
       bottleneckFreeNanos = Math.max(bottleneckFreeNanos, nowNanos) + SECONDS.toNanos(1) / capacity;
       long commitNanos = Math.ceilDiv(bottleneckFreeNanos, burstPeriodNanos) * burstPeriodNanos;
@@ -159,10 +165,14 @@ final class SimulatedTraffic {
         return;
       }
       world.schedule(
+          commitNanos - nowNanos,
+          () -> queueDelayNanos = Math.max(0, bottleneckFreeNanos - world.getNowNanos()));
+      world.schedule(
           latencyNanos,
           () -> {
+            reportedDelayNanos = queueDelayNanos;
             permit.recordIntent();
-            permit.release();
+            world.schedule(Math.max(0, acquirerEndNanos - world.getNowNanos()), permit::release);
             figures.goodput++;
             figures.intentLatencyMillis.recordValue(latencyNanos / 1_000_000);
             if (merchant >= FIRST_SMALL_MERCHANT) {

@@ -18,8 +18,13 @@ final class HeldRequestsTest {
   private final SimulatedProcess process = world.startProcess("gateway");
   private final List<HeldRequests.Entry> dispatchedEntries = new ArrayList<>();
   private final List<Integer> refusalStatuses = new ArrayList<>();
+  private int creditCount = 1_000;
   private final HeldRequests held =
-      new HeldRequests(process, REQUEST_COUNT, dispatchedEntries::add);
+      new HeldRequests(
+          process,
+          REQUEST_COUNT,
+          () -> dispatchedEntries.size() < creditCount,
+          dispatchedEntries::add);
 
   HeldRequestsTest() {
     MerchantRequest.Head head = new MerchantRequest.Head("POST", "/", null, null, null, null);
@@ -36,23 +41,24 @@ final class HeldRequestsTest {
   }
 
   @Test
-  void releasesSlowlyAtFirstAndEverythingWithinThreeSeconds() {
+  void releasesAsManyRequestsAsTheShardsHaveCredits() {
     runFor(500);
-    assertThat(dispatchedEntries).hasSizeBetween(250, 500);
+    assertThat(dispatchedEntries).hasSize(1_000);
 
-    runFor(2_500);
+    creditCount = REQUEST_COUNT;
+    runFor(500);
     assertThat(dispatchedEntries).hasSize(REQUEST_COUNT);
   }
 
   @Test
   void releasesLessWhileTheLoopIsBusy() {
-    runFor(1_201);
+    runFor(5);
     dispatchedEntries.clear();
 
     keepLoopBusyFor(10);
     assertThat(dispatchedEntries).hasSize(2);
-    runFor(4);
-    assertThat(dispatchedEntries).hasSize(2 + 12);
+    runFor(2);
+    assertThat(dispatchedEntries).hasSize(2 + 64);
   }
 
   @Test

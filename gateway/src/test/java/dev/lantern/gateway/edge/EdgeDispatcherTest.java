@@ -25,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class EdgeDispatcherTest implements EdgeDispatcher.Host {
   private static final int MAX_REQUEST_COUNT = 10_000;
@@ -104,13 +103,14 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
   }
 
   @Test
-  void releasesABacklogGraduallyOldestFirstAndLetsNewRequestsPass() {
+  void releasesABacklogByCreditsOldestFirstAndLetsNewRequestsPass() {
     active.setServing(false);
     runFor(20);
     sendRequests(5_000);
     standby.setServing(true);
-    runFor(300);
-    assertThat(standby.requests.size()).isBetween(200, 600);
+    runFor(100);
+    // Up to three round trips with the credits of a cold gateway.
+    assertThat(standby.requests.size()).isBetween(2 * 256, 3 * 256);
     assertThat(standby.requests)
         .extracting(request -> Integer.parseInt(new String(request.getBody(), UTF_8)))
         .isSorted();
@@ -120,12 +120,11 @@ final class EdgeDispatcherTest implements EdgeDispatcher.Host {
     assertThat(standby.requests)
         .anyMatch(request -> Arrays.equals(request.getBody(), "5000".getBytes(UTF_8)));
 
-    runFor(1_700);
+    runFor(900);
     assertEveryRequestApprovedOnce();
   }
 
   @Test
-  @ExpectedToFail("5.11: a gateway loop takes at most 1,000 held requests a second at first")
   void releasesTheBacklogOfAGapAtPeakWithin500Millis() {
     active.setServing(false);
     runFor(20);

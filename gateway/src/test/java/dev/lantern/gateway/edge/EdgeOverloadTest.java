@@ -104,10 +104,10 @@ final class EdgeOverloadTest implements EdgeDispatcher.Host {
     gateway.requests.clear();
     gateway.adoptView(2, "a", "a1");
     gateway.setServing(true);
-    world.runFor(MILLISECONDS.toNanos(200));
+    world.runFor(MILLISECONDS.toNanos(40));
 
-    // The gateway could have read 340.
-    assertThat(gateway.requests).hasSizeBetween(100, 280);
+    // These are the credits of a cold gateway, less one for a probe.
+    assertThat(readEndNanos - world.getNowNanos()).isBetween(200 * READ_NANOS, 256 * READ_NANOS);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.lantern.gateway.edge;
 
 import dev.lantern.common.health.PeerSignal;
+import dev.lantern.gateway.admission.EdgeCredits;
 import dev.lantern.gateway.dispatch.EdgeService;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
@@ -62,8 +63,8 @@ final class ModelGateway implements EdgeService.Host {
   }
 
   @Override
-  public int getQueuedCount() {
-    return 0;
+  public EdgeCredits.Backlog getBacklog() {
+    return EdgeCredits.Backlog.NONE;
   }
 
   @Override

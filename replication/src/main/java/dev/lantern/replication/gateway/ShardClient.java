@@ -80,6 +80,7 @@ public final class ShardClient {
   private final @Nullable Address[] leaderAddresses;
   private final long[] leaderTerms;
   private final long[] lastResponseNanosByShard;
+  private final long[] queueDelayNanosByShard;
   private final long[] highestAnsweredNumbersByShard;
   private final Map<Optional<Address>, TransferQueue> transfersByLeader = new HashMap<>();
   private final IntentLatencies intentLatencies;
@@ -94,6 +95,7 @@ public final class ShardClient {
     this.leaderAddresses = new Address[topology.getPaymentShardCount() + 1];
     this.leaderTerms = new long[leaderAddresses.length];
     this.lastResponseNanosByShard = new long[leaderAddresses.length];
+    this.queueDelayNanosByShard = new long[leaderAddresses.length];
     this.highestAnsweredNumbersByShard = new long[leaderAddresses.length];
     this.intentLatencies = new IntentLatencies(leaderAddresses.length);
     scheduler.schedulePeriodically(SWEEP_PERIOD_NANOS, this::sweepRequests);
@@ -202,6 +204,11 @@ public final class ShardClient {
     return leaderTerms[shard];
   }
 
+  /** Returns the queue delay in the latest response of {@code shard}, or 0 if it had none. */
+  public long getQueueDelayNanos(int shard) {
+    return queueDelayNanosByShard[shard];
+  }
+
   /** Callable from any thread. */
   public IntentLatencies getIntentLatencies() {
     return intentLatencies;
@@ -299,6 +306,7 @@ public final class ShardClient {
     public void accept(Message response) {
       openRequests.remove(number);
       lastResponseNanosByShard[shard] = scheduler.getMonotonicNanos();
+      queueDelayNanosByShard[shard] = call.getQueueDelayNanos();
       highestAnsweredNumbersByShard[shard] = Math.max(highestAnsweredNumbersByShard[shard], number);
       caller.handleResponse(response);
       releaseTransfer();

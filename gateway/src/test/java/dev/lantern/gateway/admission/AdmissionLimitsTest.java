@@ -5,31 +5,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lantern.gateway.admission.SimulatedTraffic.Figures;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The limits of {@link AdmissionControllerTest} at their original values, which are missed. */
-final class AdmissionKnownIssuesTest {
+/**
+ * The strictest limits of latency and refusals, in the model of {@link AdmissionControllerTest}.
+ */
+final class AdmissionLimitsTest {
   private final SimulatedTraffic traffic = new SimulatedTraffic(4);
 
-  AdmissionKnownIssuesTest() {
+  AdmissionLimitsTest() {
     traffic.offerTraffic(0.5, 0, 2);
   }
 
   @Test
-  @ExpectedToFail("5.5: overload delays small merchants")
   void servesSmallMerchantsWithin130MillisDuringAFlashSale() {
     assertThat(measureOverload(0.5, 1.5).smallLatencyMillis.getValueAtPercentile(99))
         .isLessThan(130);
   }
 
   @Test
-  @ExpectedToFail("5.5: overload delays small merchants")
   void servesSmallMerchantsWithin200MillisJustAboveTheCapacity() {
     assertThat(measureOverload(1.2, 0).smallLatencyMillis.getValueAtPercentile(99)).isLessThan(200);
   }
 
   @Test
-  @ExpectedToFail("5.5: overload refuses small merchants")
   void givesSmallMerchantsUnder2PercentOfTheRefusalsAtTwiceTheCapacity() {
     Figures figures = measureOverload(2, 0);
 
@@ -37,7 +35,6 @@ final class AdmissionKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail("5.6: refusals outlast an overload")
   void stopsRefusingTwoSecondsAfterAnOverload() {
     traffic.offerTraffic(2, 0, 10);
     traffic.offerTraffic(0.8, 0, 2);
@@ -46,19 +43,16 @@ final class AdmissionKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail("5.5: overload delays intents")
   void commitsIntentsWithin200MillisJustAboveTheCapacity() {
     assertThat(measureIntentMillis(1.2, 8, 20)).isLessThan(200);
   }
 
   @Test
-  @ExpectedToFail("5.5: overload delays intents")
   void commitsIntentsWithin200MillisAtTwiceTheCapacity() {
     assertThat(measureIntentMillis(2, 8, 20)).isLessThan(200);
   }
 
   @Test
-  @ExpectedToFail("5.5: overload delays intents")
   void addsUnder200MillisToAFixedDelayAtTwiceTheCapacity() {
     traffic.fixedDelayMillis = 240;
     traffic.offerTraffic(0.5, 0, 10);
@@ -67,7 +61,6 @@ final class AdmissionKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail("5.5: overload delays intents")
   void commitsIntentsWithin200MillisAtTwiceTheCapacityAfterAFixedDelay() {
     traffic.fixedDelayMillis = 240;
     traffic.offerTraffic(0.5, 0, 10);
@@ -79,7 +72,6 @@ final class AdmissionKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail("6.2: the limit of AdmissionControllerTest holds only for some seeds")
   void commitsIntentsWithin200MillisAtThriceTheCapacityWithOtherSeeds() {
     for (int seed = 21; seed <= 25; seed++) {
       SimulatedTraffic seeded = new SimulatedTraffic(4, seed);
@@ -92,7 +84,6 @@ final class AdmissionKnownIssuesTest {
   }
 
   @Test
-  @ExpectedToFail("5.6: a varying delay causes refusals at half the capacity")
   void refusesNothingWhenADelayVariesWithOtherSeeds() {
     for (int seed = 21; seed <= 30; seed++) {
       SimulatedTraffic seeded = new SimulatedTraffic(4, seed);

@@ -1,0 +1,110 @@
+package dev.lantern.gateway.admission;
+
+import dev.lantern.common.health.LoopDelay;
+import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.gateway.request.SessionProtocol;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/**
+ * The credits that one gateway loop grants to each edge loop: how many requests may be on their way
+ * to it. They follow the loop's own queue delay, and the wait of its requests for the stores and
+ * the acquirers. All sessions get the same number, so only the busiest ones are limited.
+ */
+public final class EdgeCredits {
+  /** The requests that wait in the loop, and the time in which it starts as many. */
+  public record Backlog(int requestCount, long waitNanos) {
+    public static final Backlog NONE = new Backlog(0, 0);
+  }
+
+  /** Counts one session's requests in consecutive periods. */
+  public static final class Usage {
+    private long periodNumber;
+    private int requestCount;
+  }
+
+  // For all sessions together.
+  private static final int MIN_TOTAL_COUNT = 64;
+  private static final int START_TOTAL_COUNT = 256;
+  private static final int REST_TOTAL_COUNT = 2_048;
+
+  // For one session, whose probes take credits too.
+  private static final int MIN_COUNT = 4;
+  private static final int MIN_REST_COUNT = 32;
+
+  /** A short backlog keeps the stores busy, and is in fair order. */
+  private static final long ALLOWED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
+  /** An estimate for the edges, which affects only the size of each correction. */
+  private static final long ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Longer than a round trip, so a period's requests are at least those that were outstanding. */
+  private static final long USAGE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Scheduler scheduler;
+  private final Supplier<Backlog> backlogs;
+  private final LoopDelay loopDelay;
+  private final CreditLimit limit;
+  private long periodNumber;
+  private int sessionCount = 1;
+  private int backlogCount;
+
+  public EdgeCredits(Scheduler scheduler, Supplier<Backlog> backlogs) {
+    this.scheduler = scheduler;
+    this.backlogs = backlogs;
+    this.loopDelay = new LoopDelay(scheduler, this::recordSample);
+    this.limit = new CreditLimit(computeBounds(1), scheduler.getMonotonicNanos());
+  }
+
+  /** Returns each session's credits. A request that waits in the loop still takes one. */
+  public int getCount() {
+    return Math.max(0, limit.getCount() - backlogCount / sessionCount);
+  }
+
+  public void setSessionCount(int count) {
+    if (count > 0 && count != sessionCount) {
+      sessionCount = count;
+      limit.setBounds(computeBounds(count));
+    }
+  }
+
+  /** Reports that the loop has started to serve, and that it and its stores may be cold. */
+  public void restartCredits() {
+    limit.restartLimit(scheduler.getMonotonicNanos());
+  }
+
+  public void recordRequest(Usage usage) {
+    if (usage.periodNumber != periodNumber) {
+      usage.periodNumber = periodNumber;
+      usage.requestCount = 0;
+    }
+    limit.recordUsage(++usage.requestCount);
+    loopDelay.recordWork();
+  }
+
+  /** Lets reduced credits recover while the edges send nothing else. */
+  public void recordProbe() {
+    if (backlogCount > 0 || limit.isReduced()) {
+      loopDelay.recordWork();
+    }
+  }
+
+  private void recordSample() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    Backlog backlog = backlogs.get();
+    backlogCount = backlog.requestCount();
+    periodNumber = Math.floorDiv(nowNanos, USAGE_PERIOD_NANOS);
+    long delayNanos = Math.max(loopDelay.getDelayNanos(), backlog.waitNanos() - ALLOWED_WAIT_NANOS);
+    long roundTripNanos = ROUND_TRIP_NANOS + Math.min(delayNanos, ROUND_TRIP_NANOS);
+    limit.recordDelay(delayNanos, nowNanos - roundTripNanos, nowNanos);
+  }
+
+  private static CreditLimit.Bounds computeBounds(int sessionCount) {
+    return new CreditLimit.Bounds(
+        Math.max(MIN_COUNT, MIN_TOTAL_COUNT / sessionCount),
+        Math.max(MIN_COUNT, START_TOTAL_COUNT / sessionCount),
+        Math.clamp(
+            REST_TOTAL_COUNT / sessionCount, MIN_REST_COUNT, SessionProtocol.MAX_CREDIT_COUNT),
+        SessionProtocol.MAX_CREDIT_COUNT);
+  }
+}
