@@ -4,12 +4,15 @@ import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.simulation.check.FaultHistory;
 import dev.lantern.simulation.check.InvariantViolation;
 import dev.lantern.simulation.check.PaymentChecker;
+import dev.lantern.simulation.check.RevisionChecker;
 import dev.lantern.simulation.machine.GatewayMachine;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.ArrayList;
@@ -31,6 +34,7 @@ final class Merchants {
   private static final long MAX_JOB_DELAY_NANOS = TimeUnit.SECONDS.toNanos(40);
   private static final int MERCHANT_COUNT = 3;
   private static final int PAYMENTS_PER_LIST = 8;
+  private static final int PAYMENTS_PER_CHECKOUT = 6;
   private static final int BACKLOG_MERCHANT = MERCHANT_COUNT + 1;
   private static final long MAX_BACKLOG_DELAY_NANOS = TimeUnit.SECONDS.toNanos(17);
 
@@ -40,6 +44,9 @@ final class Merchants {
   private final PaymentChecker checker;
   private final List<Request> requests = new ArrayList<>();
   private final Map<Long, Long> refundableAmountsByPayment = new HashMap<>();
+  private final List<Operation> checkouts = new ArrayList<>();
+  private final RevisionChecker revisionChecker = new RevisionChecker();
+  private int keyCount;
   private boolean isStopped;
   private boolean hasEndedRefusedRetries;
 
@@ -106,6 +113,12 @@ final class Merchants {
             retry::sendUntilAnswered);
       }
     }
+    // A shopper who saw no confirmation enters the card again.
+    for (Operation checkout : checkouts) {
+      world.schedule(
+          random.nextLong(MAX_JOB_DELAY_NANOS),
+          () -> createRequest(createRevision(OperationKind.SALE, checkout)).sendAttempt());
+    }
   }
 
   /** Ends each retry of {@link #retryFollowUps} that is being refused because of the gap. */
@@ -132,9 +145,11 @@ final class Merchants {
     if (isStopped) {
       return;
     }
+    boolean isCheckout =
+        random.nextInt(PAYMENTS_PER_CHECKOUT) == 0 && ClusterFormat.hasFormat4(cluster.getView());
     submitRequest(
         Operation.newBuilder()
-            .setKind(random.nextInt(4) == 0 ? OperationKind.AUTHORIZATION : OperationKind.SALE)
+            .setKind(isCheckout ? OperationKind.CHECKOUT : drawPaymentKind())
             .setMerchant(1 + random.nextInt(MERCHANT_COUNT))
             .setAmount(random.nextLong(100, 10_000))
             .setCurrency(random.nextBoolean() ? "usd" : "jpy"));
@@ -145,6 +160,40 @@ final class Merchants {
         (long) (MEAN_ARRIVAL_GAP_NANOS * random.nextExponential()), this::submitPayments);
   }
 
+  private OperationKind drawPaymentKind() {
+    return random.nextInt(4) == 0 ? OperationKind.AUTHORIZATION : OperationKind.SALE;
+  }
+
+  /** Two confirmations compete, and an update or a cancellation with them. */
+  private void continueCheckout(Operation checkout) {
+    checkouts.add(checkout);
+    submitRevision(drawPaymentKind(), checkout);
+    world.schedule(
+        random.nextLong(random.nextBoolean() ? 1 : MAX_RETRY_DELAY_NANOS),
+        () -> submitRevision(drawPaymentKind(), checkout));
+    if (random.nextBoolean()) {
+      submitRevision(OperationKind.CHECKOUT_UPDATE, checkout);
+    } else if (random.nextInt(4) == 0) {
+      submitRequest(
+          Operation.newBuilder()
+              .setKind(OperationKind.CANCEL)
+              .setMerchant(checkout.getMerchant())
+              .setPaymentReference(checkout.getReference()));
+    }
+  }
+
+  private void submitRevision(OperationKind kind, Operation checkout) {
+    if (!isStopped) {
+      submitRequest(createRevision(kind, checkout));
+    }
+  }
+
+  private static Operation.Builder createRevision(OperationKind kind, Operation checkout) {
+    return Revisions.createProbe(checkout.getReference())
+        .setKind(kind)
+        .setMerchant(checkout.getMerchant());
+  }
+
   /** Submits no new key. */
   void stop() {
     isStopped = true;
@@ -153,7 +202,10 @@ final class Merchants {
   /** Returns whether every sale and authorization has a final answer. */
   boolean arePaymentsFinished() {
     return requests.stream()
-        .allMatch(request -> request.isAnswered || request.operation.getPaymentReference() != 0);
+        .allMatch(request ->
+            request.isAnswered
+                || request.operation.getPaymentReference() != 0
+                || (request.operation.hasRevision() && request.lastAnswer == null));
   }
 
   boolean isFinished() {
@@ -171,11 +223,35 @@ final class Merchants {
     }
   }
 
+  /** Retries a random earlier request, or captures or refunds its payment. */
+  void revisitEarlierRequest() {
+    if (requests.isEmpty()) {
+      return;
+    }
+    Request request = requests.get(random.nextInt(requests.size()));
+    Operation answer = request.lastAnswer;
+    if (answer != null
+        && answer.getOutcome() == Outcome.APPROVED
+        && answer.getPaymentReference() == 0
+        && random.nextBoolean()) {
+      boolean isSale = answer.getKind() == OperationKind.SALE;
+      submitFollowUp(
+          isSale ? OperationKind.REFUND : OperationKind.CAPTURE, answer, answer.getReference());
+    } else if (request.isAnswered) {
+      request.isAnswered = false;
+      request.sendUntilAnswered();
+    }
+  }
+
   private void submitRequest(Operation.Builder operation) {
-    ByteString key = ByteString.copyFromUtf8("key-" + requests.size());
-    Request request = new Request(operation.setIdempotencyKey(key).setFingerprint(key).build());
+    Request request = createRequest(operation);
     requests.add(request);
     request.sendUntilAnswered();
+  }
+
+  private Request createRequest(Operation.Builder operation) {
+    ByteString key = ByteString.copyFromUtf8("key-" + keyCount++);
+    return new Request(operation.setIdempotencyKey(key).setFingerprint(key).build());
   }
 
   private void handleApproval(Operation approval) {
@@ -184,6 +260,7 @@ final class Merchants {
             ? approval.getReference()
             : approval.getPaymentReference();
     switch (approval.getKind()) {
+      case CHECKOUT -> continueCheckout(approval);
       case AUTHORIZATION -> {
         submitFollowUp(OperationKind.CAPTURE, approval, reference);
         submitFollowUp(
@@ -213,6 +290,7 @@ final class Merchants {
               .setKind(kind)
               .setMerchant(original.getMerchant())
               .setPaymentReference(paymentReference)
+              .setNamesCharge(original.hasRevision() || original.getNamesCharge())
               .setAmount(kind == OperationKind.CANCEL ? 0 : random.nextLong(original.getAmount())));
     }
   }
@@ -263,11 +341,20 @@ final class Merchants {
     }
 
     void sendAttempt() {
-      ByteString key = getCheckedKey();
-      boolean wasFinal = checker.isFinal(key);
+      boolean wasFinal = checker.isFinal(getCheckedKey());
       GatewayMachine gateway = cluster.pickGateway();
+      if (operation.hasRevision()) {
+        new RevisionReader(gateway, random)
+            .completeRequest(operation, request -> sendRequest(gateway, request, wasFinal));
+      } else {
+        sendRequest(gateway, operation, wasFinal);
+      }
+    }
+
+    private void sendRequest(GatewayMachine gateway, Operation request, boolean wasFinal) {
+      ByteString key = getCheckedKey();
       gateway.submitOperation(
-          operation,
+          request,
           AuthorizeCall.newBuilder()
               .setCardNumber(operation.getIdempotencyKey().toStringUtf8())
               .build(),
@@ -290,6 +377,7 @@ final class Merchants {
     final void recordAnswer(SubmissionResult answer, boolean isNewOutcome) {
       if (answer instanceof SubmissionResult.Completed completed) {
         lastAnswer = completed.view().getOperation();
+        revisionChecker.checkAnswer(lastAnswer);
         decidedAtMs = isNewOutcome ? world.getWallClockMillis() : decidedAtMs;
       } else if (answer instanceof SubmissionResult.Pending pending && lastAnswer == null) {
         lastAnswer = pending.view().getOperation();
