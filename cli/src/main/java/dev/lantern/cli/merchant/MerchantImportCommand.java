@@ -64,7 +64,7 @@ final class MerchantImportCommand implements Callable<Integer> {
     try (MerchantClient client = new MerchantClient(cluster)) {
       List<IssuedKey> keys =
           rows.stream()
-              .map(row -> new IssuedKey("", row.reference(), row.name(), client.generateKey()))
+              .map(row -> new IssuedKey("", row.reference(), row.name(), client.generateKey(), ""))
               .toList();
       // Saved first: if this process dies after the commit, the keys must not be lost.
       reserveFile(outputFile);

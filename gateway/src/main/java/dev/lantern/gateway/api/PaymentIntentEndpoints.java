@@ -10,6 +10,7 @@ import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.validation.CaptureParameters;
 import dev.lantern.gateway.validation.Expansions;
+import dev.lantern.gateway.validation.PaymentParameters;
 import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
@@ -18,6 +19,7 @@ import dev.lantern.payments.proto.OperationView;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import tools.jackson.core.JsonGenerator;
@@ -88,13 +90,16 @@ final class PaymentIntentEndpoints {
   }
 
   private void retrievePayment(ApiCall call) {
-    call.getParameters().requireKnownKeys(Set.of("expand"));
+    call.getParameters().requireKnownKeys(Set.of("expand", PaymentParameters.CLIENT_SECRET));
     BiConsumer<JsonGenerator, OperationView> viewWriter =
         createWriter(call, Expansions.parseExpansions(call.getParameters(), INTENT_PATHS));
     store.findCurrent(
         call,
         ObjectId.fromPath(ObjectType.PAYMENT_INTENT, call),
-        view -> call.respondWithObject(json -> viewWriter.accept(json, view)));
+        view -> {
+          RevisionEndpoints.verifyClientSecret(call, Optional.of(view));
+          call.respondWithObject(json -> viewWriter.accept(json, view));
+        });
   }
 
   private void capturePayment(ApiCall call) {

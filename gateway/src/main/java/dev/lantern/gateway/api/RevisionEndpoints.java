@@ -3,16 +3,20 @@ package dev.lantern.gateway.api;
 import dev.lantern.gateway.api.OperationStore.ObjectId;
 import dev.lantern.gateway.objects.ObjectFields;
 import dev.lantern.gateway.objects.ObjectType;
+import dev.lantern.gateway.objects.PaymentIntentIds;
 import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.parameters.Parameters;
+import dev.lantern.gateway.proto.CheckoutDetails;
 import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.gateway.validation.PaymentParameters;
 import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Revision;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * The update and the confirmation of an unpaid PaymentIntent. Each reads the latest revision
@@ -22,6 +26,9 @@ import java.util.Objects;
 final class RevisionEndpoints {
   /** Concurrent requests take turns, and each turn has one winner. Beyond this they get 503. */
   private static final int MAX_READ_COUNT = 16;
+
+  /** Bounds the cards that the holder of one client_secret can test. */
+  private static final int MAX_BROWSER_ATTEMPT_COUNT = 10;
 
   private final SubmissionService submissions;
   private final OperationStore store;
@@ -84,6 +91,7 @@ final class RevisionEndpoints {
             submissions.runOrReplay(
                 submission,
                 () -> {
+                  verifyClientSecret(request.call(), latest);
                   if (latest.isPresent()
                       && Revisions.isUnpaid(latest.get().getOperation())
                       && latest.get().getState().getCancelReference() == 0) {
@@ -95,6 +103,17 @@ final class RevisionEndpoints {
                 }));
   }
 
+  /** If {@code call} has a client_secret, a wrong one gets the same error as an unknown id. */
+  static void verifyClientSecret(ApiCall call, Optional<OperationView> latest) {
+    if (call.getParameters().findText(PaymentParameters.CLIENT_SECRET)
+            instanceof String clientSecret
+        && latest
+            .filter(view -> PaymentIntentIds.matchesClientSecret(view.getOperation(), clientSecret))
+            .isEmpty()) {
+      throw ObjectId.fromPath(ObjectType.PAYMENT_INTENT, call).createMissingError();
+    }
+  }
+
   private void submitRevision(
       OperationRequest submission, Operation latest, boolean isConfirmation) {
     PaymentParameters payment =
@@ -104,9 +123,21 @@ final class RevisionEndpoints {
             ObjectFields.parseDetails(latest.getDetails()));
     Revision revision = Revisions.createNextRevision(latest);
     if (isConfirmation) {
+      if (submission.call().getParameters().containsKey(PaymentParameters.CLIENT_SECRET)) {
+        countBrowserAttempt(payment.details().getCheckoutBuilder());
+      }
       payments.submitAttempt(submission, payment, revision);
     } else {
       payments.submitUnconfirmed(submission, payment, revision);
     }
+  }
+
+  private static void countBrowserAttempt(CheckoutDetails.Builder checkout) {
+    if (checkout.getBrowserAttemptCount() >= MAX_BROWSER_ATTEMPT_COUNT) {
+      throw ApiException.ofInvalidRequest(
+              "This payment has been tried too often. Start the checkout again.")
+          .withCode("payment_intent_payment_attempt_expired");
+    }
+    checkout.setBrowserAttemptCount(checkout.getBrowserAttemptCount() + 1);
   }
 }

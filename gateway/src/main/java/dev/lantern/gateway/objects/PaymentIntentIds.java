@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.Operation;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 
@@ -30,5 +32,14 @@ public final class PaymentIntentIds {
     return secret.isEmpty()
         ? ""
         : formatId(content) + "_secret_" + HexFormat.of().formatHex(secret.toByteArray());
+  }
+
+  /** Compares in constant time {@code clientSecret} and that of {@code content}, if it has one. */
+  public static boolean matchesClientSecret(Operation content, String clientSecret) {
+    String expected = formatClientSecret(content, ObjectFields.parseDetails(content.getDetails()));
+    return !expected.isEmpty()
+        && MessageDigest.isEqual(
+            clientSecret.getBytes(StandardCharsets.UTF_8),
+            expected.getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -64,6 +64,15 @@ public final class MerchantResponse {
     return this;
   }
 
+  /** Returns a response with {@code newBody}, which takes over everything else from this one. */
+  public MerchantResponse withBody(byte[] newBody) {
+    MerchantResponse copy = new MerchantResponse(status, newBody, getHeaderNamesAndValues());
+    copy.acquirerMicros = acquirerMicros;
+    copy.pendingOperation = pendingOperation;
+    copy.refusalLabel = refusalLabel;
+    return copy;
+  }
+
   /** Marks the first final response to an operation, with the acquirer's share of its latency. */
   public MerchantResponse addServerTiming(long micros) {
     acquirerMicros = micros;

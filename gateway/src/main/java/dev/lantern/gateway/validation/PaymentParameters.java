@@ -9,6 +9,8 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The validated parameters of a PaymentIntent, except its payment method.
@@ -21,6 +23,8 @@ public record PaymentParameters(
     CurrencyDefinition currency,
     boolean isManualCapture,
     ObjectDetails.Builder details) {
+  public static final String CLIENT_SECRET = "client_secret";
+
   private static final Set<String> KEYS =
       Set.of(
           "allowed_payment_method_types",
@@ -47,6 +51,9 @@ public record PaymentParameters(
           StatementDescriptors.DESCRIPTOR,
           StatementDescriptors.SUFFIX,
           "transfer_group");
+  private static final Set<String> REVISION_KEYS =
+      Stream.concat(KEYS.stream(), Stream.of(CLIENT_SECRET))
+          .collect(Collectors.toUnmodifiableSet());
   private static final List<String> CAPTURE_METHODS =
       List.of("automatic", "automatic_async", "manual");
   private static final List<String> CONFIRMATION_METHODS = List.of("automatic", "manual");
@@ -71,7 +78,7 @@ public record PaymentParameters(
    */
   public static PaymentParameters parseRevision(
       Parameters parameters, Operation latest, ObjectDetails latestDetails) {
-    parameters.requireKnownKeys(KEYS);
+    parameters.requireKnownKeys(REVISION_KEYS);
     CurrencyDefinition latestCurrency = Currencies.getCurrency(latest.getCurrency());
     long amount =
         parameters.containsKey("amount")

@@ -53,6 +53,10 @@ public final class PaymentQueries {
     this.paymentShardCount = topology.getPaymentShardCount();
   }
 
+  public CvcClient createCvcClient() {
+    return new CvcClient(shardClient, paymentShardCount);
+  }
+
   /** Runs {@code onOver} when the operation is no longer pending, or after half a minute. */
   public void watchOperation(long reference, Runnable onOver) {
     int shard = References.getShard(reference);

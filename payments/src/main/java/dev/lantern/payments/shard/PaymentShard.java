@@ -67,6 +67,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
   private final AppliedState state;
   private final IntentPrefetcher prefetcher;
   private final Cancellable auditHandler;
+  private final CvcVault cvcVault;
   private @Nullable PaymentShardLeader leader;
   private @Nullable PendingTerm pendingTerm;
 
@@ -85,6 +86,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
             environment.settlementLoader());
     this.prefetcher = new IntentPrefetcher(state.getOperations());
     LedgerAuditor auditor = state.getAuditor();
+    this.cvcVault = new CvcVault(shard, environment);
     this.auditHandler =
         environment
             .rpc()
@@ -172,6 +174,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
   public void close() {
     stopLeading();
     auditHandler.cancel();
+    cvcVault.cancel();
     state.getAuditor().cancelAudit();
     state.getStorage().stop();
   }

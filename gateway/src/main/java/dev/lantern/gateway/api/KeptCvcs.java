@@ -1,0 +1,86 @@
+package dev.lantern.gateway.api;
+
+import com.google.protobuf.ByteString;
+import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.gateway.card.CardCipher;
+import dev.lantern.gateway.proto.PaymentMethodDetails;
+import dev.lantern.gateway.validation.CardParameters;
+import dev.lantern.payments.client.CvcClient;
+import dev.lantern.payments.client.SendCondition;
+import dev.lantern.payments.client.SubmissionResult;
+import dev.lantern.payments.merchants.Merchant;
+import dev.lantern.payments.proto.Outcome;
+import java.security.GeneralSecurityException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Carries the CVC of a stored card to its first payment, without a disk. */
+record KeptCvcs(Scheduler scheduler, CvcClient client, CardCipher cipher) {
+  /** Keeps the CVC of {@code method}, which has its identity, and returns what is to be stored. */
+  CardParameters keepCvc(Merchant merchant, CardParameters method) {
+    String cvc = method.card().cvc();
+    if (!cvc.isEmpty()) {
+      client.keepCvc(
+          merchant.number(), method.details().getIdSecretBytes(), cipher.encryptNumber(cvc));
+    }
+    return new CardParameters(
+        method.card(), method.details().toBuilder().setHadCvc(!cvc.isEmpty()).build());
+  }
+
+  /** Returns whether {@link #addCvc} may find a CVC for {@code card}. */
+  boolean mayHaveCvc(SelectedCard card) {
+    PaymentMethodDetails method = card.method().details();
+    return method.getHadCvc()
+        && scheduler.getWallClockMillis() - method.getStoredAtMs()
+            < TimeUnit.NANOSECONDS.toMillis(CvcClient.LIFETIME_NANOS);
+  }
+
+  /** Passes on {@code card}, with its CVC if that is still kept. The payment's result erases it. */
+  void addCvc(Merchant merchant, SelectedCard card, Consumer<SelectedCard> onResult) {
+    ByteString idSecret = card.method().details().getIdSecretBytes();
+    client.findCvc(
+        merchant.number(),
+        idSecret,
+        encryptedCvc -> {
+          String cvc = decryptCvc(encryptedCvc);
+          Runnable eraser = () -> client.keepCvc(merchant.number(), idSecret, ByteString.EMPTY);
+          onResult.accept(
+              cvc.isEmpty()
+                  ? card
+                  : new SelectedCard(
+                      card.method(),
+                      card.call().toBuilder().setCvc(cvc).build(),
+                      new ErasingCondition(card.sendCondition(), eraser)));
+        });
+  }
+
+  /** Another gateway can have used a card key that this one has yet to load. */
+  private String decryptCvc(ByteString encryptedCvc) {
+    try {
+      return encryptedCvc.isEmpty() ? "" : cipher.decryptNumber(encryptedCvc);
+    } catch (GeneralSecurityException _) {
+      return "";
+    }
+  }
+
+  /** A request that was refused before its intent leaves the CVC for its retry. */
+  private record ErasingCondition(SendCondition condition, Runnable eraser)
+      implements SendCondition {
+    @Override
+    public void awaitDecision(Consumer<Boolean> onDecided) {
+      condition.awaitDecision(onDecided);
+    }
+
+    @Override
+    public void handleResult(SubmissionResult result) {
+      condition.handleResult(result);
+      boolean hasAttempt =
+          result instanceof SubmissionResult.Pending
+              || (result instanceof SubmissionResult.Completed completed
+                  && completed.view().getOperation().getOutcome() != Outcome.NOT_SENT);
+      if (hasAttempt) {
+        eraser.run();
+      }
+    }
+  }
+}
