@@ -54,6 +54,13 @@
       <version>31.1.0</version>
       <scope>test</scope>
     </dependency>
+    <!-- The codec of the independent host. It is under the LGPL, and is not distributed. -->
+    <dependency>
+      <groupId>net.sf.j8583</groupId>
+      <artifactId>j8583</artifactId>
+      <version>2.0.0</version>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>com.networknt</groupId>
       <artifactId>json-schema-validator</artifactId>

@@ -73,10 +73,6 @@ final class AcquirerConnector {
     return settings.supportsPayment(payment, callContext);
   }
 
-  String getLastFailure() {
-    return pool.getLastFailure();
-  }
-
   long getRoundTripNanos() {
     return pool.getRoundTripNanos();
   }

@@ -56,7 +56,6 @@ final class ConnectionPool {
   private int ticksUntilReconnect;
   private boolean hasLastAttemptFailed;
   private boolean isOutageLogged;
-  private String lastFailure = "no response";
   private boolean isClosed;
   private volatile boolean isReachable;
 
@@ -127,11 +126,6 @@ final class ConnectionPool {
       }
     }
     return null;
-  }
-
-  /** Describes why the last attempt to connect failed. */
-  String getLastFailure() {
-    return lastFailure;
   }
 
   void flush() {
@@ -247,7 +241,6 @@ final class ConnectionPool {
 
   private void recordFailedAttempt(AcquirerConnection connection) {
     logOutage(connection);
-    lastFailure = connection.describeFailure();
     connection.close();
     address.refreshAddress();
     hasLastAttemptFailed = true;

@@ -70,6 +70,7 @@ public final class Transactions {
             isCapture
                 ? operation.getOriginalTransactionId()
                 : operation.getDecision().getTransactionId())
+        .setTransactionText(isCapture ? operation.getOriginalTransactionText() : operation.getDecision().getTransactionText())
         .setAmount(operation.getAmount())
         .setCurrency(operation.getCurrency())
         .build();

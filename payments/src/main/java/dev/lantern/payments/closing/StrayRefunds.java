@@ -116,7 +116,7 @@ final class StrayRefunds {
             .setAcquirer(acquirer)
             .setAmount(charge.getAmount())
             .setCurrency(charge.getCurrency())
-            .setOriginalTransactionId(charge.getTransactionId())
+            .setOriginalTransactionId(charge.getTransactionId()).setOriginalTransactionText(charge.getTransactionText())
             .build();
     session.submitOperation(
         request,

@@ -32,7 +32,7 @@ public final class Attempts {
         .setCurrency(parent.getCurrency())
         .setAcquirer(parent.getAcquirer())
         .setPaymentReference(parent.getPaymentReference())
-        .setOriginalTransactionId(parent.getOriginalTransactionId())
+        .setOriginalTransactionId(parent.getOriginalTransactionId()).setOriginalTransactionText(parent.getOriginalTransactionText())
         .setParentReference(parent.getReference())
         .build();
   }

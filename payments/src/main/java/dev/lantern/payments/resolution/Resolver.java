@@ -211,11 +211,7 @@ public final class Resolver {
         onRefusalConfirmed = null;
         return call.setCall(Operations.createCall(intent, AuthorizeCall.getDefaultInstance()));
       }
-      return call.setCall(
-          AcquirerCall.newBuilder()
-              .setAcquirer(intent.getAcquirer())
-              .setInquire(
-                  InquireCall.newBuilder().setReference(Attempts.getAcquirerReference(intent))));
+      return call.setCall(Inquiries.createInquiry(intent));
     }
 
     @Override
@@ -273,16 +269,15 @@ public final class Resolver {
       if (isCapture() || result.getStatus() != Status.APPROVED) {
         return result;
       }
-      List<Long> usedIds =
+      List<AcquirerTransaction> used =
           result.getTransactionsList().stream()
               .filter(listed ->
                   listed.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
                       || (listed.getIsSettled() && listed.getAmount() == intent.getAmount()))
-              .map(AcquirerTransaction::getTransactionId)
               .toList();
-      return usedIds.isEmpty() || usedIds.contains(result.getTransactionId())
+      return used.isEmpty() || used.stream().anyMatch(it -> it.getTransactionId() == result.getTransactionId())
           ? result
-          : result.toBuilder().setTransactionId(usedIds.getFirst()).clearApprovalCode().build();
+          : result.toBuilder().setTransactionId(used.getFirst().getTransactionId()).setTransactionText(used.getFirst().getTransactionText()).clearApprovalCode().build();
     }
 
     /**

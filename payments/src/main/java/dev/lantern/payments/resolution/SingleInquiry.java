@@ -52,11 +52,7 @@ public final class SingleInquiry implements RecoveryTask {
 
   @Override
   public RecoveryCall.Builder createCall() {
-    return RecoveryCall.newBuilder()
-        .setCall(
-            AcquirerCall.newBuilder()
-                .setAcquirer(payment.getAcquirer())
-                .setInquire(InquireCall.newBuilder().setReference(payment.getReference())));
+    return RecoveryCall.newBuilder().setCall(Inquiries.createInquiry(payment));
   }
 
   @Override

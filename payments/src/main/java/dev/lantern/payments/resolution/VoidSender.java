@@ -1,5 +1,6 @@
 package dev.lantern.payments.resolution;
 
+import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -157,9 +158,11 @@ public final class VoidSender {
     public RecoveryCall.Builder createCall() {
       AcquirerCall.Builder call = AcquirerCall.newBuilder().setAcquirer(entry.getAcquirer());
       if (needsInquiry()) {
-        call.setInquire(InquireCall.newBuilder().setReference(entry.getReference()));
+        // Only the void of a VOIDED operation can need an inquiry.
+        call.mergeFrom(Inquiries.createInquiry(Objects.requireNonNull(operation)).build());
+        call.getInquireBuilder().setReference(entry.getReference());
       } else {
-        call.setReverse(createReversal());
+        call.setReverse(createReversal()).setMerchant(operation == null ? 0 : operation.getMerchant());
       }
       callCount++;
       return RecoveryCall.newBuilder().setCall(call);
@@ -301,7 +304,7 @@ public final class VoidSender {
           ReverseCall.newBuilder()
               .setOriginalKind(entry.getKind())
               .setRemainingAmount(entry.getCapturedAmount())
-              .setTransactionId(entry.getTransactionId())
+              .setTransactionId(entry.getTransactionId()).setTransactionText(entry.getTransactionText())
               .setIsRepeat(callCount > 0 || entry.getIsWatched());
       if (operation == null || operation.getKind() == OperationKind.TOMBSTONE) {
         return reversal.setOperation(
@@ -309,7 +312,7 @@ public final class VoidSender {
                 .setReference(entry.getReference())
                 .setAmount(entry.getStrayAmount()));
       }
-      if (isByReference() && profile.recovery().reversalKey() == ReversalKey.REFERENCE_AND_CARD) {
+      if (profile.recovery().reversalKey() == ReversalKey.REFERENCE_AND_CARD) {
         reversal.setEncryptedCard(operation.getEncryptedCard());
       }
       return reversal.setOperation(Operations.toAcquirerOperation(operation));

@@ -121,7 +121,7 @@ final class Adoption {
       new StrayVoids(tables)
           .recordStrayApproval(
               authorization,
-              authorization.getDecision().getTransactionId(),
+              authorization.getDecision().getTransactionId(), authorization.getDecision().getTransactionText(),
               authorization.getAmount());
     }
     return refusal;
@@ -159,7 +159,7 @@ final class Adoption {
       return "the acquirer approved amount=%d currency=%s, which the payment did not request"
           .formatted(line.getAmount(), line.getCurrency());
     }
-    batches.adoptApproval(payment.toBuilder(), batchId, line.getTransactionId());
+    batches.adoptApproval(payment.toBuilder(), batchId, line);
     new WithheldVoids(tables).recordAdoption(payment);
     return NO_REFUSAL;
   }
@@ -235,6 +235,6 @@ final class Adoption {
 
   private String adoptOperation(Operation.Builder request, String refusal) {
     request.setAmount(line.getAmount()).setCurrency(line.getCurrency());
-    return batches.adoptApproval(request, batchId, line.getTransactionId()) ? NO_REFUSAL : refusal;
+    return batches.adoptApproval(request, batchId, line) ? NO_REFUSAL : refusal;
   }
 }

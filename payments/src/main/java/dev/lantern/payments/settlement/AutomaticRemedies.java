@@ -154,7 +154,7 @@ record AutomaticRemedies(SettlementTables tables, ExceptionTable exceptions) {
       return false;
     }
     Operation.Builder attempt = Attempts.createRequest(capture).toBuilder();
-    return batches.adoptApproval(attempt, exception.getBatchId(), line.getTransactionId());
+    return batches.adoptApproval(attempt, exception.getBatchId(), line);
   }
 
   /**
@@ -166,7 +166,7 @@ record AutomaticRemedies(SettlementTables tables, ExceptionTable exceptions) {
     ShardState shard = tables.getShardState();
     Operation attempt = shard.findOperation(line.getReference());
     if (attempt != null && attempt.getAmount() == line.getAmount()) {
-      shard.adoptRefund(line.getReference(), line.getTransactionId());
+      shard.adoptRefund(line.getReference(), line.getTransactionId(), line.getTransactionText());
     }
   }
 

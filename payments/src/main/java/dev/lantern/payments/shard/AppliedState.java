@@ -216,8 +216,8 @@ final class AppliedState implements ShardState {
   }
 
   @Override
-  public void adoptRefund(long reference, long transactionId) {
-    attemptOutcomes.adoptRefund(reference, transactionId);
+  public void adoptRefund(long reference, long transactionId, String transactionText) {
+    attemptOutcomes.adoptRefund(reference, transactionId, hasFormat4() ? transactionText : "");
   }
 
   @Override
@@ -251,8 +251,8 @@ final class AppliedState implements ShardState {
   }
 
   @Override
-  public @Nullable Operation adoptOperation(Operation request, long transactionId) {
-    return adopter.adoptOperation(request, transactionId);
+  public @Nullable Operation adoptOperation(Operation request, long transactionId, String transactionText) {
+    return adopter.adoptOperation(request, transactionId, hasFormat4() ? transactionText : "");
   }
 
   @Override

@@ -93,7 +93,7 @@ final class AttemptOutcomes {
   }
 
   /** Approves a deferred refund, of which the attempt with {@code reference} has been paid. */
-  void adoptRefund(long reference, long transactionId) {
+  void adoptRefund(long reference, long transactionId, String transactionText) {
     Operation attempt = state.findOperation(reference);
     if (attempt == null || attempt.getKind() != OperationKind.REFUND) {
       return;
@@ -104,7 +104,7 @@ final class AttemptOutcomes {
       decideUnsent(
           parent,
           Outcome.APPROVED,
-          Decision.newBuilder().setTransactionId(transactionId).setAdoptedReference(reference));
+          Decision.newBuilder().setTransactionId(transactionId).setTransactionText(transactionText).setAdoptedReference(reference));
     }
   }
 

@@ -107,7 +107,11 @@ final class OutcomeService {
                     .setApprovalCode(result.getApprovalCode())
                     .setDeclineReason(result.getDeclineReason())
                     .setSource(source));
-    if (outcome == Outcome.DECLINED && ClusterFormat.hasFormat4(leadership.getClusterView())) {
+    boolean hasFormat4 = ClusterFormat.hasFormat4(leadership.getClusterView());
+    if (hasFormat4) {
+      command.getDecisionBuilder().setTransactionText(result.getTransactionText());
+    }
+    if (outcome == Outcome.DECLINED && hasFormat4) {
       command.getDecisionBuilder().setNetworkDecline(result.getNetworkDecline());
     }
     OpenOperation open = operations.findOpenOperation(reference);
@@ -139,6 +143,9 @@ final class OutcomeService {
         command
             .addOtherTransactionIds(transaction.getTransactionId())
             .addOtherAmounts(transaction.getAmount());
+        if (hasFormat4) {
+          command.addOtherTransactionTexts(transaction.getTransactionText());
+        }
       }
     }
     proposer.proposeCommand(ShardCommand.newBuilder().setResult(command), callback);

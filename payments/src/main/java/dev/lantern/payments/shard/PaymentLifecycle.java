@@ -190,7 +190,7 @@ final class PaymentLifecycle {
             .setAmount(request.getAmount() > 0 ? request.getAmount() : remainingAmount)
             .setCurrency(payment.getCurrency())
             .setAcquirer(payment.getAcquirer())
-            .setOriginalTransactionId(getChargeTransactionId(payment, state))
+            .setOriginalTransactionId(getChargeTransactionId(payment, state)).setOriginalTransactionText(getChargeTransactionText(payment, state))
             .build());
   }
 
@@ -213,6 +213,12 @@ final class PaymentLifecycle {
     return state.getCaptureReference() == 0
         ? payment.getDecision().getTransactionId()
         : operations.getOperation(state.getCaptureReference()).getOriginalTransactionId();
+  }
+
+  private String getChargeTransactionText(Operation payment, PaymentState state) {
+    return state.getCaptureReference() == 0
+        ? payment.getDecision().getTransactionText()
+        : operations.getOperation(state.getCaptureReference()).getOriginalTransactionText();
   }
 
   long getUnreservedAmount(Operation payment) {

@@ -80,7 +80,7 @@ public interface ShardState {
   void failPayment(Operation payment);
 
   /** Approves a deferred refund, if {@code reference} is one of its attempts and none is open. */
-  void adoptRefund(long reference, long transactionId);
+  void adoptRefund(long reference, long transactionId, String transactionText);
 
   /** Fails the deferred {@code refund}, which has voided attempts and no open one. */
   void failRefund(Operation refund);
@@ -106,7 +106,7 @@ public interface ShardState {
    *
    * @return the approval, or null if its payment does not allow it or its key is in use
    */
-  @Nullable Operation adoptOperation(Operation request, long transactionId);
+  @Nullable Operation adoptOperation(Operation request, long transactionId, String transactionText);
 
   /**
    * Stores the lost {@code refund} as deferred under its own reference, so that {@link

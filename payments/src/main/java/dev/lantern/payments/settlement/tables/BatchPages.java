@@ -174,7 +174,7 @@ final class BatchPages {
     if (isAdjusted.test(line)) {
       return;
     }
-    page.addItems(line);
+    page.addItems(line.toBuilder().setMerchant(operation.getMerchant()));
     if (hasSettledEarlier(line, request.getBatchId())) {
       page.addSettledTransactionIds(line.getTransactionId());
     }

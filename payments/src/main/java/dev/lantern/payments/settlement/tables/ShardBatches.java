@@ -127,11 +127,11 @@ public final class ShardBatches {
   /**
    * Stores {@code request} as an approval in {@code batchId}, and returns false if it is invalid.
    */
-  public boolean adoptApproval(Operation.Builder request, long batchId, long transactionId) {
+  public boolean adoptApproval(Operation.Builder request, long batchId, AcquirerTransaction line) {
     request
         .setAcquirer(acquirer)
         .setBatchId(Operations.isSettleable(request.getKind()) ? batchId : 0);
-    Operation approval = shard.adoptOperation(request.build(), transactionId);
+    Operation approval = shard.adoptOperation(request.build(), line.getTransactionId(), line.getTransactionText());
     if (approval != null && Operations.isPosted(approval)) {
       listAdoptedApproval(approval);
     }
