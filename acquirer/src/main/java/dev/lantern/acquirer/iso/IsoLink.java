@@ -1,6 +1,5 @@
 package dev.lantern.acquirer.iso;
 
-import java.util.Locale;
 import dev.lantern.acquirer.iso.dialect.Dialect;
 import dev.lantern.acquirer.iso.dialect.MacSettings;
 import dev.lantern.acquirer.iso.dialect.MessageDefinition;
@@ -21,6 +20,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.Collectors;
@@ -111,7 +111,10 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
     // A gateway that has just started may not know the merchant yet.
     if (call.getMerchant() != 0 && !dialect.acceptsMerchant(call.getMerchant(), context)) {
       throw new IllegalArgumentException(
-          "merchant=" + call.getMerchant() + " lacks one of " + dialect.requiredMerchantValues().toString().toLowerCase(Locale.ROOT));
+          "merchant="
+              + call.getMerchant()
+              + " lacks one of "
+              + dialect.requiredMerchantValues().toString().toLowerCase(Locale.ROOT));
     }
     MessageDefinition definition = dialect.getMessage(MessageKind.ofCall(call));
     IsoMessage request = definition.createRequest(call, nextCallId, context);

@@ -29,14 +29,20 @@ final class AcquirerCheckTest {
   private final HostFixture fixture;
   private final List<String> output = new ArrayList<>();
   private final AuthorizeCall.Builder sale =
-      AuthorizeCall.newBuilder().setCardNumber("378282246310005").setExpiryMonth(7).setExpiryYear(2033);
+      AuthorizeCall.newBuilder()
+          .setCardNumber("378282246310005")
+          .setExpiryMonth(7)
+          .setExpiryYear(2033);
   private final CardAcceptor.Builder acceptor = CardAcceptor.newBuilder().setCategory("0742");
 
   AcquirerCheckTest(@TempDir Path directory) throws Exception {
     this.directory = directory;
     fixture = new HostFixture(directory);
     sale.getOperationBuilder().setAmount(1999).setCurrency("eur");
-    acceptor.addAccountsBuilder().setAcquirer(HostFixture.NAME).setMerchantId(HostFixture.MERCHANT_IDS.getLast());
+    acceptor
+        .addAccountsBuilder()
+        .setAcquirer(HostFixture.NAME)
+        .setMerchantId(HostFixture.MERCHANT_IDS.getLast());
   }
 
   @AfterEach
@@ -49,7 +55,9 @@ final class AcquirerCheckTest {
   void sendsTheMerchantsAndTheCardholdersData() throws Exception {
     acceptor.setDescriptorText("VET CLINIC").setCity("Saint-Étienne-du-Rouvray").setCountry("FR");
     sale.setCvc("0123").setPostalCode("76800").setAddressLine("1 Rue de l'Été");
-    sale.getStoredCredentialBuilder().setUsage(Usage.MERCHANT_INITIATED).setNetworkTransactionId("N1");
+    sale.getStoredCredentialBuilder()
+        .setUsage(Usage.MERCHANT_INITIATED)
+        .setNetworkTransactionId("N1");
     sale.getThreeDSecureBuilder().setElectronicCommerceIndicator("05").setCryptogram("AAEC/w==");
 
     runSteps(fixture.credentials);
@@ -69,7 +77,14 @@ final class AcquirerCheckTest {
                 41, "WEB00001",
                 42, "SHOP-2         ",
                 43, "VET CLINIC               Saint-EtienneFR",
-                48, "92040123" + "820576800" + "83141 Rue de l'Ete" + "420205" + "4308000102FF" + "2201M" + "6302N1",
+                48,
+                    "92040123"
+                        + "820576800"
+                        + "83141 Rue de l'Ete"
+                        + "420205"
+                        + "4308000102FF"
+                        + "2201M"
+                        + "6302N1",
                 49, "978"));
   }
 
@@ -77,17 +92,21 @@ final class AcquirerCheckTest {
   void reversesASaleWhoseResponseHasAWrongMac() {
     sale.getOperationBuilder().setAmount(IndependentHost.FORGED_AMOUNT);
 
-    assertThatThrownBy(() -> runSteps(fixture.credentials)).hasMessageContaining("the sale was reversed");
+    assertThatThrownBy(() -> runSteps(fixture.credentials))
+        .hasMessageContaining("the sale was reversed");
 
     assertThat(output.get(1)).contains("FAILED", "has a wrong MAC");
-    assertThat(fixture.host.getLedger().getTransactions()).extracting(Transaction::isReversed).containsExactly(true);
+    assertThat(fixture.host.getLedger().getTransactions())
+        .extracting(Transaction::isReversed)
+        .containsExactly(true);
   }
 
   @Test
   void showsTheCodeOfADecline() {
     acceptor.getAccountsBuilder(0).setMerchantId("STRANGER");
 
-    assertThatThrownBy(() -> runSteps(fixture.credentials)).hasMessageContaining("refused the sale");
+    assertThatThrownBy(() -> runSteps(fixture.credentials))
+        .hasMessageContaining("refused the sale");
 
     assertThat(output.getLast()).contains("FAILED: declined (code 03)");
   }
@@ -96,14 +115,16 @@ final class AcquirerCheckTest {
   void sendsNoSaleWithoutARequiredMerchantId() {
     acceptor.clearAccounts();
 
-    assertThatThrownBy(() -> runSteps(fixture.credentials)).hasMessageContaining("refused the sale");
+    assertThatThrownBy(() -> runSteps(fixture.credentials))
+        .hasMessageContaining("refused the sale");
 
     assertThat(output.getLast()).contains("not sent", "merchant_id");
   }
 
   @Test
   void failsTheSignOnWithoutAClientCertificate() {
-    Credentials credentials = new Credentials(null, null, null, null, fixture.credentials.keyEncryptionKey());
+    Credentials credentials =
+        new Credentials(null, null, null, null, fixture.credentials.keyEncryptionKey());
 
     assertThatThrownBy(() -> runSteps(credentials)).hasMessageContaining("The sign-on at");
   }
@@ -112,12 +133,14 @@ final class AcquirerCheckTest {
   void failsTheSignOnWithAWrongKeyEncryptionKey() throws Exception {
     Files.writeString(directory.resolve("kek.hex"), "11".repeat(8) + "22".repeat(8));
 
-    assertThatThrownBy(() -> runSteps(fixture.credentials)).hasMessageContaining("does not match its check value");
+    assertThatThrownBy(() -> runSteps(fixture.credentials))
+        .hasMessageContaining("does not match its check value");
   }
 
   @Test
   void namesTheCredentialThatTheDialectNeeds() {
-    assertThatThrownBy(() -> runSteps(Credentials.NONE)).hasMessageContainingAll("Acquirer bank", "key_encryption_key");
+    assertThatThrownBy(() -> runSteps(Credentials.NONE))
+        .hasMessageContainingAll("Acquirer bank", "key_encryption_key");
   }
 
   @Test
@@ -133,6 +156,10 @@ final class AcquirerCheckTest {
 
   private void runSteps(Credentials credentials) throws InterruptedException {
     AcquirerCheck.runSteps(
-        HostSettings.readFiles(fixture.createProfile(credentials)), Location.A, sale.build(), acceptor.build(), output::add);
+        HostSettings.readFiles(fixture.createProfile(credentials)),
+        Location.A,
+        sale.build(),
+        acceptor.build(),
+        output::add);
   }
 }

@@ -52,7 +52,9 @@ final class IndependentHostIT {
   /** The index of a merchant that has no id at the host. */
   private static final int STRANGER = 2;
 
-  @RegisterExtension final TestCluster cluster = new TestCluster("--shards=2", "--merchants=3", "--gateways-per-site=1");
+  @RegisterExtension
+  final TestCluster cluster =
+      new TestCluster("--shards=2", "--merchants=3", "--gateways-per-site=1");
 
   private final AtomicLong lastAmount = new AtomicLong(10_000);
   private final Map<Long, String> outcomesByAmount = new ConcurrentHashMap<>();
@@ -64,7 +66,8 @@ final class IndependentHostIT {
   }
 
   @Test
-  void settlesExactlyWhatMerchantsWereToldThroughATakeover(@TempDir Path directory) throws Exception {
+  void settlesExactlyWhatMerchantsWereToldThroughATakeover(@TempDir Path directory)
+      throws Exception {
     try (HostFixture fixture = new HostFixture(directory)) {
       IndependentHost host = fixture.host;
       connectHost(fixture, directory);
@@ -84,25 +87,43 @@ final class IndependentHostIT {
           expectedAmounts.add(amount);
         }
       });
-      List<Transaction> live = host.getLedger().getTransactions().stream().filter(it -> !it.isReversed()).toList();
+      List<Transaction> live =
+          host.getLedger().getTransactions().stream().filter(it -> !it.isReversed()).toList();
       assertThat(live).noneMatch(it -> it.batchId().isEmpty());
-      assertThat(live).map(it -> it.kind() == 'R' ? -it.amount() : it.amount()).containsExactlyInAnyOrderElementsOf(expectedAmounts);
+      assertThat(live)
+          .map(it -> it.kind() == 'R' ? -it.amount() : it.amount())
+          .containsExactlyInAnyOrderElementsOf(expectedAmounts);
       assertThat(live)
           .filteredOn(it -> it.kind() == 'S')
           .map(it -> List.of(18, 25, 41, 42, 43).stream().map(it.request()::get).toList())
           .containsOnly(
-              List.of("5411", "59", "WEB00001", MERCHANT_IDS.get(0), "%-25s%-13sUS".formatted("CORNER SHOP", "Boston")),
-              List.of("0742", "08", "T0000002", "%-15s".formatted(MERCHANT_IDS.get(1)), "%-38s  ".formatted("VET")));
+              List.of(
+                  "5411",
+                  "59",
+                  "WEB00001",
+                  MERCHANT_IDS.get(0),
+                  "%-25s%-13sUS".formatted("CORNER SHOP", "Boston")),
+              List.of(
+                  "0742",
+                  "08",
+                  "T0000002",
+                  "%-15s".formatted(MERCHANT_IDS.get(1)),
+                  "%-38s  ".formatted("VET")));
       assertThat(host.getViolations()).isEmpty();
       cluster.runCommand("ledger", "check");
     }
   }
 
   private void connectHost(HostFixture fixture, Path directory) throws IOException {
-    String entry = ConfigurationFile.formatAcquirers(List.of(fixture.createProfile(fixture.credentials)));
+    String entry =
+        ConfigurationFile.formatAcquirers(List.of(fixture.createProfile(fixture.credentials)));
     Files.writeString(
-        cluster.getSandbox().getDirectory().getConfigurationFile(), entry.substring(entry.indexOf('\n') + 1), StandardOpenOption.APPEND);
-    assertThat(cluster.runCommand("acquirer", "test", NAME, "--merchant-id", MERCHANT_IDS.getFirst())).contains("reversal  ok");
+        cluster.getSandbox().getDirectory().getConfigurationFile(),
+        entry.substring(entry.indexOf('\n') + 1),
+        StandardOpenOption.APPEND);
+    assertThat(
+            cluster.runCommand("acquirer", "test", NAME, "--merchant-id", MERCHANT_IDS.getFirst()))
+        .contains("reversal  ok");
     for (String fault : List.of("kill a", "kill b", "restart a", "restart b")) {
       cluster.injectFault(fault);
     }
@@ -115,9 +136,16 @@ final class IndependentHostIT {
             %s;bank;%s;;5411;CORNER SHOP;Boston;us;
             %s;bank;%s;T0000002;742;VET;;;MOTO
             """
-                .formatted(MerchantIds.formatId(1), MERCHANT_IDS.get(0), MerchantIds.formatId(2), MERCHANT_IDS.get(1)));
+                .formatted(
+                    MerchantIds.formatId(1),
+                    MERCHANT_IDS.get(0),
+                    MerchantIds.formatId(2),
+                    MERCHANT_IDS.get(1)));
     cluster.runCommand("merchant", "import-profiles", profiles.toString());
-    Polling.waitUntil("the witnesses know the acquirer", TIMEOUT, () -> cluster.runCommand("acquirer", "list").contains(NAME));
+    Polling.waitUntil(
+        "the witnesses know the acquirer",
+        TIMEOUT,
+        () -> cluster.runCommand("acquirer", "list").contains(NAME));
     List.of(
             NAME + " --weight 10",
             "a --merchants " + MerchantIds.formatId(STRANGER + 1),
@@ -127,22 +155,33 @@ final class IndependentHostIT {
             "e --currencies eur,gbp",
             "f --brands amex")
         .parallelStream()
-        .forEach(change -> cluster.runCommand(("acquirer set " + change + " --reason test").split(" ", -1)));
+        .forEach(change ->
+            cluster.runCommand(("acquirer set " + change + " --reason test").split(" ", -1)));
   }
 
   /** Each of these makes Lantern name a transaction by the host's opaque id. */
   private long sendFollowUpsAndFaults() {
     String captured = obtainApproval(0, "&capture_method=manual");
-    assertThat(post(0, PAYMENTS + "/" + captured + "/capture", "").path("status").asString()).isEqualTo("succeeded");
+    assertThat(post(0, PAYMENTS + "/" + captured + "/capture", "").path("status").asString())
+        .isEqualTo("succeeded");
     long refundAmount = 500;
-    assertThat(post(0, "/v1/refunds", "payment_intent=" + captured + "&amount=" + refundAmount).path("status").asString())
+    assertThat(
+            post(0, "/v1/refunds", "payment_intent=" + captured + "&amount=" + refundAmount)
+                .path("status")
+                .asString())
         .isEqualTo("succeeded");
     String canceled = obtainApproval(1, "&capture_method=manual");
     outcomesByAmount.remove(lastAmount.get());
-    assertThat(post(1, PAYMENTS + "/" + canceled + "/cancel", "").path("status").asString()).isEqualTo("canceled");
-    List.of(IndependentHost.DUPLICATED_AMOUNT, IndependentHost.UNANSWERED_AMOUNT, IndependentHost.FORGED_AMOUNT)
+    assertThat(post(1, PAYMENTS + "/" + canceled + "/cancel", "").path("status").asString())
+        .isEqualTo("canceled");
+    List.of(
+            IndependentHost.DUPLICATED_AMOUNT,
+            IndependentHost.UNANSWERED_AMOUNT,
+            IndependentHost.FORGED_AMOUNT)
         .parallelStream()
-        .forEach(amount -> assertThat(sendPayment(0, amount, "").path("outcome").asString()).isEqualTo("approved"));
+        .forEach(amount ->
+            assertThat(sendPayment(0, amount, "").path("outcome").asString())
+                .isEqualTo("approved"));
     return refundAmount;
   }
 
@@ -154,7 +193,10 @@ final class IndependentHostIT {
   }
 
   private void runTakeover(IndependentHost host) throws Exception {
-    ClusterHealth before = cluster.getSandbox().waitForHealth("the cluster is healthy", TIMEOUT, ClusterHealth::isHealthy);
+    ClusterHealth before =
+        cluster
+            .getSandbox()
+            .waitForHealth("the cluster is healthy", TIMEOUT, ClusterHealth::isHealthy);
     String activeSite = before.isServingFrom("a") ? "a" : "b";
     runTraffic(
         lastAmount::incrementAndGet,
@@ -170,11 +212,18 @@ final class IndependentHostIT {
           }
           waitForPayments();
         });
-    cluster.getSandbox().waitForHealth("the other site serves", TIMEOUT, health -> health.isServingFrom(activeSite.equals("a") ? "b" : "a"));
+    cluster
+        .getSandbox()
+        .waitForHealth(
+            "the other site serves",
+            TIMEOUT,
+            health -> health.isServingFrom(activeSite.equals("a") ? "b" : "a"));
   }
 
   private void checkFailingStatus() throws Exception {
-    runTraffic(() -> IndependentHost.REJECTED_AMOUNT, () -> waitForStatus("Acquirer " + NAME + " +FAILING"));
+    runTraffic(
+        () -> IndependentHost.REJECTED_AMOUNT,
+        () -> waitForStatus("Acquirer " + NAME + " +FAILING"));
     assertThat(cluster.runCommand("status")).containsPattern("Acquirer b +in maintenance");
   }
 
@@ -184,11 +233,12 @@ final class IndependentHostIT {
     try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int index = 0; index < CLIENT_COUNT; index++) {
         int merchant = index % MERCHANT_IDS.size();
-        clients.add(executor.submit(() -> {
-          while (isRunning.get()) {
-            sendPayment(merchant, amounts.getAsLong(), "");
-          }
-        }));
+        clients.add(
+            executor.submit(() -> {
+              while (isRunning.get()) {
+                sendPayment(merchant, amounts.getAsLong(), "");
+              }
+            }));
       }
       try {
         steps.run();
@@ -203,7 +253,8 @@ final class IndependentHostIT {
 
   private void waitForPayments() {
     long expectedCount = countApprovals() + 5L * CLIENT_COUNT;
-    Polling.waitUntil("more payments are approved", TIMEOUT, () -> countApprovals() >= expectedCount);
+    Polling.waitUntil(
+        "more payments are approved", TIMEOUT, () -> countApprovals() >= expectedCount);
   }
 
   private long countApprovals() {
@@ -214,7 +265,8 @@ final class IndependentHostIT {
     Polling.waitUntil(
         "the status has " + pattern,
         TIMEOUT,
-        () -> cluster.getSandbox().runCommand("status").output().matches("(?s).*" + pattern + ".*"));
+        () ->
+            cluster.getSandbox().runCommand("status").output().matches("(?s).*" + pattern + ".*"));
   }
 
   private String obtainApproval(int merchant, String parameters) {
@@ -224,9 +276,15 @@ final class IndependentHostIT {
   }
 
   private JsonNode sendPayment(int merchant, long amount, String parameters) {
-    JsonNode body = post(merchant, PAYMENTS, "currency=usd&confirm=true&payment_method=pm_card_visa&amount=" + amount + parameters);
+    JsonNode body =
+        post(
+            merchant,
+            PAYMENTS,
+            "currency=usd&confirm=true&payment_method=pm_card_visa&amount=" + amount + parameters);
     JsonNode payment = body.has("error") ? body.at("/error/payment_intent") : body;
-    assertThat(payment.path("outcome").asString()).as(body.toString()).isIn("approved", "declined", "failed");
+    assertThat(payment.path("outcome").asString())
+        .as(body.toString())
+        .isIn("approved", "declined", "failed");
     outcomesByAmount.put(amount, payment.path("outcome").asString());
     return payment;
   }

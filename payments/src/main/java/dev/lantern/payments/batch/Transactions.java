@@ -70,7 +70,10 @@ public final class Transactions {
             isCapture
                 ? operation.getOriginalTransactionId()
                 : operation.getDecision().getTransactionId())
-        .setTransactionText(isCapture ? operation.getOriginalTransactionText() : operation.getDecision().getTransactionText())
+        .setTransactionText(
+            isCapture
+                ? operation.getOriginalTransactionText()
+                : operation.getDecision().getTransactionText())
         .setAmount(operation.getAmount())
         .setCurrency(operation.getCurrency())
         .build();

@@ -101,7 +101,12 @@ final class InDoubtScan {
   private boolean removeExpectedLine(AcquirerTransaction line) {
     return line.getTransactionId() != 0
         && expectedLines.remove(
-            line.toBuilder().clearTransactionId().clearTransactionText().clearIsSettled().clearFee().build());
+            line.toBuilder()
+                .clearTransactionId()
+                .clearTransactionText()
+                .clearIsSettled()
+                .clearFee()
+                .build());
   }
 
   private void reportApproval(AcquirerTransaction line, Runnable onReported) {
@@ -110,7 +115,11 @@ final class InDoubtScan {
         session.getProfile().name(),
         line.getReference());
     RecordOutcome.Builder report = RecordOutcome.newBuilder().setReference(line.getReference());
-    report.getResultBuilder().setStatus(Status.APPROVED).setTransactionId(line.getTransactionId()).setTransactionText(line.getTransactionText());
+    report
+        .getResultBuilder()
+        .setStatus(Status.APPROVED)
+        .setTransactionId(line.getTransactionId())
+        .setTransactionText(line.getTransactionText());
     session.callShard(
         shards.getShard(line),
         report.build(),

@@ -116,7 +116,8 @@ final class StrayRefunds {
             .setAcquirer(acquirer)
             .setAmount(charge.getAmount())
             .setCurrency(charge.getCurrency())
-            .setOriginalTransactionId(charge.getTransactionId()).setOriginalTransactionText(charge.getTransactionText())
+            .setOriginalTransactionId(charge.getTransactionId())
+            .setOriginalTransactionText(charge.getTransactionText())
             .build();
     session.submitOperation(
         request,

@@ -32,7 +32,8 @@ public final class Attempts {
         .setCurrency(parent.getCurrency())
         .setAcquirer(parent.getAcquirer())
         .setPaymentReference(parent.getPaymentReference())
-        .setOriginalTransactionId(parent.getOriginalTransactionId()).setOriginalTransactionText(parent.getOriginalTransactionText())
+        .setOriginalTransactionId(parent.getOriginalTransactionId())
+        .setOriginalTransactionText(parent.getOriginalTransactionText())
         .setParentReference(parent.getReference())
         .build();
   }

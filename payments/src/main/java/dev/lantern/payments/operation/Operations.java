@@ -227,12 +227,14 @@ public final class Operations {
           call.setCapture(
               CaptureCall.newBuilder()
                   .setOperation(fixedFields)
-                  .setAuthorizationTransactionId(operation.getOriginalTransactionId()).setAuthorizationTransactionText(operation.getOriginalTransactionText()));
+                  .setAuthorizationTransactionId(operation.getOriginalTransactionId())
+                  .setAuthorizationTransactionText(operation.getOriginalTransactionText()));
       case REFUND, STRAY_REFUND ->
           call.setRefund(
               RefundCall.newBuilder()
                   .setOperation(fixedFields)
-                  .setChargeTransactionId(operation.getOriginalTransactionId()).setChargeTransactionText(operation.getOriginalTransactionText()));
+                  .setChargeTransactionId(operation.getOriginalTransactionId())
+                  .setChargeTransactionText(operation.getOriginalTransactionText()));
       case CANCEL,
           CHECKOUT,
           CHECKOUT_UPDATE,

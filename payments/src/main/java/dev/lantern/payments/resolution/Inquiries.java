@@ -12,7 +12,10 @@ final class Inquiries {
 
   static AcquirerCall.Builder createInquiry(Operation operation) {
     AcquirerOperation original = Operations.toAcquirerOperation(operation);
-    AcquirerCall.Builder call = AcquirerCall.newBuilder().setAcquirer(operation.getAcquirer()).setMerchant(operation.getMerchant());
+    AcquirerCall.Builder call =
+        AcquirerCall.newBuilder()
+            .setAcquirer(operation.getAcquirer())
+            .setMerchant(operation.getMerchant());
     call.getInquireBuilder()
         .setReference(original.getReference())
         .setOperation(original)

@@ -7,14 +7,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.payments.acquirer.CallResults;
-import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
-import dev.lantern.payments.acquirer.proto.InquireCall;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
-import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
@@ -275,9 +272,14 @@ public final class Resolver {
                   listed.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
                       || (listed.getIsSettled() && listed.getAmount() == intent.getAmount()))
               .toList();
-      return used.isEmpty() || used.stream().anyMatch(it -> it.getTransactionId() == result.getTransactionId())
+      return used.isEmpty()
+              || used.stream().anyMatch(it -> it.getTransactionId() == result.getTransactionId())
           ? result
-          : result.toBuilder().setTransactionId(used.getFirst().getTransactionId()).setTransactionText(used.getFirst().getTransactionText()).clearApprovalCode().build();
+          : result.toBuilder()
+              .setTransactionId(used.getFirst().getTransactionId())
+              .setTransactionText(used.getFirst().getTransactionText())
+              .clearApprovalCode()
+              .build();
     }
 
     /**

@@ -1,8 +1,6 @@
 package dev.lantern.payments.resolution;
 
-import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
-import dev.lantern.payments.acquirer.proto.InquireCall;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.resolution.proto.CallRank;
 import dev.lantern.payments.resolution.proto.RateLimitId;

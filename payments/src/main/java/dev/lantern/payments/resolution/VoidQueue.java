@@ -77,7 +77,8 @@ public final class VoidQueue {
       entries.remove(key);
       confirmVoid(key);
       if (result.getStatus() == VoidResult.Status.ALREADY_SETTLED) {
-        shard.adoptRefund(entry.getReference(), entry.getTransactionId(), entry.getTransactionText());
+        shard.adoptRefund(
+            entry.getReference(), entry.getTransactionId(), entry.getTransactionText());
       }
     }
   }

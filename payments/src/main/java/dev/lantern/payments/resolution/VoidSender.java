@@ -1,6 +1,5 @@
 package dev.lantern.payments.resolution;
 
-import java.util.Objects;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -13,7 +12,6 @@ import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
-import dev.lantern.payments.acquirer.proto.InquireCall;
 import dev.lantern.payments.acquirer.proto.ReverseCall;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.batch.CutoffSchedule;
@@ -32,6 +30,7 @@ import dev.lantern.payments.shard.ShardState;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -162,7 +161,8 @@ public final class VoidSender {
         call.mergeFrom(Inquiries.createInquiry(Objects.requireNonNull(operation)).build());
         call.getInquireBuilder().setReference(entry.getReference());
       } else {
-        call.setReverse(createReversal()).setMerchant(operation == null ? 0 : operation.getMerchant());
+        call.setReverse(createReversal())
+            .setMerchant(operation == null ? 0 : operation.getMerchant());
       }
       callCount++;
       return RecoveryCall.newBuilder().setCall(call);
@@ -304,7 +304,8 @@ public final class VoidSender {
           ReverseCall.newBuilder()
               .setOriginalKind(entry.getKind())
               .setRemainingAmount(entry.getCapturedAmount())
-              .setTransactionId(entry.getTransactionId()).setTransactionText(entry.getTransactionText())
+              .setTransactionId(entry.getTransactionId())
+              .setTransactionText(entry.getTransactionText())
               .setIsRepeat(callCount > 0 || entry.getIsWatched());
       if (operation == null || operation.getKind() == OperationKind.TOMBSTONE) {
         return reversal.setOperation(

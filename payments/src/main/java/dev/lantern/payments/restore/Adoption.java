@@ -121,7 +121,8 @@ final class Adoption {
       new StrayVoids(tables)
           .recordStrayApproval(
               authorization,
-              authorization.getDecision().getTransactionId(), authorization.getDecision().getTransactionText(),
+              authorization.getDecision().getTransactionId(),
+              authorization.getDecision().getTransactionText(),
               authorization.getAmount());
     }
     return refusal;

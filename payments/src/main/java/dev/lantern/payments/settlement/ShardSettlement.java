@@ -159,7 +159,8 @@ public final class ShardSettlement implements SettlementState {
     return tables
         .createVoidEntry(followUp.getAcquirer(), followUp.getReference())
         .setReference(followUp.getPaymentReference())
-        .setTransactionId(followUp.getOriginalTransactionId()).setTransactionText(followUp.getOriginalTransactionText())
+        .setTransactionId(followUp.getOriginalTransactionId())
+        .setTransactionText(followUp.getOriginalTransactionText())
         .setKind(TransactionKind.TRANSACTION_KIND_AUTHORIZATION);
   }
 
@@ -239,7 +240,8 @@ public final class ShardSettlement implements SettlementState {
   }
 
   @Override
-  public void recordStrayApproval(Operation operation, long transactionId, String transactionText, long amount) {
+  public void recordStrayApproval(
+      Operation operation, long transactionId, String transactionText, long amount) {
     strayVoids.recordStrayApproval(operation, transactionId, transactionText, amount);
   }
 

@@ -251,7 +251,8 @@ final class AppliedState implements ShardState {
   }
 
   @Override
-  public @Nullable Operation adoptOperation(Operation request, long transactionId, String transactionText) {
+  public @Nullable Operation adoptOperation(
+      Operation request, long transactionId, String transactionText) {
     return adopter.adoptOperation(request, transactionId, hasFormat4() ? transactionText : "");
   }
 

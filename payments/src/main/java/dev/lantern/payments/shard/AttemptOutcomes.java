@@ -104,7 +104,10 @@ final class AttemptOutcomes {
       decideUnsent(
           parent,
           Outcome.APPROVED,
-          Decision.newBuilder().setTransactionId(transactionId).setTransactionText(transactionText).setAdoptedReference(reference));
+          Decision.newBuilder()
+              .setTransactionId(transactionId)
+              .setTransactionText(transactionText)
+              .setAdoptedReference(reference));
     }
   }
 

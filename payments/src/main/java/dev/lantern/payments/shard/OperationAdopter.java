@@ -26,9 +26,13 @@ final class OperationAdopter {
     this.lifecycle = state.getLifecycle();
   }
 
-  @Nullable Operation adoptOperation(Operation request, long transactionId, String transactionText) {
+  @Nullable Operation adoptOperation(
+      Operation request, long transactionId, String transactionText) {
     Decision.Builder decision =
-        Decision.newBuilder().setTransactionId(transactionId).setTransactionText(transactionText).setSource(DecisionSource.RESOLUTION);
+        Decision.newBuilder()
+            .setTransactionId(transactionId)
+            .setTransactionText(transactionText)
+            .setSource(DecisionSource.RESOLUTION);
     if (request.hasDeferral()) {
       adoptionCount++;
       return state.getTransitions().decideOperation(request, Outcome.APPROVED, decision.build());
@@ -41,7 +45,11 @@ final class OperationAdopter {
         && intent.getKind() == OperationKind.CAPTURE
         && !Attempts.hasParent(intent)) {
       // The lost history may have captured a duplicate of the approval that the ledger holds.
-      intent = intent.toBuilder().setOriginalTransactionId(transactionId).setOriginalTransactionText(transactionText).build();
+      intent =
+          intent.toBuilder()
+              .setOriginalTransactionId(transactionId)
+              .setOriginalTransactionText(transactionText)
+              .build();
     }
     Operation approval =
         state.getAttemptOutcomes().applyOutcome(intent, Outcome.APPROVED, decision.build(), false);

@@ -119,7 +119,11 @@ final class OperationTransitions {
                   operation, command.getOutcome(), command.getDecision(), command.getIsRejected());
     }
     if (command.getOutcome() == Outcome.APPROVED) {
-      recordIfStray(operation, command.getDecision().getTransactionId(), operation.getAmount());
+      recordIfStray(
+          operation,
+          command.getDecision().getTransactionId(),
+          command.getDecision().getTransactionText(),
+          operation.getAmount());
     }
     for (int index = 0; index < command.getOtherTransactionIdsCount(); index++) {
       long amount =
@@ -129,6 +133,9 @@ final class OperationTransitions {
       recordIfStray(
           operation,
           command.getOtherTransactionIds(index),
+          index < command.getOtherTransactionTextsCount()
+              ? command.getOtherTransactionTexts(index)
+              : "",
           amount > 0 ? amount : operation.getAmount());
     }
     return operation;
@@ -206,9 +213,10 @@ final class OperationTransitions {
         .setPaymentState(Event.computeStateAfter(intent, outcome, lifecycle.getState(payment)));
   }
 
-  private void recordIfStray(Operation operation, long transactionId, long amount) {
+  private void recordIfStray(
+      Operation operation, long transactionId, String transactionText, long amount) {
     if (isStrayApproval(operation, transactionId)) {
-      state.getSettlement().recordStrayApproval(operation, transactionId, amount);
+      state.getSettlement().recordStrayApproval(operation, transactionId, transactionText, amount);
     }
   }
 

@@ -190,7 +190,8 @@ final class PaymentLifecycle {
             .setAmount(request.getAmount() > 0 ? request.getAmount() : remainingAmount)
             .setCurrency(payment.getCurrency())
             .setAcquirer(payment.getAcquirer())
-            .setOriginalTransactionId(getChargeTransactionId(payment, state)).setOriginalTransactionText(getChargeTransactionText(payment, state))
+            .setOriginalTransactionId(getChargeTransactionId(payment, state))
+            .setOriginalTransactionText(getChargeTransactionText(payment, state))
             .build());
   }
 

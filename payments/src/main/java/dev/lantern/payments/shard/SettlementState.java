@@ -58,7 +58,8 @@ public interface SettlementState {
    * Queues a void of an approval that the final {@code operation} did not adopt: a duplicate, or
    * one that arrived after another outcome. The same transaction can be reported repeatedly.
    */
-  void recordStrayApproval(Operation operation, long transactionId, long amount);
+  void recordStrayApproval(
+      Operation operation, long transactionId, String transactionText, long amount);
 
   /** Returns, in a fixed order, every acquirer at which the shard has had a payment. */
   default Collection<String> getKnownAcquirers() {

@@ -76,7 +76,8 @@ final class TestSettlement implements SettlementState, SettlementLeader {
               .setAcquirer("a")
               .clearIdempotencyKey()
               .build(),
-          1, "");
+          1,
+          "");
     } else if (shard.findOperation(reference) == null) {
       shard.createTombstone(reference, "a");
     } else {
@@ -101,7 +102,8 @@ final class TestSettlement implements SettlementState, SettlementLeader {
   }
 
   @Override
-  public void recordStrayApproval(Operation operation, long transactionId, String transactionText, long amount) {
+  public void recordStrayApproval(
+      Operation operation, long transactionId, String transactionText, long amount) {
     strayTransactionIds.add(transactionId);
   }
 

@@ -9,19 +9,36 @@ final class OpaqueIds {
 
   static void addTexts(AcquirerResult.Builder result) {
     result.setTransactionText(formatText(result.getTransactionId()));
-    result.getTransactionsBuilderList().forEach(line -> line.setTransactionText(formatText(line.getTransactionId())));
+    result
+        .getTransactionsBuilderList()
+        .forEach(line -> line.setTransactionText(formatText(line.getTransactionId())));
   }
 
   static void checkTexts(AcquirerCall call) {
-    checkText(call, call.getCapture().getAuthorizationTransactionId(), call.getCapture().getAuthorizationTransactionText());
-    checkText(call, call.getRefund().getChargeTransactionId(), call.getRefund().getChargeTransactionText());
+    checkText(
+        call,
+        call.getCapture().getAuthorizationTransactionId(),
+        call.getCapture().getAuthorizationTransactionText());
+    checkText(
+        call,
+        call.getRefund().getChargeTransactionId(),
+        call.getRefund().getChargeTransactionText());
     checkText(call, call.getReverse().getTransactionId(), call.getReverse().getTransactionText());
-    call.getUploadBatchPart().getItemsList().forEach(line -> checkText(call, line.getTransactionId(), line.getTransactionText()));
+    call.getUploadBatchPart()
+        .getItemsList()
+        .forEach(line -> checkText(call, line.getTransactionId(), line.getTransactionText()));
   }
 
   private static void checkText(AcquirerCall call, long id, String text) {
     if (!text.equals(formatText(id))) {
-      throw new IllegalStateException("A call of kind=" + call.getKindCase() + " names transactionId=" + id + " by text='" + text + "'");
+      throw new IllegalStateException(
+          "A call of kind="
+              + call.getKindCase()
+              + " names transactionId="
+              + id
+              + " by text='"
+              + text
+              + "'");
     }
   }
 

@@ -23,7 +23,8 @@ public final class HostLedger {
 
   private static final int PAGE_SIZE = 25;
   private static final int FEE = 7;
-  private static final DateTimeFormatter TRANSMISSION_TIME = DateTimeFormatter.ofPattern("MMddHHmmss");
+  private static final DateTimeFormatter TRANSMISSION_TIME =
+      DateTimeFormatter.ofPattern("MMddHHmmss");
 
   /**
    * One approval.
@@ -33,7 +34,13 @@ public final class HostLedger {
    * @param request the fields that were received
    */
   public record Transaction(
-      String id, char kind, String reference, long amount, boolean isReversed, String batchId, Map<Integer, String> request) {
+      String id,
+      char kind,
+      String reference,
+      long amount,
+      boolean isReversed,
+      String batchId,
+      Map<Integer, String> request) {
     boolean isOpen() {
       return !isReversed && batchId.isEmpty();
     }
@@ -63,7 +70,9 @@ public final class HostLedger {
       case "0200 000000" -> authorizePayment('S', request);
       case "0100 000000" -> authorizePayment('A', request);
       case "0200 200000" ->
-          selectTransactions(it -> it.id().equals(field.apply(62)) && !it.isReversed() && it.kind() != 'A').isEmpty()
+          selectTransactions(
+                      it -> it.id().equals(field.apply(62)) && !it.isReversed() && it.kind() != 'A')
+                  .isEmpty()
               ? declineRequest(request, "25")
               : authorizePayment('R', request);
       case "0220 000000" -> captureAuthorization(request);
@@ -75,14 +84,17 @@ public final class HostLedger {
               ? readPage(field.apply(61), it -> it.batchId().equals(field.apply(60)))
               : Map.of(39, "25");
       case "0500 930000" ->
-          closedBatchIds.contains(field.apply(60)) ? describeBatch("00", field.apply(60)) : Map.of(39, "25");
+          closedBatchIds.contains(field.apply(60))
+              ? describeBatch("00", field.apply(60))
+              : Map.of(39, "25");
       case "0500 960000" -> closeBatch(field);
       default -> Map.of(39, "40");
     };
   }
 
   private Map<Integer, String> authorizePayment(char kind, Map<Integer, String> request) {
-    List<Integer> mandatoryFields = kind == 'R' ? List.of(4, 7, 41, 49) : List.of(2, 4, 7, 12, 13, 14, 18, 22, 25, 41, 49);
+    List<Integer> mandatoryFields =
+        kind == 'R' ? List.of(4, 7, 41, 49) : List.of(2, 4, 7, 12, 13, 14, 18, 22, 25, 41, 49);
     if (!request.keySet().containsAll(mandatoryFields)) {
       return Map.of(39, "30");
     }
@@ -122,7 +134,8 @@ public final class HostLedger {
     for (Transaction hold : selectTransactions(it -> it.id().equals(request.get(62)))) {
       if (hold.kind() == 'A' && hold.isOpen()) {
         idsByCaptureReference.put(request.getOrDefault(37, ""), hold.id());
-        Transaction capture = hold.withState('C', Long.parseLong(request.getOrDefault(4, "")), false, "");
+        Transaction capture =
+            hold.withState('C', Long.parseLong(request.getOrDefault(4, "")), false, "");
         transactions.set(transactions.indexOf(hold), capture);
         return describeApproval(capture);
       }
@@ -132,20 +145,25 @@ public final class HostLedger {
 
   private Map<Integer, String> reverseTransactions(String reference, String id) {
     List<Transaction> originals =
-        selectTransactions(it -> it.reference().equals(reference) && (id.isEmpty() || it.id().equals(id)));
+        selectTransactions(
+            it -> it.reference().equals(reference) && (id.isEmpty() || it.id().equals(id)));
     if (originals.stream().anyMatch(it -> !it.batchId().isEmpty())) {
       return Map.of(39, "21");
     }
-    transactions.replaceAll(it -> originals.contains(it) ? it.withState(it.kind(), it.amount(), true, "") : it);
+    transactions.replaceAll(
+        it -> originals.contains(it) ? it.withState(it.kind(), it.amount(), true, "") : it);
     return Map.of(39, originals.isEmpty() ? "25" : "00");
   }
 
   private Map<Integer, String> answerInquiry(String reference) {
     List<Transaction> approvals =
-        selectTransactions(it -> it.reference().equals(reference) || it.id().equals(idsByCaptureReference.get(reference)));
+        selectTransactions(it ->
+            it.reference().equals(reference)
+                || it.id().equals(idsByCaptureReference.get(reference)));
     List<Transaction> live = approvals.stream().filter(it -> !it.isReversed()).toList();
     if (live.isEmpty()) {
-      return Map.of(39, !approvals.isEmpty() ? "79" : declinedReferences.contains(reference) ? "05" : "25");
+      return Map.of(
+          39, !approvals.isEmpty() ? "79" : declinedReferences.contains(reference) ? "05" : "25");
     }
     Map<Integer, String> response = describeApproval(live.getFirst());
     response.put(120, formatRows(live));
@@ -170,12 +188,14 @@ public final class HostLedger {
       return Map.of(39, "95", 120, formatTotals(due));
     }
     closedBatchIds.add(batchId);
-    transactions.replaceAll(it -> due.contains(it) ? it.withState(it.kind(), it.amount(), false, batchId) : it);
+    transactions.replaceAll(
+        it -> due.contains(it) ? it.withState(it.kind(), it.amount(), false, batchId) : it);
     return describeBatch("00", batchId);
   }
 
   private Map<Integer, String> describeBatch(String code, String batchId) {
-    return Map.of(39, code, 120, formatTotals(selectTransactions(it -> it.batchId().equals(batchId))));
+    return Map.of(
+        39, code, 120, formatTotals(selectTransactions(it -> it.batchId().equals(batchId))));
   }
 
   private List<Transaction> selectTransactions(Predicate<Transaction> filter) {
@@ -184,7 +204,17 @@ public final class HostLedger {
 
   private static Map<Integer, String> describeApproval(Transaction transaction) {
     return new HashMap<>(
-        Map.of(4, Long.toString(transaction.amount()), 38, "OK1234", 39, "00", 62, transaction.id(), 63, "N" + transaction.reference()));
+        Map.of(
+            4,
+            Long.toString(transaction.amount()),
+            38,
+            "OK1234",
+            39,
+            "00",
+            62,
+            transaction.id(),
+            63,
+            "N" + transaction.reference()));
   }
 
   private static String formatRows(List<Transaction> rows) {
@@ -193,13 +223,23 @@ public final class HostLedger {
       int settled = row.batchId().isEmpty() ? 0 : 1;
       text.append(
           "%c%s%-20s%012d%s%d%08d"
-              .formatted(row.kind(), row.reference(), row.id(), row.amount(), row.request().get(49), settled, settled * FEE));
+              .formatted(
+                  row.kind(),
+                  row.reference(),
+                  row.id(),
+                  row.amount(),
+                  row.request().get(49),
+                  settled,
+                  settled * FEE));
     }
     return text.toString();
   }
 
   private static String formatTotals(List<Transaction> rows) {
-    return rows.stream().collect(Collectors.groupingBy(row -> row.request().getOrDefault(49, ""))).entrySet().stream()
+    return rows.stream()
+        .collect(Collectors.groupingBy(row -> row.request().getOrDefault(49, "")))
+        .entrySet()
+        .stream()
         .map(entry -> entry.getKey() + formatSums(entry.getValue()))
         .collect(Collectors.joining());
   }
@@ -208,7 +248,11 @@ public final class HostLedger {
   private static String formatSums(List<Transaction> rows) {
     StringBuilder text = new StringBuilder();
     for (boolean isRefund : List.of(false, true)) {
-      var sums = rows.stream().filter(row -> (row.kind() == 'R') == isRefund).mapToLong(Transaction::amount).summaryStatistics();
+      var sums =
+          rows.stream()
+              .filter(row -> (row.kind() == 'R') == isRefund)
+              .mapToLong(Transaction::amount)
+              .summaryStatistics();
       text.append("%010d%016d".formatted(sums.getCount(), sums.getSum()));
     }
     return text.toString();

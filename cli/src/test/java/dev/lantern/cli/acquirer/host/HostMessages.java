@@ -75,6 +75,8 @@ final class HostMessages {
   }
 
   private void defineFields(IsoType type, int length, int... numbers) {
-    IntStream.of(numbers).forEach(number -> fields.put(number, FieldParseInfo.getInstance(type, length, CODE_PAGE, false)));
+    IntStream.of(numbers)
+        .forEach(number ->
+            fields.put(number, FieldParseInfo.getInstance(type, length, CODE_PAGE, false)));
   }
 }

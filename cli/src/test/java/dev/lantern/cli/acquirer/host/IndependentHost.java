@@ -54,7 +54,10 @@ public final class IndependentHost implements AutoCloseable {
   public IndependentHost(SSLContext tlsContext, Set<String> merchantIds) throws IOException {
     ledger = new HostLedger(merchantIds);
     listener =
-        (SSLServerSocket) tlsContext.getServerSocketFactory().createServerSocket(0, 100, InetAddress.getLoopbackAddress());
+        (SSLServerSocket)
+            tlsContext
+                .getServerSocketFactory()
+                .createServerSocket(0, 100, InetAddress.getLoopbackAddress());
     listener.setNeedClientAuth(true);
     Thread.ofPlatform().daemon().start(this::acceptConnections);
   }
@@ -143,12 +146,14 @@ public final class IndependentHost implements AutoCloseable {
     }
 
     synchronized void sendNetworkRequest(String function, Map<Integer, String> extraFields) {
-      Map<Integer, String> request = new HashMap<>(Map.of(7, "0101000000", 11, "000777", 70, function));
+      Map<Integer, String> request =
+          new HashMap<>(Map.of(7, "0101000000", 11, "000777", 70, function));
       request.putAll(extraFields);
       writeFrame(messages.encodeMessage(0x800, request, false));
     }
 
-    private synchronized void handleFrame(byte[] frame) throws IOException, ParseException, GeneralSecurityException {
+    private synchronized void handleFrame(byte[] frame)
+        throws IOException, ParseException, GeneralSecurityException {
       IsoMessage message = messages.parseMessage(frame);
       Map<Integer, String> request = new HashMap<>();
       for (int number = 2; number <= 128; number++) {
@@ -164,7 +169,8 @@ public final class IndependentHost implements AutoCloseable {
         handleNetworkResponse(request);
       } else if (message.getType() == 0x800) {
         answerNetworkRequest(request);
-      } else if (!isSignedOn || !Arrays.equals(computeMac(frame), 0, 8, frame, frame.length - 8, frame.length)) {
+      } else if (!isSignedOn
+          || !Arrays.equals(computeMac(frame), 0, 8, frame, frame.length - 8, frame.length)) {
         violations.add("A call has a wrong MAC, or follows a sign-off: " + request.get(37));
       } else {
         answerCall(message.getType(), request);
@@ -201,18 +207,24 @@ public final class IndependentHost implements AutoCloseable {
       long amount = isPayment ? Long.parseLong(request.getOrDefault(4, "0")) : 0;
       for (int copy = 0; copy < (amount == DUPLICATED_AMOUNT ? 2 : 1); copy++) {
         Map<Integer, String> response =
-            new HashMap<>(amount == REJECTED_AMOUNT ? Map.of(39, "30") : ledger.processRequest(type, request));
-        List.of(3, 7, 11, 37, 41, 42).forEach(number -> response.put(number, request.getOrDefault(number, "")));
+            new HashMap<>(
+                amount == REJECTED_AMOUNT
+                    ? Map.of(39, "30")
+                    : ledger.processRequest(type, request));
+        List.of(3, 7, 11, 37, 41, 42)
+            .forEach(number -> response.put(number, request.getOrDefault(number, "")));
         response.values().removeIf(String::isEmpty);
         if (amount != UNANSWERED_AMOUNT) {
           CompletableFuture.runAsync(
               () -> sendResponse((type & ~1) + 0x10, response, amount == FORGED_AMOUNT),
-              CompletableFuture.delayedExecutor(isPayment ? AUTHORIZATION_LATENCY_MS : 0, MILLISECONDS));
+              CompletableFuture.delayedExecutor(
+                  isPayment ? AUTHORIZATION_LATENCY_MS : 0, MILLISECONDS));
         }
       }
     }
 
-    private synchronized void sendResponse(int type, Map<Integer, String> response, boolean hasWrongMac) {
+    private synchronized void sendResponse(
+        int type, Map<Integer, String> response, boolean hasWrongMac) {
       byte[] frame = messages.encodeMessage(type, response, true);
       try {
         System.arraycopy(computeMac(frame), 0, frame, frame.length - 8, 8);
@@ -224,12 +236,19 @@ public final class IndependentHost implements AutoCloseable {
     }
 
     private byte[] computeMac(byte[] frame) throws GeneralSecurityException {
-      return RetailMac.computeMac(key, Arrays.copyOfRange(frame, HostMessages.TPDU_LENGTH, frame.length - 8));
+      return RetailMac.computeMac(
+          key, Arrays.copyOfRange(frame, HostMessages.TPDU_LENGTH, frame.length - 8));
     }
 
     private void writeFrame(byte[] frame) {
       try {
-        socket.getOutputStream().write(ByteBuffer.allocate(2 + frame.length).putShort((short) frame.length).put(frame).array());
+        socket
+            .getOutputStream()
+            .write(
+                ByteBuffer.allocate(2 + frame.length)
+                    .putShort((short) frame.length)
+                    .put(frame)
+                    .array());
       } catch (IOException closed) {
         connections.remove(this);
       }

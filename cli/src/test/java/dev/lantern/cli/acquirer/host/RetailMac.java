@@ -20,7 +20,8 @@ final class RetailMac {
       for (int index = 0; index < BLOCK_BYTES; index++) {
         state[index] ^= blocks[offset + index];
       }
-      state = offset + BLOCK_BYTES < blocks.length ? single.doFinal(state) : encryptBlocks(key, state);
+      state =
+          offset + BLOCK_BYTES < blocks.length ? single.doFinal(state) : encryptBlocks(key, state);
     }
     return state;
   }

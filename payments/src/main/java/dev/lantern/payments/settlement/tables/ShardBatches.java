@@ -131,7 +131,8 @@ public final class ShardBatches {
     request
         .setAcquirer(acquirer)
         .setBatchId(Operations.isSettleable(request.getKind()) ? batchId : 0);
-    Operation approval = shard.adoptOperation(request.build(), line.getTransactionId(), line.getTransactionText());
+    Operation approval =
+        shard.adoptOperation(request.build(), line.getTransactionId(), line.getTransactionText());
     if (approval != null && Operations.isPosted(approval)) {
       listAdoptedApproval(approval);
     }

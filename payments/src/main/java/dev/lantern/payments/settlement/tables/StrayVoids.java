@@ -15,14 +15,16 @@ import java.util.Set;
 
 /** Queues the voids of transactions that the ledger did not adopt (S4). */
 public record StrayVoids(SettlementTables tables) {
-  public void recordStrayApproval(Operation operation, long transactionId, String transactionText, long amount) {
+  public void recordStrayApproval(
+      Operation operation, long transactionId, String transactionText, long amount) {
     // A capture's transaction is its authorization, which the ledger holds.
     if (operation.getKind() != OperationKind.CAPTURE
         && transactionId != 0
         && !new WithheldVoids(tables).isWithheld(operation)) {
       AcquirerTransaction stray =
           Transactions.toTransaction(operation).toBuilder()
-              .setTransactionId(transactionId).setTransactionText(transactionText)
+              .setTransactionId(transactionId)
+              .setTransactionText(transactionText)
               .setAmount(amount)
               .build();
       voidStray(tables.createVoidEntry(operation.getAcquirer(), operation.getReference()), stray);
@@ -68,7 +70,9 @@ public record StrayVoids(SettlementTables tables) {
   private VoidEntry queueVoid(VoidEntry.Builder builder, AcquirerTransaction transaction) {
     VoidEntry entry =
         builder
-            .setTransactionId(transaction.getTransactionId()).setTransactionText(tables.getShardState().hasFormat4() ? transaction.getTransactionText() : "")
+            .setTransactionId(transaction.getTransactionId())
+            .setTransactionText(
+                tables.getShardState().hasFormat4() ? transaction.getTransactionText() : "")
             .setKind(transaction.getKind())
             .setStrayAmount(transaction.getAmount())
             .build();

@@ -192,7 +192,8 @@ public record StuckItems(ShardState shard, VoidQueue voids, ExceptionTable excep
     return AcquirerTransaction.newBuilder()
         .setKind(entry.getKind())
         .setReference(entry.getReference())
-        .setTransactionId(entry.getTransactionId()).setTransactionText(entry.getTransactionText())
+        .setTransactionId(entry.getTransactionId())
+        .setTransactionText(entry.getTransactionText())
         .setAmount(operation != null && isKnown ? operation.getAmount() : entry.getStrayAmount())
         .setCurrency(operation == null ? "" : operation.getCurrency())
         .build();
