@@ -90,6 +90,7 @@ public final class GatewayWorker {
                 site,
                 runtime.getNode().peer().listen().host(),
                 cipher::decryptNumber,
+                process.getApiSettings().merchants()::getAcceptor,
                 process.getAcquirerHealth(),
                 process.getAcquirerMetrics()),
             topology.getNodes(Role.GATEWAY, site).stream()
@@ -172,6 +173,7 @@ public final class GatewayWorker {
   void updateView(ClusterView view) {
     shardClient.updateView(view);
     webhookEndpoints.updateView(view);
+    acquirers.getRouter().updateRules(view.getRoutingRulesList());
     failoverPort.updateView(view);
     settlement.updateView(view);
     if (webhooks != null) {
