@@ -103,6 +103,10 @@ paths:
       summary: Get the current state of a payment
       parameters:
         - $ref: "#/components/parameters/Id"
+        - name: client_secret
+          in: query
+          description: Required with a publishable key, whose response lacks the merchant's fields.
+          schema: {type: string}
         - {name: "expand[]", in: query, schema: {$ref: "#/components/schemas/Expansion"}}
       responses:
         "200": {$ref: "#/components/responses/PaymentIntent"}
@@ -572,6 +576,30 @@ paths:
         - {name: "expand[]", in: query, schema: {$ref: "#/components/schemas/RefundExpansion"}}
       responses:
         "200": {$ref: "#/components/responses/Refund"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/account:
+    get:
+      operationId: retrieveAccount
+      summary: Get the merchant, and the publishable key that belongs to the request's API key
+      responses:
+        "200":
+          description: The account.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [id, object, charges_enabled, publishable_key, business_profile]
+                properties:
+                  id: {type: string, pattern: "^acct_"}
+                  object: {const: account}
+                  charges_enabled: {const: true}
+                  publishable_key: {type: string, pattern: "^pk_"}
+                  business_profile: {type: object, properties: {name: {type: string}}}
         "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
@@ -1055,6 +1083,7 @@ components:
     PaymentIntentRequest:
       $ref: "#/components/schemas/PaymentIntentParameters"
       required: [amount, currency]
+      properties: {client_secret: false}
     UpdateRequest:
       description: An absent parameter keeps its value, and an empty one removes it.
       $ref: "#/components/schemas/PaymentIntentParameters"
@@ -1071,6 +1100,7 @@ components:
         amount: {$ref: "#/components/schemas/Amount"}
         currency: {$ref: "#/components/schemas/Currency"}
         confirm: {type: boolean, default: false}
+        client_secret: {type: string, description: Required to confirm with a publishable key.}
         payment_method: {type: string, description: A stored card or a sandbox test token.}
         payment_method_data: {$ref: "#/components/schemas/PaymentMethodRequest"}
         capture_method: {enum: [automatic, automatic_async, manual], default: automatic}

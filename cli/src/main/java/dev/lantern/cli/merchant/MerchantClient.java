@@ -19,6 +19,7 @@ import dev.lantern.gateway.admin.merchants.MerchantAdminApi.ProfileChange;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.ProfilesRequest;
 import dev.lantern.payments.merchants.ApiKeys;
 import dev.lantern.payments.merchants.MerchantIds;
+import dev.lantern.payments.merchants.RestrictedKeys;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
@@ -74,7 +75,10 @@ final class MerchantClient implements AutoCloseable {
     AddKeyRequest request =
         new AddKeyRequest(
             createOperationId(), MerchantAdminApi.formatKeyHash(apiKey), revokeOthers);
-    return admin.post(formatPath(id, "keys"), request, MerchantView.class);
+    return admin.post(
+        formatPath(id, RestrictedKeys.hasPrefix(apiKey) ? "restricted_keys" : "keys"),
+        request,
+        MerchantView.class);
   }
 
   MerchantView setOptions(String id, Options options) {

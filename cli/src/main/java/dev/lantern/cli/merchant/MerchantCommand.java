@@ -7,9 +7,11 @@ import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.MerchantView;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.NewMerchant;
+import dev.lantern.payments.merchants.RestrictedKeys;
 import java.net.HttpURLConnection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +96,39 @@ public final class MerchantCommand {
     if (revokeOld) {
       ArchiveWait.awaitRevocation(cluster);
     }
+  }
+
+  @Command(
+      name = "add-restricted-key",
+      description = "Issue a key for some resources, and print it once.")
+  void addRestrictedKey(
+      @Mixin ClusterOptions cluster,
+      @Parameters(paramLabel = "ID", description = ID_HELP) String id,
+      @Option(
+              names = "--read",
+              split = ",",
+              paramLabel = "RESOURCE",
+              description = "Any of ${COMPLETION-CANDIDATES}.")
+          @Nullable List<RestrictedKeys.Resource> readable,
+      @Option(
+              names = "--write",
+              split = ",",
+              paramLabel = "RESOURCE",
+              description = "The resources that the key can also change.")
+          @Nullable List<RestrictedKeys.Resource> writable) {
+    if (readable == null && writable == null) {
+      throw new OperationException("Name at least one resource with --read or --write");
+    }
+    printResult(
+        cluster,
+        client -> {
+          String apiKey =
+              RestrictedKeys.restrictKey(
+                  client.generateKey(),
+                  Objects.requireNonNullElse(readable, List.of()),
+                  Objects.requireNonNullElse(writable, List.of()));
+          return issueKey(apiKey, () -> client.addKey(id, apiKey, /* revokeOthers= */ false));
+        });
   }
 
   @Command(name = "revoke-key", description = "Revoke one API key for good.")

@@ -95,6 +95,7 @@ final class LifecycleApiIT extends CustomerCases {
     merchant.post(checkout, "payment_method=pm_card_visa").requireSuccess();
     merchant.post(checkout + "/confirm", "").requireSuccess();
     merchant.get("/ready");
+    merchant.get("/v1/account");
     checkCustomerRoutes(createMerchant(), createMerchant());
     WebhookEndpointChecks.checkRoutes(createMerchant(), createMerchant());
     assertThat(openApi.listUncoveredOperations()).isEmpty();
@@ -375,6 +376,13 @@ final class LifecycleApiIT extends CustomerCases {
                 .post(PAYMENTS, SALE.replace("pm_card_visa", sale.getText("/payment_method")))
                 .describeError())
         .isEqualTo("400 payment_method");
+  }
+
+  @Nested
+  final class BrowserAccess extends BrowserAccessCases {
+    BrowserAccess() {
+      super(CLUSTER, merchant);
+    }
   }
 
   @Nested

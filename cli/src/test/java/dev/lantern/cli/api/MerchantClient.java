@@ -89,6 +89,18 @@ public final class MerchantClient {
     this.merchantId = MerchantIds.formatId(merchantIndex + 1);
   }
 
+  private MerchantClient(MerchantClient original, String apiKey) {
+    this.client = original.client;
+    this.openApi = original.openApi;
+    this.baseUrl = original.baseUrl;
+    this.apiKey = apiKey;
+    this.merchantId = original.merchantId;
+  }
+
+  MerchantClient withApiKey(String otherKey) {
+    return new MerchantClient(this, otherKey);
+  }
+
   static String createKey() {
     return UUID.randomUUID().toString();
   }
@@ -150,7 +162,10 @@ public final class MerchantClient {
   Response sendOnce(HttpRequest.Builder request) throws IOException, InterruptedException {
     HttpResponse<String> response =
         client.send(request.build(), HttpResponse.BodyHandlers.ofString());
-    openApi.checkResponse(response);
+    // The document describes what a secret key sees, of which a browser sees a part.
+    if (!apiKey.startsWith("pk_")) {
+      openApi.checkResponse(response);
+    }
     return new Response(response);
   }
 }

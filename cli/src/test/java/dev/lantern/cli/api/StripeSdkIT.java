@@ -3,6 +3,7 @@ package dev.lantern.cli.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.lantern.cli.fixture.Chromium;
 import dev.lantern.cli.fixture.TestCluster;
 import dev.lantern.common.Json;
 import dev.lantern.sandbox.cluster.Launcher;
@@ -127,6 +128,34 @@ final class StripeSdkIT {
     programs.add(startProgram(List.of("node", "node/webhooks.js"), 0));
     assertThat(programs.getLast().awaitOutput())
         .isEqualTo("verified event: same id true, description Café ☕\n");
+  }
+
+  @Test
+  void theExampleShopTakesACardInItsFrameAndASavedCardAcrossATakeover() throws Exception {
+    Chromium.assumeInstalled();
+    programs.add(startProgram(List.of("node", "node/shop.js"), 0));
+    programs.getLast().waitForStep("/\n");
+    try (ExampleShopper shopper =
+        new ExampleShopper(Files.readString(programs.getLast().outputFile()).strip())) {
+      shopper.startOrder();
+      shopper.enterCard("4242424242424241");
+      shopper.clickButton("pay");
+      assertThat(shopper.awaitResult()).isEqualTo("Not paid. Check the card number.");
+      shopper.saveScreenshot("card-field");
+      shopper.enterCard("4000 0000 0000 9995");
+      shopper.clickButton("pay");
+      assertThat(shopper.awaitResult()).contains("insufficient funds");
+
+      shopper.enterCard("4242424242424242");
+      cluster.injectFault("kill a");
+      shopper.clickButton("pay");
+      assertThat(shopper.awaitResult()).isEqualTo("Paid. Thank you.");
+      shopper.startOrder();
+      shopper.clickButton("pay-saved");
+      assertThat(shopper.awaitResult()).isEqualTo("Paid. Thank you.");
+    }
+    cluster.runCommand("settlement", "close");
+    assertThat(sumSettledAmounts()).isEqualTo(2 * 2400);
   }
 
   private void startExamples() throws IOException {

@@ -4,28 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.lantern.cli.fixture.Chromium;
 import dev.lantern.cli.fixture.TestCluster;
 import dev.lantern.common.config.ConfigurationFile;
 import dev.lantern.common.config.Endpoint;
 import dev.lantern.common.security.Secrets;
-import java.io.File;
 import java.io.IOException;
 import java.net.URLEncoder;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
-import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 
 /** The console of one witness, in headless Chromium. */
 final class ConsoleBrowser implements AutoCloseable {
@@ -43,33 +37,8 @@ final class ConsoleBrowser implements AutoCloseable {
 
   ConsoleBrowser(TestCluster cluster) {
     this.cluster = cluster;
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(findProgram("chromium").orElseThrow())
-            .addArguments(
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-proxy-server",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync");
-    options.setAcceptInsecureCerts(true);
-    if (System.getProperty("user.name").equals("root")) {
-      // Chromium refuses to start as root with its sandbox.
-      options.addArguments("--no-sandbox");
-    }
-    driver =
-        new ChromeDriver(
-            new ChromeDriverService.Builder()
-                .usingDriverExecutable(findProgram("chromedriver").orElseThrow())
-                .build(),
-            options);
+    driver = Chromium.startBrowser();
     setViewport(1440, 1000);
-  }
-
-  static boolean isInstalled() {
-    return findProgram("chromium").isPresent() && findProgram("chromedriver").isPresent();
   }
 
   static Endpoint getAdminAddress(TestCluster cluster, String witness) {
@@ -89,9 +58,7 @@ final class ConsoleBrowser implements AutoCloseable {
   }
 
   void setViewport(int width, int height) {
-    driver.executeCdpCommand(
-        "Emulation.setDeviceMetricsOverride",
-        Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+    Chromium.setViewport(driver, width, height);
   }
 
   /** Replaces the text of the input {@code name}. */
@@ -137,19 +104,11 @@ final class ConsoleBrowser implements AutoCloseable {
 
   /** Leaves a screenshot in {@code cli/target/screenshots}. */
   void saveScreenshot(String name) throws IOException {
-    Path directory = Files.createDirectories(Path.of("target", "screenshots"));
-    Files.write(directory.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+    Chromium.saveScreenshot(driver, name);
   }
 
   @Override
   public void close() {
     driver.quit();
-  }
-
-  private static Optional<File> findProgram(String name) {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
-        .map(directory -> new File(directory, name))
-        .filter(File::canExecute)
-        .findFirst();
   }
 }

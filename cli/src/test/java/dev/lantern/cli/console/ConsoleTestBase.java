@@ -1,7 +1,6 @@
 package dev.lantern.cli.console;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
+import dev.lantern.cli.fixture.Chromium;
 import dev.lantern.cli.fixture.TestCluster;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -19,8 +18,7 @@ abstract class ConsoleTestBase {
 
   @BeforeAll
   static void requireBrowser() {
-    assumeTrue(
-        ConsoleBrowser.isInstalled() || System.getenv("CI") != null, "No chromium or chromedriver");
+    Chromium.assumeInstalled();
   }
 
   @BeforeEach

@@ -2,10 +2,14 @@ package dev.lantern.gateway.api;
 
 import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.request.ApiException;
+import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.merchants.MerchantDirectory;
+import dev.lantern.payments.merchants.PublishableKeys;
+import dev.lantern.payments.merchants.RestrictedKeys;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -17,13 +21,20 @@ final class Authenticator {
   /** A 401 reads as "not charged", and another gateway may have accepted a newer key. */
   private static final long MAX_AGE_TO_REFUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final Map<String, String> NESTED_COLLECTIONS =
+      Map.of("refund", "refunds", "refunds", "refunds", "payment_methods", "payment_methods");
+
   private Authenticator() {}
 
-  /** Returns null for a key that {@code directory} refuses, if that copy is too old to decide. */
+  /** Returns null for a key that the merchants' copy refuses, if that copy is too old to decide. */
   static @Nullable Merchant authenticateMerchant(
-      MerchantDirectory directory, @Nullable String authorization, long nowNanos) {
+      ApiSettings settings, String apiKey, long nowNanos) {
+    MerchantDirectory directory = settings.merchants();
     boolean isStale = directory.getAgeNanos(nowNanos) > MAX_AGE_TO_REFUSE_NANOS;
-    Merchant merchant = directory.findByApiKey(parseApiKey(authorization));
+    Merchant merchant =
+        PublishableKeys.hasPrefix(apiKey)
+            ? PublishableKeys.findOwner(directory, apiKey, settings.isLiveMode())
+            : directory.findByApiKey(apiKey);
     if (isStale && (merchant == null || merchant.isDisabled())) {
       return null;
     }
@@ -36,7 +47,27 @@ final class Authenticator {
     return merchant;
   }
 
-  private static String parseApiKey(@Nullable String authorization) {
+  /** Refuses a request that {@code apiKey} does not permit, if that is a restricted key. */
+  static void checkPermission(String apiKey, MerchantRequest.Head head) {
+    if (!RestrictedKeys.hasPrefix(apiKey)) {
+      return;
+    }
+    String[] segments = head.getPath().split("/", -1);
+    // A path below another object, such as a Charge's refunds, belongs to the nested collection.
+    String collection =
+        segments.length > 4
+            ? NESTED_COLLECTIONS.getOrDefault(segments[4], segments[2])
+            : segments[2];
+    boolean isWrite = !head.method().equals("GET");
+    if (!RestrictedKeys.permitsAccess(apiKey, collection, isWrite)) {
+      throw new ApiException(
+          ApiError.ofStatus(
+              403,
+              "This restricted key may not " + (isWrite ? "write " : "read ") + collection + "."));
+    }
+  }
+
+  static String parseApiKey(@Nullable String authorization) {
     if (authorization != null && hasScheme(authorization, BEARER_PREFIX)) {
       return authorization.substring(BEARER_PREFIX.length()).strip();
     }

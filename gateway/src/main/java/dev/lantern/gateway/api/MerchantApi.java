@@ -4,6 +4,7 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.admission.AdmissionRequest;
 import dev.lantern.gateway.admission.AdmissionRequest.Permit;
+import dev.lantern.gateway.card.CardCipher;
 import dev.lantern.gateway.objects.EventWriter;
 import dev.lantern.gateway.parameters.RequestDecoder;
 import dev.lantern.gateway.parameters.RequestFingerprinter;
@@ -16,6 +17,7 @@ import dev.lantern.payments.client.OperationSubmitter;
 import dev.lantern.payments.client.PaymentQueries;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.merchants.MerchantDirectory;
+import dev.lantern.payments.merchants.PublishableKeys;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.replication.proto.ClusterView;
 import java.util.function.Consumer;
@@ -32,6 +34,8 @@ public final class MerchantApi {
   private final KeyHash keyHash = new KeyHash();
   private final Router router = new Router();
   private final SubmissionService submissions;
+  private final ApiSettings settings;
+  private final BrowserAccess browserAccess;
   private final ApiFormat format = new ApiFormat();
 
   public MerchantApi(
@@ -43,6 +47,7 @@ public final class MerchantApi {
     this.scheduler = scheduler;
     this.merchants = settings.merchants();
     this.admission = admission;
+    this.settings = settings;
     this.paymentShardCount = settings.paymentShardCount();
     boolean isLiveMode = settings.isLiveMode();
     OperationStore store = new OperationStore(queries, paymentShardCount);
@@ -61,14 +66,19 @@ public final class MerchantApi {
             submissions,
             new CustomerStore(scheduler, submitter, queries));
     customers.addRoutes(router, store);
+    KeptCvcs cvcs =
+        new KeptCvcs(scheduler, queries.createCvcClient(), new CardCipher(settings.cardKeys()));
     PaymentSubmitter payments =
-        new PaymentSubmitter(submissions, customers.cards(), new CardSelector(customers), format);
+        new PaymentSubmitter(
+            submissions, customers.cards(), new CardSelector(customers), cvcs, format);
     new NewPaymentEndpoint(submissions, payments, format, isLiveMode).addRoutes(router);
     new RevisionEndpoints(submissions, store, payments, format, isLiveMode).addRoutes(router);
-    new NewCardEndpoint(submissions, customers).addRoutes(router);
+    new NewCardEndpoint(submissions, customers, cvcs).addRoutes(router);
     new PaymentIntentEndpoints(submissions, store, format, isLiveMode).addRoutes(router);
     new ChargeEndpoints(store, isLiveMode).addRoutes(router);
     new RefundEndpoints(submissions, store, format, isLiveMode).addRoutes(router);
+    new AccountEndpoint(isLiveMode).addRoutes(router);
+    this.browserAccess = new BrowserAccess(scheduler, router, submissions, format);
     new BalanceEndpoints(store, isLiveMode).addRoutes(router);
     new EventEndpoints(store, format, new EventWriter(isLiveMode, customers.personalData()))
         .addRoutes(router);
@@ -101,21 +111,60 @@ public final class MerchantApi {
   /** Serves {@code request} and calls {@code responder} exactly once. */
   public void handleRequest(MerchantRequest request, Consumer<MerchantResponse> responder) {
     MerchantRequest.Head head = request.getHead();
-    Merchant merchant;
-    Router.Match route;
+    if (BrowserFiles.findResponse(head) instanceof MerchantResponse response) {
+      responder.accept(response);
+      return;
+    }
+    String apiKey;
     try {
-      merchant =
-          Authenticator.authenticateMerchant(
-              merchants, head.authorization(), scheduler.getMonotonicNanos());
-      if (merchant == null) {
-        responder.accept(RefusalReason.SHARD_TIMEOUT.createResponse());
-        return;
-      }
-      route = router.findRoute(head.method(), head.getPath());
+      apiKey = Authenticator.parseApiKey(head.authorization());
     } catch (ApiException e) {
       responder.accept(e.getError().createResponse());
       return;
     }
+    serveRequest(
+        apiKey,
+        request,
+        PublishableKeys.hasPrefix(apiKey)
+            ? response -> responder.accept(BrowserFiles.allowAnyOrigin(response))
+            : responder);
+  }
+
+  private void serveRequest(
+      String apiKey, MerchantRequest request, Consumer<MerchantResponse> responder) {
+    MerchantRequest.Head head = request.getHead();
+    Merchant merchant;
+    Router.Match route;
+    try {
+      merchant =
+          Authenticator.authenticateMerchant(settings, apiKey, scheduler.getMonotonicNanos());
+      if (merchant == null) {
+        responder.accept(RefusalReason.SHARD_TIMEOUT.createResponse());
+        return;
+      }
+      route =
+          PublishableKeys.hasPrefix(apiKey)
+              ? browserAccess.findRoute(head)
+              : router.findRoute(head.method(), head.getPath());
+      Authenticator.checkPermission(apiKey, head);
+    } catch (ApiException e) {
+      responder.accept(e.getError().createResponse());
+      return;
+    }
+    if (!PublishableKeys.hasPrefix(apiKey)) {
+      admitRequest(merchant, route, request, responder);
+    } else if (browserAccess.tryAdmit(merchant, route, responder)
+        instanceof Consumer<MerchantResponse> redactingResponder) {
+      admitRequest(merchant, route, BrowserAccess.isolateKey(request), redactingResponder);
+    }
+  }
+
+  private void admitRequest(
+      Merchant merchant,
+      Router.Match route,
+      MerchantRequest request,
+      Consumer<MerchantResponse> responder) {
+    MerchantRequest.Head head = request.getHead();
     admission.submitRequest(
         new RoutedRequest(submissions, merchant, route, request, responder),
         findShard(merchant, head));

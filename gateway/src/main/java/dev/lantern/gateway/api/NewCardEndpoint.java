@@ -11,9 +11,11 @@ import java.util.Set;
 final class NewCardEndpoint {
   private final SubmissionService submissions;
   private final CustomerServices services;
+  private final KeptCvcs cvcs;
   private final PaymentMethodWriter writer;
 
-  NewCardEndpoint(SubmissionService submissions, CustomerServices services) {
+  NewCardEndpoint(SubmissionService submissions, CustomerServices services, KeptCvcs cvcs) {
+    this.cvcs = cvcs;
     this.submissions = submissions;
     this.services = services;
     this.writer = new PaymentMethodWriter(services.isLiveMode());
@@ -61,7 +63,9 @@ final class NewCardEndpoint {
         submission,
         cards.createHolder(
             services.format().hasFormat4()
-                ? cards.addIdentity(submission.call().getMerchant(), method)
+                ? cvcs.keepCvc(
+                    submission.call().getMerchant(),
+                    cards.addIdentity(submission.call().getMerchant(), method))
                 : method));
   }
 }

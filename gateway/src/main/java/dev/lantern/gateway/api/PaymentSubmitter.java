@@ -18,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * {@link SubmissionService#runOrReplay}.
  */
 record PaymentSubmitter(
-    SubmissionService submissions, StoredCards cards, CardSelector cardSelector, ApiFormat format) {
+    SubmissionService submissions,
+    StoredCards cards,
+    CardSelector cardSelector,
+    KeptCvcs cvcs,
+    ApiFormat format) {
   /** Charges the card of the request, or else the one that an earlier request has set. */
   void submitAttempt(
       OperationRequest submission, PaymentParameters payment, @Nullable Revision revision) {
@@ -34,17 +38,33 @@ record PaymentSubmitter(
         details,
         card -> {
           Amounts.checkBrandLimit(payment.amount(), card.method().details().getBrand());
-          Operation.Builder operation =
-              cards
-                  .createOperation(card.method(), details)
-                  .setKind(
-                      payment.isManualCapture() ? OperationKind.AUTHORIZATION : OperationKind.SALE);
-          submissions.submitOperation(
-              submission,
-              completeOperation(operation, payment, revision),
-              card.toAuthorizeCall(details),
-              card.sendCondition());
+          if (cvcs.mayHaveCvc(card)) {
+            ApiCall call = submission.call();
+            cvcs.addCvc(
+                call.getMerchant(),
+                card,
+                call.guardCallback(
+                    completeCard -> submitCard(submission, payment, revision, completeCard)));
+          } else {
+            submitCard(submission, payment, revision, card);
+          }
         });
+  }
+
+  private void submitCard(
+      OperationRequest submission,
+      PaymentParameters payment,
+      @Nullable Revision revision,
+      SelectedCard card) {
+    Operation.Builder operation =
+        cards
+            .createOperation(card.method(), payment.details())
+            .setKind(payment.isManualCapture() ? OperationKind.AUTHORIZATION : OperationKind.SALE);
+    submissions.submitOperation(
+        submission,
+        completeOperation(operation, payment, revision),
+        card.toAuthorizeCall(payment.details()),
+        card.sendCondition());
   }
 
   /** Stores {@code payment} for a later confirmation. */

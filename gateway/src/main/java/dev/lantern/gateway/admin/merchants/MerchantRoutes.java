@@ -69,6 +69,14 @@ public final class MerchantRoutes {
     server.addRoute("POST", MerchantAdminApi.PROFILES_PATH, this::changeProfiles);
     server.addRoute("GET", PATH + "/{id}", this::getMerchant);
     server.addRoute("POST", PATH + "/{id}/keys", this::addKey);
+    // Release 0.3.0 would give such a key every permission.
+    server.addRoute(
+        "POST",
+        PATH + "/{id}/restricted_keys",
+        request -> {
+          requireFormat4("Restricted keys");
+          return addKey(request);
+        });
     server.addRoute("POST", PATH + "/{id}/options", this::setOptions);
     server.addRoute(
         "POST",
