@@ -1,5 +1,6 @@
 package dev.lantern.payments.settlement;
 
+import dev.lantern.payments.proto.OperationOrBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
@@ -99,7 +100,7 @@ public final class ShardSettlement implements SettlementState {
   }
 
   @Override
-  public long assignBatch(Operation operation) {
+  public long assignBatch(OperationOrBuilder operation) {
     return tables.recordIntent(operation);
   }
 

@@ -78,7 +78,7 @@ final class OperationTransitions {
             .setCurrency(internName(request.getCurrency()));
     OperationKind kind = builder.getKind();
     if (Operations.isSettleable(kind) && !builder.hasDeferral()) {
-      builder.setBatchId(state.getSettlement().assignBatch(builder.build()));
+      builder.setBatchId(state.getSettlement().assignBatch(builder));
     }
     Operation intent = builder.build();
     if (!intent.getIdempotencyKey().isEmpty()) {

@@ -1,5 +1,6 @@
 package dev.lantern.payments.shard;
 
+import dev.lantern.payments.proto.OperationOrBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.payments.proto.Operation;
@@ -34,7 +35,7 @@ public interface SettlementState {
   void applyCommand(ByteString command);
 
   /** Returns the batch of a new or renewed settleable operation (S2), which has its reference. */
-  long assignBatch(Operation operation);
+  long assignBatch(OperationOrBuilder operation);
 
   /**
    * Observes a decision, after its record and postings. A VOIDED operation must enter the void

@@ -1,5 +1,6 @@
 package dev.lantern.payments.shard;
 
+import dev.lantern.payments.proto.OperationOrBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
@@ -86,7 +87,7 @@ final class TestSettlement implements SettlementState, SettlementLeader {
   }
 
   @Override
-  public long assignBatch(Operation operation) {
+  public long assignBatch(OperationOrBuilder operation) {
     return operation.getCreatedAtMs() < SimulatedShards.SECOND_BATCH_START_MS ? 1 : 2;
   }
 

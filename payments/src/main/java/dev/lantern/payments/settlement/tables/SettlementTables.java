@@ -1,5 +1,6 @@
 package dev.lantern.payments.settlement.tables;
 
+import dev.lantern.payments.proto.OperationOrBuilder;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.batch.Transactions;
@@ -121,7 +122,7 @@ public final class SettlementTables {
     return batches;
   }
 
-  public long recordIntent(Operation operation) {
+  public long recordIntent(OperationOrBuilder operation) {
     long batchId = openBatches(operation.getAcquirer()).getBatchId(operation.getReference());
     intentTimes.recordIntent(operation.getAcquirer(), batchId);
     return batchId;
