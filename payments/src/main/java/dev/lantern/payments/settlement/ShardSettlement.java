@@ -1,6 +1,5 @@
 package dev.lantern.payments.settlement;
 
-import dev.lantern.payments.proto.OperationOrBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
@@ -13,6 +12,7 @@ import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.OperationOrBuilder;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.resolution.AcquirerProfiles;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;

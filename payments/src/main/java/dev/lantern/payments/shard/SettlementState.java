@@ -1,9 +1,9 @@
 package dev.lantern.payments.shard;
 
-import dev.lantern.payments.proto.OperationOrBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationOrBuilder;
 import dev.lantern.payments.proto.Outcome;
 import java.util.Collection;
 import java.util.List;

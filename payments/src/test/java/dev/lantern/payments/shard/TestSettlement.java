@@ -1,6 +1,5 @@
 package dev.lantern.payments.shard;
 
-import dev.lantern.payments.proto.OperationOrBuilder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
@@ -8,6 +7,7 @@ import com.google.protobuf.Message;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.OperationOrBuilder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;

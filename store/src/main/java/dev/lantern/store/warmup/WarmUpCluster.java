@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * One payment shard on three stores and a log replica, all on one loop, and the views that
@@ -96,7 +97,10 @@ final class WarmUpCluster {
     String leader = STORES.get((int) (epoch % 2));
     network.setCutNode(epoch % 4 == 3 ? STORES.getFirst() : null);
     view.setEpoch(epoch).setActiveSite(topology.getNode(leader).location().getLabel());
-    shard.setEpoch(epoch).setTerm(epoch).setLeader(replicasByNode.get(leader).getMember());
+    shard
+        .setEpoch(epoch)
+        .setTerm(epoch)
+        .setLeader(Objects.requireNonNull(replicasByNode.get(leader)).getMember());
     publishView();
   }
 

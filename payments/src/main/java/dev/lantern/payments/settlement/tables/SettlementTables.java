@@ -1,6 +1,5 @@
 package dev.lantern.payments.settlement.tables;
 
-import dev.lantern.payments.proto.OperationOrBuilder;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.batch.Transactions;
@@ -8,6 +7,7 @@ import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.OperationOrBuilder;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.resolution.AcquirerProfiles;
 import dev.lantern.payments.resolution.VoidQueue;
