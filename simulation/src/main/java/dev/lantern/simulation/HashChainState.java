@@ -4,11 +4,15 @@ import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.segment.SegmentedHistory;
+import dev.lantern.replication.shard.History;
 import dev.lantern.replication.shard.Leadership;
 import dev.lantern.replication.storage.CheckpointedStateMachine;
+import dev.lantern.replication.storage.ShardStorage;
 import dev.lantern.simulation.check.InvariantViolation;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -23,11 +27,17 @@ final class HashChainState implements CheckpointedStateMachine.State {
 
   private final Scheduler scheduler;
   private final long proposalPeriodNanos;
+  private final SegmentedHistory history;
   private Cancellable proposalTimer = () -> {};
   private long appliedDigest;
   private long proposedDigest;
 
-  HashChainState(Scheduler scheduler, SimulatedCluster.Purpose purpose, ByteString image) {
+  HashChainState(
+      Scheduler scheduler,
+      ShardStorage storage,
+      SimulatedCluster.Purpose purpose,
+      ByteString image) {
+    this.history = SegmentedHistory.createWithoutRecords(scheduler, storage, this::captureImage);
     this.proposalPeriodNanos =
         TimeUnit.MILLISECONDS.toNanos(purpose == SimulatedCluster.Purpose.REPLICATION ? 35 : 2_000);
     this.scheduler = scheduler;
@@ -50,6 +60,16 @@ final class HashChainState implements CheckpointedStateMachine.State {
     proposedDigest = appliedDigest;
     proposalTimer =
         scheduler.schedulePeriodically(proposalPeriodNanos, () -> proposeCommand(leadership));
+  }
+
+  @Override
+  public Optional<History> findHistory() {
+    return Optional.of(history);
+  }
+
+  @Override
+  public void close() {
+    history.getStorage().stop();
   }
 
   @Override

@@ -51,7 +51,7 @@ public final class Schedule {
   private Schedule(long seed, Consumer<String> trace) {
     this.world = new SimulatedWorld(seed);
     this.cluster = new SimulatedCluster(world, trace, drawShardCount(world.getRandom()));
-    if (seed % 2 == 0) {
+    if (seed % 4 < 2) {
       cluster.useSmallSegments();
     }
     if (world.getRandom().nextBoolean()) {
@@ -92,6 +92,12 @@ public final class Schedule {
     cluster.addTrace("Ending all faults");
     faults.stop();
     merchants.stop();
+    return finishSchedule(cluster, waiter, closer, merchants);
+  }
+
+  /** Waits for the recovery once the faults and new requests have ended, and checks the result. */
+  static Result finishSchedule(
+      SimulatedCluster cluster, ClusterWaiter waiter, BatchCloser closer, Merchants merchants) {
     waiter.restoreRedundancy();
     waiter.requireWithin(
         "every payment gets an outcome",

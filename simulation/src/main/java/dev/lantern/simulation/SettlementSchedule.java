@@ -72,7 +72,7 @@ public final class SettlementSchedule {
     cutoffMs = getNowMs() + START_UP_MS + TRAFFIC_BEFORE_DRAIN_MS + DRAIN_MARGIN_MS;
     cluster =
         new SimulatedCluster(world, trace, drawProfiles(), SimulatedCluster.Purpose.SETTLEMENT);
-    if (seed % 2 == 0) {
+    if (seed % 4 < 2) {
       cluster.useSmallSegments();
     }
     merchants = new Merchants(cluster);

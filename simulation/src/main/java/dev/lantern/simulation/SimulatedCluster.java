@@ -52,6 +52,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -90,6 +91,7 @@ final class SimulatedCluster {
   private List<AcquirerProfile> storeProfiles;
   private BiConsumer<GatewayMachine, AcquirerCall> callObserver = (_, _) -> {};
   private Consumer<Message> messageObserver = _ -> {};
+  private Predicate<Message> isDropped = _ -> false;
 
   SimulatedCluster(SimulatedWorld world, Consumer<String> trace, int paymentShardCount) {
     this(
@@ -139,7 +141,9 @@ final class SimulatedCluster {
       forwardingChecker.observeMessage(
           destination.node(), message, () -> getLeaseEpoch(source.node()), world.getNowNanos());
       messageObserver.accept(message);
-      return network.getDelaysNanos(source, destination, message);
+      return isDropped.test(message)
+          ? new long[0]
+          : network.getDelaysNanos(source, destination, message);
     });
     for (Topology.Node node : topology.getNodes()) {
       machines.add(
@@ -204,6 +208,11 @@ final class SimulatedCluster {
   /** Passes each message that a node sends to {@code observer}. */
   void setMessageObserver(Consumer<Message> observer) {
     messageObserver = observer;
+  }
+
+  /** Loses each message that {@code selector} accepts. */
+  void dropMessages(Predicate<Message> selector) {
+    isDropped = selector;
   }
 
   /** Restarts every store with {@code profiles} as its configured acquirers. */
@@ -338,7 +347,7 @@ final class SimulatedCluster {
             ? new CheckpointedStateMachine(
                 loop.scheduler(),
                 storage,
-                image -> new HashChainState(loop.scheduler(), purpose, image))
+                image -> new HashChainState(loop.scheduler(), storage, purpose, image))
             : PaymentShard.createStateMachine(
                 shard,
                 storage,

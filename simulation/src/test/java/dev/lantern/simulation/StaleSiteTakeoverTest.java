@@ -14,7 +14,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The standby returns after a long absence, just as the active site is destroyed (R4, R5). */
 class StaleSiteTakeoverTest {
@@ -57,10 +56,11 @@ class StaleSiteTakeoverTest {
   }
 
   @Test
-  @ExpectedToFail("5.1: a shard serves only after its whole tail is copied and applied")
   void takesOverWithin30SecondsWhateverTheLengthOfTheTail() {
     SimulatedWorld world = new SimulatedWorld(2);
     SimulatedCluster cluster = new SimulatedCluster(world, _ -> {}, 2);
+    // Like the tail, the segments are scaled down by a factor of several hundred.
+    cluster.useSmallSegments();
     ClusterWaiter waiter = new ClusterWaiter(cluster);
     waiter.requireCondition("the cluster serves", cluster::isFullyRedundant);
     findMachines(cluster, Location.B).forEach(Machine::kill);

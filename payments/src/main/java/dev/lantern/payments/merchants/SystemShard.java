@@ -18,6 +18,8 @@ import dev.lantern.payments.webhook.proto.ReadWebhookChanges;
 import dev.lantern.replication.cluster.Recoveries;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.segment.SegmentedHistory;
+import dev.lantern.replication.shard.History;
 import dev.lantern.replication.shard.Leadership;
 import dev.lantern.replication.shard.StateMachine;
 import dev.lantern.replication.storage.CheckpointedStateMachine;
@@ -25,6 +27,7 @@ import dev.lantern.replication.storage.ShardStorage;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -49,6 +52,7 @@ public final class SystemShard implements CheckpointedStateMachine.State {
   private final Scheduler scheduler;
   private final MerchantRegistry registry;
   private final WebhookRegistry webhooks;
+  private final SegmentedHistory history;
   private final MerchantReadQueue reads;
   private final Consumer<Map<String, String>> valueReporter;
 
@@ -70,10 +74,11 @@ public final class SystemShard implements CheckpointedStateMachine.State {
     this.valueReporter = valueReporter;
     this.scheduler = scheduler;
     this.reads = new MerchantReadQueue(scheduler);
-    this.webhooks = new WebhookRegistry(storage);
+    this.history = SegmentedHistory.createWithoutRecords(scheduler, storage, this::captureImage);
+    this.webhooks = new WebhookRegistry(history.getStorage());
     MerchantCounters counters =
         MessageTypes.parseMessage(MerchantCounters.getDefaultInstance(), image);
-    this.registry = new MerchantRegistry(new MerchantTables(storage), counters);
+    this.registry = new MerchantRegistry(new MerchantTables(history.getStorage()), counters);
     this.gatewayValues = counters.getGatewayValues();
   }
 
@@ -139,6 +144,11 @@ public final class SystemShard implements CheckpointedStateMachine.State {
   }
 
   @Override
+  public Optional<History> findHistory() {
+    return Optional.of(history);
+  }
+
+  @Override
   public void stopLeading() {
     isLeading = false;
     valueTimer.cancel();
@@ -148,6 +158,7 @@ public final class SystemShard implements CheckpointedStateMachine.State {
 
   @Override
   public void close() {
+    history.getStorage().stop();
     stopLeading();
   }
 

@@ -66,7 +66,10 @@ final class AuthorizationExpirer {
   }
 
   private void expireAuthorizations(long firstSequence) {
-    boolean canWrite = !leadership.isAtCapacity() && !leadership.getClusterView().getRecoveryHold();
+    boolean canWrite =
+        !leadership.isAtCapacity()
+            && !leadership.getClusterView().getRecoveryHold()
+            && !state.getStorage().hasMissingSegments();
     // Until the witnesses have sent a time, this store's own clock is the only source.
     boolean isTimeConfirmed = scheduler.getWallClock().hasReference();
     long maxCreatedAtMs = readEarliestClockMs() - LIFETIME_MS;

@@ -1,8 +1,6 @@
 package dev.lantern.payments.shard;
 
 import com.google.protobuf.Message;
-import dev.lantern.payments.proto.Operation;
-import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.WatchOperation;
 import dev.lantern.payments.proto.WatchOperationResponse;
 import java.util.ArrayDeque;
@@ -54,7 +52,6 @@ final class DecisionWatchers {
 
   private boolean isPending(long reference) {
     return operations.findOpenOperation(reference) != null
-        || (operations.findOperation(reference) instanceof Operation operation
-            && operation.getOutcome() == Outcome.PENDING);
+        || operations.getDeferredOperations().findOperation(reference) != null;
   }
 }

@@ -6,7 +6,7 @@ import dev.lantern.payments.ledger.LedgerAudit;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.AuditReport;
 import dev.lantern.payments.proto.Operation;
-import dev.lantern.replication.storage.ShardStorage;
+import dev.lantern.replication.segment.SegmentedStorage;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +21,13 @@ final class LedgerAuditor {
   private static final int MERCHANTS_PER_STEP = 80;
 
   private final BulkReadQueue bulkReads;
-  private final ShardStorage storage;
+  private final SegmentedStorage storage;
   private final OperationTable operations;
   private final Ledger ledger;
   private @Nullable Run run;
 
   LedgerAuditor(
-      BulkReadQueue bulkReads, ShardStorage storage, OperationTable operations, Ledger ledger) {
+      BulkReadQueue bulkReads, SegmentedStorage storage, OperationTable operations, Ledger ledger) {
     this.bulkReads = bulkReads;
     this.storage = storage;
     this.operations = operations;
@@ -93,6 +93,9 @@ final class LedgerAuditor {
     private boolean runStep() {
       if (run != this) {
         return false;
+      }
+      if (storage.hasMissingSegments()) {
+        return true;
       }
       if (nextSequence < endSequence) {
         scanRecords();

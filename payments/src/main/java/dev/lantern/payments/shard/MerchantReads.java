@@ -33,7 +33,7 @@ final class MerchantReads {
   private long measureTask(Runnable task, LongSupplier byteCounter) {
     long startBytes = byteCounter.getAsLong();
     if (!isStopped) {
-      task.run();
+      IncompleteLeadership.runUnlessMissing(task);
     }
     return byteCounter.getAsLong() - startBytes;
   }

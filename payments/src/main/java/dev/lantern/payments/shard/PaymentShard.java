@@ -13,7 +13,9 @@ import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.proto.ShardImage;
 import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.segment.SegmentedHistory;
 import dev.lantern.replication.segment.SegmentedStorage;
+import dev.lantern.replication.shard.History;
 import dev.lantern.replication.shard.Leadership;
 import dev.lantern.replication.shard.StateMachine;
 import dev.lantern.replication.storage.CheckpointedStateMachine;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +69,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
   private final Environment environment;
   private final AppliedState state;
   private final IntentPrefetcher prefetcher;
+  private final Optional<History> history;
   private final Cancellable auditHandler;
   private final CvcVault cvcVault;
   private @Nullable PaymentShardLeader leader;
@@ -85,6 +89,10 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
             MessageTypes.parseMessage(ShardImage.getDefaultInstance(), image),
             environment.settlementLoader());
     this.prefetcher = new IntentPrefetcher(state.getOperations());
+    this.history =
+        Optional.of(
+            new SegmentedHistory(
+                state.getStorage(), state::captureImage, new RecordDependencies(state)::canApply));
     LedgerAuditor auditor = state.getAuditor();
     this.cvcVault = new CvcVault(shard, environment);
     this.auditHandler =
@@ -132,7 +140,9 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
   }
 
   @Override
-  public void startLeading(Leadership leadership) {
+  public void startLeading(Leadership term) {
+    Leadership leadership =
+        state.getStorage().hasMissingSegments() ? new IncompleteLeadership(term, state) : term;
     Scheduler scheduler = environment.scheduler();
     GapRecorder gapRecorder = new GapRecorder(scheduler, state, leadership);
     // Entries are lost only between terms. No request or timer may act on the state before its gap.
@@ -158,6 +168,11 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
       leader.stop();
       leader = null;
     }
+  }
+
+  @Override
+  public Optional<History> findHistory() {
+    return history;
   }
 
   @Override

@@ -115,7 +115,8 @@ final class PaymentShardLeader implements ShardLeader {
   @Override
   public void submitBulkRead(Runnable read) {
     bulkReads.submitRead(() -> {
-      if (!isStopped) {
+      // Its client retransmits the request.
+      if (!isStopped && !state.getStorage().hasMissingSegments()) {
         read.run();
       }
     });
@@ -253,6 +254,7 @@ final class PaymentShardLeader implements ShardLeader {
     inDoubtTracker.sweepOperations(scheduler.getMonotonicNanos());
     watchers.sweepWatchers();
     intents.handleSweep();
-    usageTracker.publishUsage(leadership.getClusterView());
+    IncompleteLeadership.runUnlessMissing(
+        () -> usageTracker.publishUsage(leadership.getClusterView()));
   }
 }

@@ -451,4 +451,9 @@ public final class Journal {
       return block.getSegment();
     }
   }
+
+  /** Lets a log replica keep other files beside the journal, through the background thread. */
+  public Environment getEnvironment() {
+    return environment;
+  }
 }

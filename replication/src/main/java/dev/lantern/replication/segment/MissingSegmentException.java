@@ -4,15 +4,7 @@ package dev.lantern.replication.segment;
 public final class MissingSegmentException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  private final long endSequence;
-
   MissingSegmentException(long sequence, long endSequence) {
     super("sequence=" + sequence + " is in a missing segment with endSequence=" + endSequence);
-    this.endSequence = endSequence;
-  }
-
-  /** Identifies the segment. */
-  long getEndSequence() {
-    return endSequence;
   }
 }

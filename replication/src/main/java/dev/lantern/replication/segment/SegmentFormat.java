@@ -51,9 +51,13 @@ public final class SegmentFormat {
         + SegmentFiles.NAME_SUFFIX;
   }
 
-  /** Throws {@link CorruptSegmentException} unless every block of {@code file} is intact. */
-  public static void verifyFile(byte[] file) {
-    var _ = decodeFile(file);
+  /** Verifies every block of {@code file}. */
+  public static boolean isIntact(byte[] file) {
+    try {
+      return decodeFile(file).length > 0;
+    } catch (CorruptSegmentException _) {
+      return false;
+    }
   }
 
   static byte[] encodeFile(long firstSequence, byte[] @Nullable [] records) {

@@ -2,16 +2,22 @@ package dev.lantern.replication.segment;
 
 import static dev.lantern.replication.segment.SegmentFormat.BLOCK_SLOT_COUNT;
 
+import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.replication.proto.SealedSegment;
 import dev.lantern.replication.storage.ForwardingShardStorage;
 import dev.lantern.replication.storage.SegmentFiles;
 import dev.lantern.replication.storage.ShardStorage;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +39,8 @@ public final class SegmentedStorage extends ForwardingShardStorage {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentedStorage.class);
   private static final byte LATE_RECORD_PREFIX = 0x3F;
 
-  private final ShardStorage storage;
+  private final ChangeRecorder storage;
+  private final RetainedBytes retainedBytes;
   private final SegmentFiles files;
   private final SegmentCatalog catalog;
   private final SegmentBuilder builder;
@@ -42,6 +49,9 @@ public final class SegmentedStorage extends ForwardingShardStorage {
   private final NavigableMap<Long, SealedSegment> unbuiltSegments = new TreeMap<>();
 
   private final NavigableMap<Long, SealedSegment> missingSegments = new TreeMap<>();
+
+  /** The end sequences of the missing segments that reads have needed, oldest need first. */
+  private final Set<Long> demandedEnds = new LinkedHashSet<>();
 
   /** The newest segment that this replica has planned, which it need not build again. */
   private SegmentBuilder.@Nullable Result plannedSegment;
@@ -55,18 +65,25 @@ public final class SegmentedStorage extends ForwardingShardStorage {
 
   private long lastBlockSequence = -1;
 
-  public SegmentedStorage(Scheduler scheduler, ShardStorage storage, RetainedBytes retainedBytes) {
+  public SegmentedStorage(
+      Scheduler scheduler, ShardStorage hotStorage, RetainedBytes retainedBytes) {
+    this(scheduler, new ChangeRecorder(hotStorage), retainedBytes);
+  }
+
+  private SegmentedStorage(
+      Scheduler scheduler, ChangeRecorder storage, RetainedBytes retainedBytes) {
     super(storage);
+    this.retainedBytes = retainedBytes;
     this.storage = storage;
     this.files = storage.getSegmentFiles();
     this.builder = new SegmentBuilder(scheduler, storage, retainedBytes);
-    Set<String> names = files.listNames();
+
     NavigableMap<Long, SealedSegment> absentSegments = new TreeMap<>();
     this.catalog =
         new SegmentCatalog(
             storage,
             segment -> {
-              if (!names.contains(SegmentFormat.getFileName(segment))) {
+              if (files.findSize(SegmentFormat.getFileName(segment)).isEmpty()) {
                 absentSegments.put(segment.getEndSequence(), segment);
               }
             });
@@ -102,6 +119,7 @@ public final class SegmentedStorage extends ForwardingShardStorage {
         return storage.findRecord(sequence);
       }
       if (missingSegments.containsKey(segment.getEndSequence())) {
+        demandedEnds.add(segment.getEndSequence());
         throw new MissingSegmentException(sequence, segment.getEndSequence());
       }
       readBlock(segment, sequence - slot);
@@ -164,6 +182,7 @@ public final class SegmentedStorage extends ForwardingShardStorage {
     }
     lateRecords.forEach((sequence, record) -> storage.putEntry(createLateKey(sequence), record));
     catalog.addSegment(segment);
+    storage.recordSeal(segment);
     unbuiltSegments.put(endSequence, segment);
     buildNextSegment();
   }
@@ -172,6 +191,69 @@ public final class SegmentedStorage extends ForwardingShardStorage {
   public void stop() {
     isClosed = true;
     builder.close();
+  }
+
+  public boolean hasMissingSegments() {
+    return !missingSegments.isEmpty();
+  }
+
+  /** Returns those that reads have needed, and then the newest. */
+  List<SealedSegment> selectMissingSegments(int maxCount, boolean isNeededOnly) {
+    return Stream.concat(
+            demandedEnds.stream(),
+            missingSegments.descendingKeySet().stream().limit(isNeededOnly ? 0 : maxCount))
+        .distinct()
+        .limit(maxCount)
+        .map(end -> Objects.requireNonNull(missingSegments.get(end)))
+        .toList();
+  }
+
+  /** Stores a missing segment. The result is false if {@code file} does not match it. */
+  void addSegment(SealedSegment segment, ByteString file, Consumer<Boolean> onAdded) {
+    files.computeInBackground(
+        () ->
+            Optional.of(file.toByteArray())
+                .filter(bytes -> SegmentFormat.matchesSegment(bytes, segment, retainedBytes)),
+        bindToState(verified ->
+            verified.ifPresentOrElse(
+                bytes -> writeFile(segment, bytes, () -> onAdded.accept(true)),
+                () -> onAdded.accept(false))));
+  }
+
+  boolean hasUnbuiltSegments() {
+    return !unbuiltSegments.isEmpty();
+  }
+
+  long getSealedEnd() {
+    return catalog.getSealedEnd();
+  }
+
+  /** Returns the storage beneath this one. */
+  ChangeRecorder getHotStorage() {
+    return storage;
+  }
+
+  /** Returns a callback that does nothing after {@link #stop}. */
+  <T> Consumer<T> bindToState(Consumer<T> callback) {
+    return result -> {
+      if (!isClosed) {
+        callback.accept(result);
+      }
+    };
+  }
+
+  private void writeFile(SealedSegment segment, byte[] file, Runnable onDurable) {
+    files.writeFile(
+        SegmentFormat.getFileName(segment),
+        file,
+        () -> {
+          if (!isClosed) {
+            unbuiltSegments.remove(segment.getEndSequence());
+            missingSegments.remove(segment.getEndSequence());
+            demandedEnds.remove(segment.getEndSequence());
+            onDurable.run();
+          }
+        });
   }
 
   private boolean isInHotTable(SealedSegment segment) {
@@ -242,15 +324,12 @@ public final class SegmentedStorage extends ForwardingShardStorage {
       buildNextSegment();
       return;
     }
-    files.writeFile(
-        name,
+    writeFile(
+        segment,
         result.file(),
         () -> {
-          if (!isClosed) {
-            unbuiltSegments.remove(segment.getEndSequence());
-            isBuilding = false;
-            buildNextSegment();
-          }
+          isBuilding = false;
+          buildNextSegment();
         });
   }
 

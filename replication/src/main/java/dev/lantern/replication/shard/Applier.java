@@ -6,6 +6,7 @@ import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.LogPosition;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Feeds committed entries to the state machine, in order and once. */
@@ -17,6 +18,8 @@ final class Applier {
   private boolean isReading;
   private boolean isInApplyLoop;
   private boolean isSuspended;
+  private boolean isWaitingForSegment;
+  private boolean mayLackSegments;
   private Runnable onApplied = () -> {};
 
   Applier(ShardLog log, StateMachine stateMachine) {
@@ -40,6 +43,34 @@ final class Applier {
 
   boolean isSuspended() {
     return isSuspended;
+  }
+
+  /** Returns the segments of the state, unless that is being replaced. */
+  Optional<History> findHistory() {
+    return isSuspended ? Optional.empty() : stateMachine.findHistory();
+  }
+
+  boolean hasMissingSegments() {
+    return findHistory().filter(History::hasMissingSegments).isPresent();
+  }
+
+  boolean isWaitingForSegment() {
+    return isWaitingForSegment;
+  }
+
+  /**
+   * Lets this process apply the entries that read no missing segment. A restarted one waits for all
+   * segments, so that a read which was not foreseen cannot halt it again and again.
+   */
+  void permitMissingSegments() {
+    mayLackSegments = true;
+  }
+
+  void resumeAfterSegment() {
+    if (isWaitingForSegment) {
+      isWaitingForSegment = false;
+      applyThrough(targetIndex);
+    }
   }
 
   /** Sets the callback that runs after each batch of applied entries. */
@@ -67,6 +98,7 @@ final class Applier {
   private void adoptCheckpoint() {
     LogPosition checkpoint = stateMachine.getCheckpointPosition();
     appliedIndex = checkpoint.getIndex();
+    isWaitingForSegment = false;
     isSuspended = false;
     if (!needsSnapshot() && !log.containsPosition(checkpoint)) {
       // Every committed entry of such a log precedes the checkpoint, so none is lost.
@@ -80,7 +112,11 @@ final class Applier {
       return;
     }
     isInApplyLoop = true;
-    while (appliedIndex < targetIndex && !isReading && !isSuspended && !needsSnapshot()) {
+    while (appliedIndex < targetIndex
+        && !isReading
+        && !isSuspended
+        && !isWaitingForSegment
+        && !needsSnapshot()) {
       isReading = true;
       long fromIndex = appliedIndex + 1;
       log.readEntries(fromIndex, targetIndex, entries -> applyEntries(fromIndex, entries));
@@ -93,6 +129,12 @@ final class Applier {
     if (!isSuspended && fromIndex == appliedIndex + 1) {
       for (ByteString encoded : entries) {
         Entry entry = EncodedEntries.decodeEntry(encoded);
+        if (hasMissingSegments()
+            && !(mayLackSegments
+                && findHistory().orElseThrow().canApply(entry.getCommandsList()))) {
+          isWaitingForSegment = true;
+          break;
+        }
         LogPosition position =
             LogPosition.newBuilder().setIndex(++appliedIndex).setTerm(entry.getTerm()).build();
         stateMachine.applyEntry(position, entry.getEpoch(), entry.getCommandsList());

@@ -255,7 +255,14 @@ final class Election implements ShardRole {
           switch (outcome) {
             case COPIED_ENTRIES -> copyLog(sourceNode, target, onCopied, onGap);
             case GAP -> onGap.run();
-            case UP_TO_DATE -> phase = Phase.FAILED;
+            case UP_TO_DATE -> {
+              // A delta can have taken this log to the target.
+              if (context.replicatedLog().includesPosition(target)) {
+                onCopied.run();
+              } else {
+                phase = Phase.FAILED;
+              }
+            }
           }
         });
   }

@@ -1,6 +1,7 @@
 package dev.lantern.replication.shard;
 
 import dev.lantern.replication.journal.ShardLog;
+import dev.lantern.replication.proto.Delta;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.Fetch;
 import dev.lantern.replication.proto.FetchResult;
@@ -9,15 +10,20 @@ import dev.lantern.replication.proto.ShardMessage;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.LongFunction;
 
 /** Answers other replicas' {@link Fetcher}s, with at most one read of the disk for each. */
 final class FetchServer {
   private final ShardContext context;
+  private final LongFunction<Optional<Delta>> deltaFinder;
 
   /** The newest request of each node for which a read is in progress. */
   private final Map<String, Fetch> requestsByNode = new HashMap<>();
 
-  FetchServer(ShardContext context) {
+  /** {@code deltaFinder} yields the first delta that ends after an index. */
+  FetchServer(ShardContext context, LongFunction<Optional<Delta>> deltaFinder) {
+    this.deltaFinder = deltaFinder;
     this.context = context;
   }
 
@@ -81,6 +87,9 @@ final class FetchServer {
   private void sendResult(String requesterNode, EntryRange.Builder range) {
     long requestId = Objects.requireNonNull(requestsByNode.remove(requesterNode)).getRequestId();
     FetchResult.Builder result = FetchResult.newBuilder().setRequestId(requestId).setRange(range);
+    deltaFinder
+        .apply(range.getPrevious().getIndex() + range.getEntriesCount())
+        .ifPresent(result::setDelta);
     context.sendMessage(requesterNode, ShardMessage.newBuilder().setFetchResult(result));
   }
 }

@@ -1,5 +1,6 @@
 package dev.lantern.replication.shard;
 
+import dev.lantern.replication.proto.Delta;
 import dev.lantern.replication.proto.Fetch;
 import dev.lantern.replication.proto.FetchResult;
 import dev.lantern.replication.proto.FetchStatus;
@@ -7,6 +8,8 @@ import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.LogSummary;
 import dev.lantern.replication.proto.ShardMessage;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +52,8 @@ final class Fetcher {
   private Fetch.@Nullable Builder request;
 
   private @Nullable Consumer<Outcome> onOutcome;
+  private BiConsumer<String, Optional<Delta>> deltaListener = (_, _) -> {};
+  private boolean isPaused;
 
   Fetcher(ShardContext context) {
     this.context = context;
@@ -57,6 +62,20 @@ final class Fetcher {
 
   boolean isBusy() {
     return onOutcome != null;
+  }
+
+  /** {@code listener} learns of each accepted result: its source, and the delta that it names. */
+  void setDeltaListener(BiConsumer<String, Optional<Delta>> listener) {
+    deltaListener = listener;
+  }
+
+  /** A paused fetcher sends nothing, and does not count as stalled. */
+  void setPaused(boolean shouldPause) {
+    boolean isResuming = isPaused && !shouldPause;
+    isPaused = shouldPause;
+    if (isResuming && request != null) {
+      startAttempt(request.setRequester(summarizeLog()));
+    }
   }
 
   /** Returns the node that was asked last. */
@@ -100,7 +119,7 @@ final class Fetcher {
 
   void handleTick() {
     Fetch.Builder fetch = request;
-    if (fetch == null) {
+    if (fetch == null || isPaused) {
       return;
     }
     stallTicks++;
@@ -133,7 +152,7 @@ final class Fetcher {
     }
   }
 
-  void handleResult(FetchResult result) {
+  void handleResult(String senderNode, FetchResult result) {
     if (request == null || result.getRequestId() != requestId) {
       return;
     }
@@ -152,6 +171,8 @@ final class Fetcher {
       // The backlog is copied, so the next results are small.
       sourceTimeoutTicks = FIRST_SOURCE_TIMEOUT_TICKS;
     }
+    deltaListener.accept(
+        senderNode, result.hasDelta() ? Optional.of(result.getDelta()) : Optional.empty());
     Outcome outcome =
         result.getRange().getEntriesCount() > 0 ? Outcome.COPIED_ENTRIES : Outcome.UP_TO_DATE;
     context
@@ -173,7 +194,9 @@ final class Fetcher {
   }
 
   private void sendRequest(Fetch.Builder fetch) {
-    context.sendMessage(sourceNode, ShardMessage.newBuilder().setFetch(fetch));
+    if (!isPaused) {
+      context.sendMessage(sourceNode, ShardMessage.newBuilder().setFetch(fetch));
+    }
   }
 
   /**

@@ -106,6 +106,11 @@ final class Leader implements ShardRole, Leadership {
     return isServing;
   }
 
+  /** Returns whether the log replicas stand in for an absent site (R4). */
+  boolean hasTail() {
+    return followers.hasTail();
+  }
+
   LeaderProgress getProgress() {
     return progress;
   }
@@ -143,8 +148,12 @@ final class Leader implements ShardRole, Leadership {
     if (isServing) {
       progress.recordServingTick(confirmedRound);
     } else {
+      // It may have to fetch segments before it can apply its log.
+      long fetchProgress =
+          applier.isWaitingForSegment() ? context.loop().snapshotActivity().getProgressCount() : 0;
       progress.recordStartingTick(
-          followers.getStreams().stream().mapToLong(FollowerStream::getProgress).sum());
+          fetchProgress
+              + followers.getStreams().stream().mapToLong(FollowerStream::getProgress).sum());
     }
   }
 

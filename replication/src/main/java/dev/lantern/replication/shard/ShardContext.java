@@ -3,6 +3,7 @@ package dev.lantern.replication.shard;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.replication.journal.ShardLog;
+import dev.lantern.replication.proto.HistoryMessage;
 import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.ShardMessage;
@@ -34,6 +35,10 @@ record ShardContext(int shard, LoopContext loop, ShardLog log, ReplicatedLog rep
 
   void sendSnapshotMessage(String node, SnapshotMessage.Builder message) {
     sendMessage(node, ShardMessage.newBuilder().setSnapshot(message));
+  }
+
+  void sendHistoryMessage(String node, HistoryMessage.Builder message) {
+    sendMessage(node, ShardMessage.newBuilder().setHistory(message));
   }
 
   /** Returns whether the log holds the base of {@code configuration}, if that has one (R4). */

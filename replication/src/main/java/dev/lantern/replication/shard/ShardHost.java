@@ -94,7 +94,7 @@ final class ShardHost {
   private void openReplica(int shard) {
     ShardLog log = journal.openShardLog(shard, syncBatcher);
     StateMachine stateMachine = stateMachineOpener == null ? null : stateMachineOpener.apply(shard);
-    replicasByShard.put(shard, new ShardReplica(shard, loop, log, stateMachine));
+    replicasByShard.put(shard, new ShardReplica(shard, loop, journal, log, stateMachine));
   }
 
   private void handleMessage(Address source, ShardMessage message) {

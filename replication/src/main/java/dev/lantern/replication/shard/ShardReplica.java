@@ -2,6 +2,7 @@ package dev.lantern.replication.shard;
 
 import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.cluster.ClusterRecords;
+import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.LogPosition;
@@ -23,6 +24,7 @@ final class ShardReplica {
   private final Fetcher fetcher;
   private final FetchServer fetchServer;
   private final TailCopier tailCopier;
+  private final HistoryTransfers history;
   private final Set<String> sealingNodes = new HashSet<>();
 
   /** Both are null on a log replica. */
@@ -34,13 +36,22 @@ final class ShardReplica {
   private ShardConfiguration configuration = ShardConfiguration.getDefaultInstance();
   private ShardRole role;
 
-  ShardReplica(int shard, LoopContext loop, ShardLog log, @Nullable StateMachine stateMachine) {
+  ShardReplica(
+      int shard,
+      LoopContext loop,
+      Journal journal,
+      ShardLog log,
+      @Nullable StateMachine stateMachine) {
     this.log = log;
     this.applier = stateMachine == null ? null : new Applier(log, stateMachine);
     this.context = new ShardContext(shard, loop, log, new ReplicatedLog(shard, log, applier));
     this.snapshots = applier == null ? null : new SnapshotTransfers(context, applier);
     this.fetcher = new Fetcher(context);
-    this.fetchServer = new FetchServer(context);
+    this.history =
+        applier == null
+            ? new TailArchiver(context, journal)
+            : new StoreHistoryTransfers(context, applier, fetcher);
+    this.fetchServer = new FetchServer(context, history::findDelta);
     this.tailCopier = new TailCopier(context, fetcher);
     this.role = new Follower(context, applier);
   }
@@ -58,6 +69,7 @@ final class ShardReplica {
       case Election election -> election.updateConfiguration(configuration);
       case Follower _ -> startElectionIfAppointed();
     }
+    history.updateRole(view, role);
     if (applier == null && log.getLastIndex() > 0 && isExcluded()) {
       discardLog();
     }
@@ -72,7 +84,8 @@ final class ShardReplica {
     switch (message.getBodyCase()) {
       case FETCH -> fetchServer.handleRequest(senderNode, message.getFetch());
       case FETCH_STATUS -> fetcher.handleStatus(message.getFetchStatus());
-      case FETCH_RESULT -> fetcher.handleResult(message.getFetchResult());
+      case FETCH_RESULT -> fetcher.handleResult(senderNode, message.getFetchResult());
+      case HISTORY -> history.handleMessage(senderNode, message.getHistory());
       case SNAPSHOT -> {
         if (snapshots != null) {
           snapshots.handleMessage(message);
@@ -90,12 +103,16 @@ final class ShardReplica {
   }
 
   void handleTick() {
+    history.updateRole(view, role);
+    history.handleTick();
     fetcher.handleTick();
     role.handleTick();
     if (role instanceof Follower follower) {
       boolean canApply = applier != null && !applier.isSuspended();
       tailCopier.handleTick(
-          configuration, follower.isBeforeLeaderStart() || (canApply && follower.isLeaderSilent()));
+          configuration,
+          follower.isBeforeLeaderStart() || (canApply && follower.isLeaderSilent()),
+          history.hasDeltaAhead());
       startElectionIfAppointed();
     }
     if (snapshots != null) {
@@ -148,11 +165,13 @@ final class ShardReplica {
   Optional<BackupSource> findBackupSource() {
     boolean isServing = role instanceof Leader leader && leader.isServing();
     return Optional.ofNullable(applier)
+        .filter(it -> !it.hasMissingSegments())
         .map(it -> new BackupSource(context, it.getStateMachine(), isServing));
   }
 
   void close(boolean deleteData) {
     abandonTerm();
+    history.close();
     if (snapshots != null) {
       snapshots.close();
     }
@@ -269,6 +288,7 @@ final class ShardReplica {
               Objects.requireNonNull(snapshots).discardImport();
               Leader leader = new Leader(context, storeApplier, view, base);
               role = leader;
+              history.updateRole(view, role);
               leader.start();
             });
     role = election;

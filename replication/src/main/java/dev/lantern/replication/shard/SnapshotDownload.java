@@ -11,10 +11,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Requests the missing ranges of one exported snapshot, and writes them in order.
+ * Requests the missing ranges of one exported snapshot or other list of files, and writes them in
+ * order.
  *
  * <p>A range is requested again only once a later one has arrived. A silent source is probed with
  * one range at growing intervals, so a slow source gets almost no extra work.
@@ -39,16 +41,16 @@ final class SnapshotDownload {
   }
 
   private final ShardContext context;
-  private final String source;
-  private final long exportId;
+  private final Consumer<RangeRequest.Builder> sender;
   private final List<SnapshotFile> files;
-  private final SnapshotFiles.Import target;
+  private final SnapshotFiles.DownloadTarget target;
   private final Listener listener;
   private final TransferWindow window;
 
   /** The ranges that are requested and not yet passed to the storage, in the order of the files. */
   private final Map<RangeRequest, Range> ranges = new LinkedHashMap<>();
 
+  private long exportId;
   private int nextFileIndex = -1;
   private long nextOffset;
   private long inFlightBytes;
@@ -68,13 +70,32 @@ final class SnapshotDownload {
       ManifestResponse export,
       SnapshotFiles.Import target,
       Listener listener) {
+    this(
+        context,
+        export.getManifest().getFilesList(),
+        new TransferWindow(context.loop().scheduler().getMonotonicNanos()),
+        range ->
+            context.sendSnapshotMessage(
+                source, SnapshotMessage.newBuilder().setRangeRequest(range)),
+        target,
+        listener);
+    exportId = export.getExportId();
+  }
+
+  /** {@code sender} transmits a request, which names its file by index and by name. */
+  SnapshotDownload(
+      ShardContext context,
+      List<SnapshotFile> files,
+      TransferWindow window,
+      Consumer<RangeRequest.Builder> sender,
+      SnapshotFiles.DownloadTarget target,
+      Listener listener) {
     this.context = context;
-    this.source = source;
-    this.exportId = export.getExportId();
-    this.files = export.getManifest().getFilesList();
+    this.sender = sender;
+    this.files = files;
     this.target = target;
     this.listener = listener;
-    this.window = new TransferWindow(getNowNanos());
+    this.window = window;
     this.newestAnsweredNanos = getNowNanos();
     for (int fileIndex = 0; fileIndex < files.size(); fileIndex++) {
       copiedBytes += target.getResumeOffset(fileIndex);
@@ -103,6 +124,7 @@ final class SnapshotDownload {
           RangeRequest.newBuilder()
               .setExportId(exportId)
               .setFileIndex(nextFileIndex)
+              .setFileName(files.get(nextFileIndex).getName())
               .setOffset(nextOffset)
               .setByteCount((int) byteCount)
               .build();
@@ -177,10 +199,7 @@ final class SnapshotDownload {
 
   private void sendRequest(RangeRequest request, Range range) {
     range.sentNanos = getNowNanos();
-    context.sendSnapshotMessage(
-        source,
-        SnapshotMessage.newBuilder()
-            .setRangeRequest(request.toBuilder().setSentNanos(range.sentNanos)));
+    sender.accept(request.toBuilder().setSentNanos(range.sentNanos));
   }
 
   private void writeReceivedRanges() {

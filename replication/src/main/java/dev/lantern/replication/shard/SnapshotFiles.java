@@ -39,8 +39,8 @@ public interface SnapshotFiles {
     UNSUPPORTED_MANIFEST
   }
 
-  /** A snapshot being received, with reserved disk space. The next preparation supersedes it. */
-  non-sealed interface Import extends Preparation {
+  /** Stores the files of a download. */
+  interface DownloadTarget {
     /** Returns how much of the file was already on disk when the import was prepared. */
     long getResumeOffset(int fileIndex);
 
@@ -49,7 +49,10 @@ public interface SnapshotFiles {
      * damaged or the disk is nearly full; the import must then be prepared again.
      */
     void appendBytes(int fileIndex, ByteString data, Consumer<Boolean> onWritten);
+  }
 
+  /** A snapshot being received, with reserved disk space. The next preparation supersedes it. */
+  non-sealed interface Import extends Preparation, DownloadTarget {
     /** Checks that the complete files open as a checkpoint at the manifest's position. */
     void verifyCheckpoint(Consumer<Boolean> onVerified);
 

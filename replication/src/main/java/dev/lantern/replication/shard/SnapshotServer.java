@@ -143,7 +143,11 @@ final class SnapshotServer {
       return;
     }
     lease.closeExport();
-    if (applier.getStateMachine().getCheckpointPosition().getIndex() >= request.getMinIndex()) {
+    if (applier.hasMissingSegments() || applier.isSuspended()) {
+      // Its receiver would count as a whole copy (R2).
+      sendManifest(lease, request);
+    } else if (applier.getStateMachine().getCheckpointPosition().getIndex()
+        >= request.getMinIndex()) {
       lease.isExporting = true;
       applier
           .getStateMachine()
@@ -192,10 +196,13 @@ final class SnapshotServer {
 
   private static boolean containsRange(SnapshotManifest manifest, RangeRequest range) {
     return Integer.compareUnsigned(range.getFileIndex(), manifest.getFilesCount()) < 0
-        && Integer.compareUnsigned(range.getByteCount(), TransferWindow.MAX_RANGE_BYTES) <= 0
+        && isWithinFile(range, manifest.getFiles(range.getFileIndex()).getByteCount());
+  }
+
+  static boolean isWithinFile(RangeRequest range, long fileBytes) {
+    return Integer.compareUnsigned(range.getByteCount(), TransferWindow.MAX_RANGE_BYTES) <= 0
         && range.getOffset() >= 0
-        && range.getOffset()
-            <= manifest.getFiles(range.getFileIndex()).getByteCount() - range.getByteCount();
+        && range.getOffset() <= fileBytes - range.getByteCount();
   }
 
   private Lease renewLease(Member holder, long retainedIndex) {

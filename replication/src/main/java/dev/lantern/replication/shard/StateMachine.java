@@ -3,6 +3,7 @@ package dev.lantern.replication.shard;
 import com.google.protobuf.ByteString;
 import dev.lantern.replication.proto.LogPosition;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The state that one store derives from one shard's journal. Called on the shard's loop only. */
@@ -25,6 +26,11 @@ public interface StateMachine {
 
   /** Stops serving. Proposals that were not applied may still commit under the next leader. */
   void stopLeading();
+
+  /** Returns the segments of the loaded state, if this kind of shard has any. */
+  default Optional<History> findHistory() {
+    return Optional.empty();
+  }
 
   /** Returns the checkpoints as files, which is how one store rebuilds another. */
   SnapshotFiles getSnapshotFiles();

@@ -29,12 +29,17 @@ final class TailCopier {
     this.fetcher = fetcher;
   }
 
-  /** Called on each tick of a follower. {@code needsEntries} tells that no leader sends any. */
-  void handleTick(ShardConfiguration configuration, boolean needsEntries) {
+  /**
+   * Called on each tick of a follower.
+   *
+   * @param needsEntries no leader sends any
+   * @param hasDeltaAhead most of the tail can be skipped, which saves a snapshot later
+   */
+  void handleTick(ShardConfiguration configuration, boolean needsEntries, boolean hasDeltaAhead) {
     String self = context.getSelf().getNode();
     boolean isLogReplica = context.isLogReplica(self);
     boolean hasBase = configuration.hasBase() || (isLogReplica && configuration.hasInitialBase());
-    if (!needsEntries || !hasBase || hasCandidateInSite(configuration)) {
+    if (!needsEntries || !hasBase || (hasCandidateInSite(configuration) && !hasDeltaAhead)) {
       fetcher.cancelRequest();
       return;
     }

@@ -23,6 +23,7 @@ final class TransferWindow {
   /** A delay that lasts this long at the smallest window is that of a new route. */
   private static final long ROUTE_CHANGE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+  private boolean isPaced = true;
   private long byteCount = MIN_BYTES;
   private boolean isInSlowStart = true;
   private long baseRoundTripNanos = Long.MAX_VALUE;
@@ -37,8 +38,15 @@ final class TransferWindow {
     this.lastGrowthNanos = nowNanos;
   }
 
+  /** Returns a window for a transfer that payments wait for. Only the buffer budget limits it. */
+  static TransferWindow createUnpaced(long nowNanos) {
+    TransferWindow window = new TransferWindow(nowNanos);
+    window.isPaced = false;
+    return window;
+  }
+
   long getByteCount() {
-    return byteCount;
+    return isPaced ? byteCount : Long.MAX_VALUE;
   }
 
   /**
@@ -47,7 +55,7 @@ final class TransferWindow {
    */
   long getRangeBytes() {
     long rangeCount = Math.max(2, baseRoundTripNanos / RANGE_NANOS);
-    return Math.clamp(byteCount / rangeCount, MIN_RANGE_BYTES, MAX_RANGE_BYTES);
+    return Math.clamp(getByteCount() / rangeCount, MIN_RANGE_BYTES, MAX_RANGE_BYTES);
   }
 
   /** Records a response that spent {@code serviceNanos} of its round trip at the source. */

@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.shard.History;
 import dev.lantern.replication.shard.Leadership;
 import dev.lantern.replication.shard.SnapshotFiles;
 import dev.lantern.replication.shard.SnapshotReader;
 import dev.lantern.replication.shard.StateMachine;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,6 +46,11 @@ public final class CheckpointedStateMachine implements StateMachine {
      */
     default boolean flushCache() {
       return true;
+    }
+
+    /** See {@link StateMachine#findHistory}. */
+    default Optional<History> findHistory() {
+      return Optional.empty();
     }
 
     /** Cancels timers and handlers, before the state is replaced or its storage is closed. */
@@ -100,6 +107,11 @@ public final class CheckpointedStateMachine implements StateMachine {
   @Override
   public SnapshotReader openSnapshot() {
     return storage.openSnapshot();
+  }
+
+  @Override
+  public Optional<History> findHistory() {
+    return state.findHistory();
   }
 
   @Override

@@ -111,4 +111,9 @@ public abstract class ForwardingShardStorage implements ShardStorage {
   public void close(boolean deleteData) {
     delegate.close(deleteData);
   }
+
+  @Override
+  public boolean isCheckpointInProgress() {
+    return delegate.isCheckpointInProgress();
+  }
 }

@@ -1,7 +1,7 @@
 package dev.lantern.replication.storage;
 
 import com.google.protobuf.ByteString;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -16,8 +16,10 @@ record MemorySegmentFiles(MemoryShardStorage storage, MemoryDisk disk) implement
   }
 
   @Override
-  public Set<String> listNames() {
-    return disk.getCheckpoint().getSegmentsMap().keySet();
+  public OptionalLong findSize(String name) {
+    return disk.getCheckpoint().getSegmentsMap().get(name) instanceof ByteString file
+        ? OptionalLong.of(file.size())
+        : OptionalLong.empty();
   }
 
   @Override
@@ -27,9 +29,9 @@ record MemorySegmentFiles(MemoryShardStorage storage, MemoryDisk disk) implement
   }
 
   @Override
-  public void readFile(String name, Consumer<byte[]> onRead) {
-    ByteString file = disk.getCheckpoint().getSegmentsOrThrow(name);
-    computeInBackground(file::toByteArray, onRead);
+  public void readInBackground(String name, int offset, int byteCount, Consumer<byte[]> onRead) {
+    byte[] data = readRange(name, offset, byteCount);
+    computeInBackground(() -> data, onRead);
   }
 
   @Override

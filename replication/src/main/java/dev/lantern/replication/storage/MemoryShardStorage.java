@@ -34,6 +34,7 @@ public final class MemoryShardStorage implements ShardStorage {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private long busyUntilNanos;
   private long generation;
+  private boolean isCheckpointing;
   private boolean isClosed;
 
   /** Creates an empty storage that no later instance can reopen. */
@@ -144,15 +145,22 @@ public final class MemoryShardStorage implements ShardStorage {
             .addKeys(UnsafeByteOperations.unsafeWrap(key))
             .addValues(UnsafeByteOperations.unsafeWrap(value)));
     long startGeneration = generation;
+    isCheckpointing = true;
     scheduleTask(
         WRITE_DELAY_NANOS,
         () -> {
+          isCheckpointing = false;
           if (generation == startGeneration) {
             checkpoint.putAllSegments(getCheckpoint().getSegmentsMap());
             disk.setCheckpoint(checkpoint.setImage(image.get()).build());
             onDurable.run();
           }
         });
+  }
+
+  @Override
+  public boolean isCheckpointInProgress() {
+    return isCheckpointing;
   }
 
   @Override

@@ -1,6 +1,6 @@
 package dev.lantern.replication.storage;
 
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -15,14 +15,14 @@ public interface SegmentFiles {
   /** Returns the most sequence numbers that a new segment should cover: a multiple of 32. */
   int getMaxSequenceCount();
 
-  /** Returns the names of the durable files. */
-  Set<String> listNames();
+  /** Returns the size of a durable file. */
+  OptionalLong findSize(String name);
 
   /** Reads within a durable file, and waits for the disk if the range is not cached. */
   byte[] readRange(String name, int offset, int byteCount);
 
-  /** Reads a durable file off the loop. */
-  void readFile(String name, Consumer<byte[]> onRead);
+  /** Reads within a durable file off the loop. The result is empty if that fails. */
+  void readInBackground(String name, int offset, int byteCount, Consumer<byte[]> onRead);
 
   /** Creates a file atomically, off the loop. */
   void writeFile(String name, byte[] content, Runnable onDurable);

@@ -86,6 +86,8 @@ public interface ShardStorage {
    */
   void startCheckpoint(LogPosition position, Supplier<ByteString> image, Runnable onDurable);
 
+  boolean isCheckpointInProgress();
+
   /** Returns the checkpoints as files. Installing them replaces a checkpoint in progress too. */
   SnapshotFiles getSnapshotFiles();
 

@@ -116,6 +116,7 @@ class BackgroundApplierTest {
             ShardMessage.getDefaultInstance(),
             (_, message) ->
                 fetcher.handleResult(
+                    fetcher.getSourceNode(),
                     FetchResult.newBuilder()
                         .setRequestId(message.getFetch().getRequestId())
                         .setRange(createRange(0, 30, 20))

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 
 /**
@@ -64,7 +65,7 @@ final class FetchNode {
       ShardLog log = journal.openShardLog(shard, this::executeAfterRead);
       contexts.add(new ShardContext(shard, loop, log, new ReplicatedLog(shard, log, null)));
       fetchers.add(new Fetcher(contexts.getLast()));
-      servers.add(new FetchServer(contexts.getLast()));
+      servers.add(new FetchServer(contexts.getLast(), _ -> Optional.empty()));
     }
     process.schedulePeriodically(
         MILLISECONDS.toNanos(ReplicationSettings.TICK_MILLIS),
@@ -83,7 +84,7 @@ final class FetchNode {
     } else if (message.hasFetchStatus()) {
       fetchers.get(index).handleStatus(message.getFetchStatus());
     } else if (message.hasFetchResult()) {
-      fetchers.get(index).handleResult(message.getFetchResult());
+      fetchers.get(index).handleResult(message.getSender().getNode(), message.getFetchResult());
     }
   }
 

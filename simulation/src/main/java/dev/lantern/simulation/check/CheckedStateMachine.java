@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.shard.History;
 import dev.lantern.replication.shard.Leadership;
 import dev.lantern.replication.shard.SnapshotFiles;
 import dev.lantern.replication.shard.SnapshotReader;
 import dev.lantern.replication.shard.StateMachine;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -68,6 +70,11 @@ public final class CheckedStateMachine implements StateMachine {
   public void stopLeading() {
     readTimer.cancel();
     delegate.stopLeading();
+  }
+
+  @Override
+  public Optional<History> findHistory() {
+    return delegate.findHistory();
   }
 
   @Override

@@ -3,7 +3,7 @@ package dev.lantern.store.storage;
 import dev.lantern.replication.storage.SegmentFiles;
 import dev.lantern.store.storage.index.CorruptFileException;
 import java.io.IOException;
-import java.util.Set;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -18,8 +18,8 @@ record RocksSegmentFiles(RocksShardStorage storage) implements SegmentFiles {
   }
 
   @Override
-  public Set<String> listNames() {
-    return storage.getDatabase().getSegments().listNames();
+  public OptionalLong findSize(String name) {
+    return storage.getDatabase().getSegments().findSize(name);
   }
 
   @Override
@@ -33,13 +33,16 @@ record RocksSegmentFiles(RocksShardStorage storage) implements SegmentFiles {
   }
 
   @Override
-  public void readFile(String name, Consumer<byte[]> onRead) {
+  public void readInBackground(String name, int offset, int byteCount, Consumer<byte[]> onRead) {
     storage.submitTask(
         database -> {
           try {
-            return SegmentDirectory.readVerifiedFile(database.getDirectory().resolve(name));
+            return DataFiles.readRange(database.getDirectory().resolve(name), offset, byteCount);
           } catch (IOException e) {
-            throw database.recordFailure(e);
+            // The requester tries another source, and this replica's own state does not depend on
+            // it.
+            var _ = database.recordFailure(e);
+            return new byte[0];
           }
         },
         onRead);

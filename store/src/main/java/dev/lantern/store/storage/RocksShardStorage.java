@@ -283,6 +283,11 @@ final class RocksShardStorage implements ShardStorage {
   }
 
   @Override
+  public boolean isCheckpointInProgress() {
+    return buffers.size() > 1;
+  }
+
+  @Override
   public SnapshotFiles getSnapshotFiles() {
     return snapshotFiles;
   }

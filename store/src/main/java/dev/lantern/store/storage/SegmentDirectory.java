@@ -4,7 +4,6 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import dev.lantern.common.DurableFiles;
-import dev.lantern.replication.segment.CorruptSegmentException;
 import dev.lantern.replication.segment.SegmentFormat;
 import dev.lantern.replication.storage.SegmentFiles;
 import dev.lantern.store.storage.index.CorruptFileException;
@@ -18,8 +17,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -31,7 +31,7 @@ final class SegmentDirectory implements AutoCloseable {
   private static final int MAX_OPEN_FILE_COUNT = 16;
 
   private final Path directory;
-  private final Set<String> names = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> sizesByName = new ConcurrentHashMap<>();
   private final AtomicLong storedBytes = new AtomicLong();
 
   /** The least recently read comes first. */
@@ -44,8 +44,7 @@ final class SegmentDirectory implements AutoCloseable {
       for (Path path : paths) {
         String name = path.getFileName().toString();
         if (name.endsWith(SegmentFiles.NAME_SUFFIX)) {
-          names.add(name);
-          storedBytes.addAndGet(Files.size(path));
+          addBytes(name, Files.size(path));
         } else if (name.startsWith(".") && name.endsWith(".tmp")) {
           Files.delete(path);
         }
@@ -56,20 +55,20 @@ final class SegmentDirectory implements AutoCloseable {
   /** Returns the content of the segment at {@code path}, after verifying every block. */
   static byte[] readVerifiedFile(Path path) throws IOException {
     byte[] content = DataFiles.readRange(path, 0, Math.toIntExact(Files.size(path)));
-    try {
-      SegmentFormat.verifyFile(content);
-    } catch (CorruptSegmentException e) {
-      throw new CorruptFileException(path + " is damaged", e);
+    if (!SegmentFormat.isIntact(content)) {
+      throw new CorruptFileException(path + " fails its checksums");
     }
     return content;
   }
 
-  Set<String> listNames() {
-    return Set.copyOf(names);
+  OptionalLong findSize(String name) {
+    return sizesByName.get(name) instanceof Long size
+        ? OptionalLong.of(size)
+        : OptionalLong.empty();
   }
 
   List<Path> listFiles() {
-    return names.stream().sorted().map(directory::resolve).toList();
+    return sizesByName.keySet().stream().sorted().map(directory::resolve).toList();
   }
 
   long getStoredBytes() {
@@ -97,9 +96,7 @@ final class SegmentDirectory implements AutoCloseable {
 
   void writeFile(String name, byte[] content) throws IOException {
     DurableFiles.replaceFile(directory.resolve(name), content, "rw-------");
-    if (names.add(name)) {
-      storedBytes.addAndGet(content.length);
-    }
+    addBytes(name, content.length - findSize(name).orElse(0));
   }
 
   /** Extends a file of a database that is not current yet. {@link #syncFiles} must follow. */
@@ -108,8 +105,7 @@ final class SegmentDirectory implements AutoCloseable {
       throw new CorruptFileException("name=" + name + " is not that of a segment");
     }
     Files.write(directory.resolve(name), bytes, CREATE, APPEND);
-    names.add(name);
-    storedBytes.addAndGet(bytes.length);
+    addBytes(name, bytes.length);
   }
 
   void syncFiles() throws IOException {
@@ -134,5 +130,10 @@ final class SegmentDirectory implements AutoCloseable {
     for (FileChannel channel : openFiles.values()) {
       channel.close();
     }
+  }
+
+  private void addBytes(String name, long byteCount) {
+    sizesByName.merge(name, byteCount, Long::sum);
+    storedBytes.addAndGet(byteCount);
   }
 }

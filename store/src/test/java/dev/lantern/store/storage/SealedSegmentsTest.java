@@ -135,7 +135,8 @@ class SealedSegmentsTest {
     follower.storage.stop();
     follower.storage.applySeal(segment);
     follower.writeCheckpoint();
-    assertThat(follower.hot.getSegmentFiles().listNames()).isEmpty();
+    assertThat(follower.hot.getSegmentFiles().findSize(SegmentFormat.getFileName(segment)))
+        .isEmpty();
 
     follower.reopen();
     follower.waitUntilBuilt(segment);

@@ -1,0 +1,129 @@
+package dev.lantern.replication.shard;
+
+import com.google.protobuf.ByteString;
+import dev.lantern.common.runtime.Location;
+import dev.lantern.replication.cluster.ClusterFormat;
+import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.HistoryMessage;
+import dev.lantern.replication.proto.RangeRequest;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Passes a store replica's events to the parts that fetch segments, and make and use deltas. */
+final class StoreHistoryTransfers implements HistoryTransfers {
+  private final ShardContext context;
+  private final Applier applier;
+  private final DeltaPublisher publisher;
+  private final TailSkipper skipper;
+  private @Nullable SegmentFetcher segmentFetcher;
+  private @Nullable Leader publishingLeader;
+  private ClusterView lastView = ClusterView.getDefaultInstance();
+
+  StoreHistoryTransfers(ShardContext context, Applier applier, Fetcher fetcher) {
+    this.context = context;
+    this.applier = applier;
+    this.publisher = new DeltaPublisher(context);
+    this.skipper = new TailSkipper(context, applier, fetcher);
+  }
+
+  @Override
+  public void handleMessage(String senderNode, HistoryMessage message) {
+    switch (message.getBodyCase()) {
+      case SEGMENT_REQUEST ->
+          HistoryTransfers.answerSegmentRequest(
+              context, senderNode, message.getSegmentRequest(), this::findFileSize);
+      case SEGMENT_RESPONSE ->
+          findSegmentFetcher()
+              .ifPresent(it -> it.handleSegmentList(senderNode, message.getSegmentResponse()));
+      case RANGE_REQUEST -> {
+        RangeRequest range = message.getRangeRequest();
+        FileDownload.serveRange(
+            context, senderNode, range, findFileSize(range.getFileName()), this::readRange);
+      }
+      case RANGE_RESPONSE -> {
+        skipper.handleRange(senderNode, message.getRangeResponse());
+        findSegmentFetcher()
+            .ifPresent(it -> it.handleRange(senderNode, message.getRangeResponse()));
+      }
+      case OFFER, BODY_NOT_SET -> {}
+    }
+  }
+
+  @Override
+  public void updateRole(ClusterView view, ShardRole role) {
+    lastView = view;
+    publishingLeader =
+        role instanceof Leader leader && ClusterFormat.hasFormat4(view) ? leader : null;
+    skipper.setAllowed(
+        !(role instanceof Leader)
+            && view.getShardsCount() > 0
+            && !view.getShards(context.shard()).getAdoptSurvivors());
+  }
+
+  @Override
+  public void handleTick() {
+    Leader leader = publishingLeader;
+    boolean shouldPublish =
+        leader != null && leader.isServing() && leader.hasTail() && context.canRetainForCatchUp();
+    applier.findHistory().ifPresent(history -> publisher.handleTick(history, shouldPublish));
+    skipper.handleTick();
+    findSegmentFetcher().ifPresent(fetcher -> fetcher.handleTick(isSiteInSync()));
+  }
+
+  @Override
+  public boolean hasDeltaAhead() {
+    return skipper.hasDeltaAhead();
+  }
+
+  @Override
+  public void close() {
+    skipper.setAllowed(false);
+    closeSegmentFetcher();
+  }
+
+  /** Returns the fetcher of the loaded state, if that lacks a segment. */
+  private Optional<SegmentFetcher> findSegmentFetcher() {
+    Optional<History> history = applier.findHistory().filter(History::hasMissingSegments);
+    if (segmentFetcher != null && history.filter(segmentFetcher::isFor).isEmpty()) {
+      closeSegmentFetcher();
+    }
+    if (segmentFetcher == null && history.isPresent()) {
+      segmentFetcher = new SegmentFetcher(context, applier, history.get());
+    }
+    return Optional.ofNullable(segmentFetcher);
+  }
+
+  private boolean isSiteInSync() {
+    Location site = context.getLocation(context.getSelf().getNode());
+    return lastView.getShardsList().stream()
+        .allMatch(shard ->
+            shard.getInSyncList().stream()
+                .anyMatch(member -> context.getLocation(member.getNode()) == site));
+  }
+
+  private void closeSegmentFetcher() {
+    if (segmentFetcher != null) {
+      segmentFetcher.close();
+      segmentFetcher = null;
+    }
+  }
+
+  private OptionalLong findFileSize(String name) {
+    return publisher
+        .findFile(name)
+        .map(file -> OptionalLong.of(file.size()))
+        .or(() -> applier.findHistory().map(history -> history.findFileSize(name)))
+        .orElse(OptionalLong.empty());
+  }
+
+  private void readRange(RangeRequest range, Consumer<ByteString> onRead) {
+    int offset = (int) range.getOffset();
+    publisher
+        .findFile(range.getFileName())
+        .ifPresentOrElse(
+            file -> onRead.accept(file.substring(offset, offset + range.getByteCount())),
+            () -> applier.findHistory().orElseThrow().readRange(range, onRead));
+  }
+}

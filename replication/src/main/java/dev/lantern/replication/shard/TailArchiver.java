@@ -1,0 +1,303 @@
+package dev.lantern.replication.shard;
+
+import com.google.protobuf.ByteString;
+import dev.lantern.common.runtime.Location;
+import dev.lantern.replication.journal.Journal;
+import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.Delta;
+import dev.lantern.replication.proto.DeltaList;
+import dev.lantern.replication.proto.HistoryMessage;
+import dev.lantern.replication.proto.RangeRequest;
+import dev.lantern.replication.proto.SegmentList;
+import dev.lantern.replication.proto.SnapshotFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a leader's deltas and new segments on a log replica, so that a stale site can skip its
+ * tail.
+ *
+ * <p>A delta only saves time, and goes once the log no longer has its end. A segment can be the
+ * only copy outside a lost site, and goes only when both sites have stored it (R2).
+ */
+final class TailArchiver implements HistoryTransfers {
+  private static final Logger LOG = LoggerFactory.getLogger(TailArchiver.class);
+
+  /** What a stale store holds in memory for all shards together. */
+  private static final long TOTAL_DELTA_BYTES = 256 << 20;
+
+  private static final int DOWNLOAD_TIMEOUT_TICKS = 100;
+
+  /** A file that has left the list stays readable this long, for the downloads in progress. */
+  private static final int DELETION_DELAY_TICKS = 400;
+
+  private static final int CLEANUP_TICKS = 40;
+  private static final int MAX_QUERIED_COUNT = 512;
+
+  private interface DiskTask<T> {
+    T run() throws IOException;
+  }
+
+  private record PendingRange(String requesterNode, String name, long offset, int byteCount) {}
+
+  private record ServedFile(long byteCount, long deletionTick) {}
+
+  private final ShardContext context;
+  private final TailArchive archive;
+  private final Executor diskThread;
+  private final Map<String, ServedFile> filesByName = new HashMap<>();
+  private final Map<String, Set<Location>> sitesBySegment = new HashMap<>();
+  private final Set<PendingRange> pendingRanges = new HashSet<>();
+  private DeltaList list = DeltaList.getDefaultInstance();
+  private ClusterView view = ClusterView.getDefaultInstance();
+  private DeltaList offer = DeltaList.getDefaultInstance();
+  private String offeringNode = "";
+  private TransferWindow window;
+  private @Nullable FileDownload download;
+  private boolean isWriting;
+  private long tickCount;
+  private long queryId;
+  private int queryOffset;
+
+  TailArchiver(ShardContext context, Journal journal) {
+    this.context = context;
+    this.diskThread = journal.getEnvironment().background();
+    this.archive =
+        new TailArchive(
+            journal.getEnvironment().disk(),
+            context.shard(),
+            TOTAL_DELTA_BYTES / context.loop().topology().getPaymentShardCount());
+    this.window = new TransferWindow(context.loop().scheduler().getMonotonicNanos());
+    if (archive.hasFiles()) {
+      updateList(archive::recoverList);
+    }
+  }
+
+  @Override
+  public void handleMessage(String senderNode, HistoryMessage message) {
+    switch (message.getBodyCase()) {
+      case OFFER -> {
+        if (!senderNode.equals(offeringNode)) {
+          offeringNode = senderNode;
+          window = new TransferWindow(context.loop().scheduler().getMonotonicNanos());
+        }
+        offer = message.getOffer();
+        downloadNextDelta();
+      }
+      case SEGMENT_REQUEST ->
+          HistoryTransfers.answerSegmentRequest(
+              context, senderNode, message.getSegmentRequest(), this::findFileSize);
+      case SEGMENT_RESPONSE -> recordCopies(senderNode, message.getSegmentResponse());
+      case RANGE_REQUEST -> {
+        RangeRequest range = message.getRangeRequest();
+        FileDownload.serveRange(
+            context,
+            senderNode,
+            range,
+            findFileSize(range.getFileName()),
+            (valid, onRead) -> readRange(senderNode, valid, onRead));
+      }
+      case RANGE_RESPONSE -> {
+        if (download != null) {
+          download.handleResponse(senderNode, message.getRangeResponse());
+        }
+      }
+      case BODY_NOT_SET -> {}
+    }
+  }
+
+  @Override
+  public void updateRole(ClusterView newView, ShardRole role) {
+    view = newView;
+  }
+
+  @Override
+  public void handleTick() {
+    FileDownload current = download;
+    if (current != null) {
+      current.handleTick();
+      if (current.getSilentTicks() >= DOWNLOAD_TIMEOUT_TICKS) {
+        current.handleFailure("");
+      }
+    }
+    downloadNextDelta();
+    if (++tickCount % CLEANUP_TICKS == 0 && !isWriting && download == null) {
+      removeObsoleteFiles();
+    }
+  }
+
+  @Override
+  public Optional<Delta> findDelta(long index) {
+    return list.getDeltasList().stream()
+        .filter(delta -> delta.getEnd().getIndex() > index && isInLog(delta))
+        .findFirst();
+  }
+
+  @Override
+  public void close() {
+    if (download != null) {
+      download.close();
+    }
+  }
+
+  /** An adoption of survivors can abandon the history of a delta, and then its end with it. */
+  private boolean isInLog(Delta delta) {
+    return delta.getEnd().getIndex() > context.log().getStart().getIndex()
+        && context.log().containsPosition(delta.getEnd());
+  }
+
+  private void downloadNextDelta() {
+    if (download != null || isWriting || offer.getDeltasCount() == 0) {
+      return;
+    }
+    long lastIndex =
+        list.getDeltasCount() == 0 ? 0 : list.getDeltasList().getLast().getEnd().getIndex();
+    for (Delta delta : offer.getDeltasList()) {
+      if (delta.getEnd().getIndex() > lastIndex && isInLog(delta)) {
+        List<SnapshotFile> files = new ArrayList<>(DeltaFormat.listFiles(delta));
+        delta.getSegmentsList().stream()
+            .filter(segment -> !list.getSegmentsList().contains(segment))
+            .forEach(files::add);
+        download =
+            new FileDownload(
+                context, offeringNode, files, window, contents -> storeDelta(delta, contents));
+        return;
+      }
+    }
+  }
+
+  private void storeDelta(Delta delta, Optional<Map<String, ByteString>> contents) {
+    download = null;
+    if (contents.isEmpty()) {
+      offer = DeltaList.getDefaultInstance();
+      return;
+    }
+    DeltaList current = list;
+    updateList(() -> archive.addDelta(current, delta, contents.get()));
+  }
+
+  private void updateList(DiskTask<DeltaList> task) {
+    isWriting = true;
+    submitTask(
+        task,
+        result -> {
+          isWriting = false;
+          if (result.isEmpty()) {
+            offer = DeltaList.getDefaultInstance();
+            return;
+          }
+          TailArchive.listFiles(list)
+              .forEach(file -> serveFile(file, tickCount + DELETION_DELAY_TICKS));
+          list = result.get();
+          TailArchive.listFiles(list).forEach(file -> serveFile(file, Long.MAX_VALUE));
+        });
+  }
+
+  private void serveFile(SnapshotFile file, long deletionTick) {
+    filesByName.put(file.getName(), new ServedFile(file.getByteCount(), deletionTick));
+  }
+
+  private void removeObsoleteFiles() {
+    if (filesByName.values().removeIf(file -> file.deletionTick() <= tickCount)) {
+      List<String> retainedNames = List.copyOf(filesByName.keySet());
+      submitTask(
+          () -> {
+            archive.deleteOtherFiles(retainedNames);
+            return retainedNames;
+          },
+          _ -> {});
+    }
+    DeltaList.Builder retained = DeltaList.newBuilder();
+    list.getDeltasList().stream().filter(this::isInLog).forEach(retained::addDeltas);
+    // A store that skips with a remaining delta will need its segments.
+    boolean hasDeltas = retained.getDeltasCount() > 0;
+    list.getSegmentsList().stream()
+        .filter(segment -> hasDeltas || !isAtBothSites(segment))
+        .forEach(retained::addSegments);
+    DeltaList result = retained.build();
+    sitesBySegment.clear();
+    if (!result.equals(list)) {
+      updateList(() -> archive.writeList(result));
+    }
+    if (!hasDeltas && result.getSegmentsCount() > 0 && view.getShardsCount() > 0) {
+      queryStores(result.getSegmentsList());
+    }
+  }
+
+  private void queryStores(List<SnapshotFile> segments) {
+    SegmentList.Builder request = SegmentList.newBuilder().setRequestId(++queryId);
+    for (int count = 0; count < Math.min(segments.size(), MAX_QUERIED_COUNT); count++) {
+      queryOffset = (queryOffset + 1) % segments.size();
+      request.addFiles(segments.get(queryOffset));
+    }
+    for (String node : view.getShards(context.shard()).getReplicasList()) {
+      context.sendHistoryMessage(node, HistoryMessage.newBuilder().setSegmentRequest(request));
+    }
+  }
+
+  private void recordCopies(String storeNode, SegmentList response) {
+    for (SnapshotFile file : response.getFilesList()) {
+      sitesBySegment
+          .computeIfAbsent(file.getName(), _ -> EnumSet.noneOf(Location.class))
+          .add(context.getLocation(storeNode));
+    }
+  }
+
+  private boolean isAtBothSites(SnapshotFile segment) {
+    Set<Location> sites = sitesBySegment.getOrDefault(segment.getName(), Set.of());
+    return sites.stream()
+        .map(Location::getOtherSite)
+        .anyMatch(other -> sites.contains(other) || other.getLabel().equals(view.getRetiredSite()));
+  }
+
+  private OptionalLong findFileSize(String name) {
+    ServedFile file = filesByName.get(name);
+    return file == null ? OptionalLong.empty() : OptionalLong.of(file.byteCount());
+  }
+
+  private void readRange(String requesterNode, RangeRequest range, Consumer<ByteString> onRead) {
+    PendingRange key =
+        new PendingRange(
+            requesterNode, range.getFileName(), range.getOffset(), range.getByteCount());
+    // A repeated request costs a slow disk nothing.
+    if (!pendingRanges.add(key)) {
+      return;
+    }
+    submitTask(
+        () -> archive.readRange(range.getFileName(), range.getOffset(), range.getByteCount()),
+        data -> {
+          pendingRanges.remove(key);
+          onRead.accept(data.orElse(ByteString.EMPTY));
+        });
+  }
+
+  /** A failure, such as a full disk, yields nothing. The journal does not depend on these files. */
+  private <T> void submitTask(DiskTask<T> task, Consumer<Optional<T>> onResult) {
+    diskThread.execute(() -> {
+      Optional<T> result = runTask(task);
+      context.loop().scheduler().execute(() -> onResult.accept(result));
+    });
+  }
+
+  private <T> Optional<T> runTask(DiskTask<T> task) {
+    try {
+      return Optional.of(task.run());
+    } catch (IOException e) {
+      LOG.error("Cannot use a file of the tail: shard={} cause={}", context.shard(), e.toString());
+      return Optional.empty();
+    }
+  }
+}
