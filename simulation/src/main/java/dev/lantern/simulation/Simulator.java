@@ -115,6 +115,7 @@ public final class Simulator {
       case "edge" -> EdgeSchedule::runSchedule;
       case "customers" -> CustomerSchedule::runSchedule;
       case "slow" -> SlowSchedule::runSchedule;
+      case "stale" -> StaleSchedule::runSchedule;
       case "both" ->
           (seed, trace) ->
               findRunner(seed % 2 == 0 ? "replication" : "settlement").runSchedule(seed, trace);
@@ -140,7 +141,7 @@ public final class Simulator {
 
   private static void exitWithUsage() {
     System.err.println(
-        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|customers|slow|FAULT,...]");
+        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|customers|slow|stale|FAULT,...]");
     System.err.println("FAULT is one of " + List.of(SettlementFault.values()));
     System.exit(2);
   }
