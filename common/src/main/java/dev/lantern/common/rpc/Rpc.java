@@ -113,15 +113,8 @@ public final class Rpc {
   /** Creates an unsent call for a caller that has its own retry and timeout policy. */
   public <R extends Message> Call<R> openCall(
       int scope, Message request, R responsePrototype, Consumer<R> onResponse) {
-    RpcRequest envelope =
-        RpcRequest.newBuilder()
-            .setId(nextCallId++)
-            .setScope(scope)
-            .setTypeId(MessageTypes.getTypeId(request))
-            .setPayload(request.toByteString())
-            .build();
-    Call<R> call = new Call<>(envelope, responsePrototype, onResponse);
-    openCalls.add(envelope.getId(), call);
+    Call<R> call = new Call<>(scope, request, responsePrototype, onResponse);
+    openCalls.add(call.id, call);
     return call;
   }
 
@@ -199,13 +192,19 @@ public final class Rpc {
   public final class Call<R extends Message> implements Cancellable {
     private final R responsePrototype;
     private final Consumer<R> onResponse;
-    private RpcRequest envelope;
+    private final long id = nextCallId++;
+    private final int scope;
+    private final int typeId;
+    private final ByteString requestPayload;
+    private int maxResponseBytes;
     private IntConsumer onWithheld = _ -> {};
     private Cancellable timeout = () -> {};
     private long queueDelayNanos;
 
-    private Call(RpcRequest envelope, R responsePrototype, Consumer<R> onResponse) {
-      this.envelope = envelope;
+    private Call(int scope, Message request, R responsePrototype, Consumer<R> onResponse) {
+      this.scope = scope;
+      this.typeId = MessageTypes.getTypeId(request);
+      this.requestPayload = request.toByteString();
       this.responsePrototype = responsePrototype;
       this.onResponse = onResponse;
     }
@@ -215,7 +214,7 @@ public final class Rpc {
      * maxBytes}. That size goes to {@code onWithheld}, and the call stays open.
      */
     public void limitResponse(int maxBytes, IntConsumer onWithheld) {
-      this.envelope = envelope.toBuilder().setMaxResponseBytes(maxBytes).build();
+      this.maxResponseBytes = maxBytes;
       this.onWithheld = onWithheld;
     }
 
@@ -226,12 +225,20 @@ public final class Rpc {
 
     /** Transmits the request. A loop that has no handler for it does not respond. */
     public void sendTo(Address destination) {
-      network.send(destination, envelope);
+      network.send(
+          destination,
+          RpcRequest.newBuilder()
+              .setId(id)
+              .setScope(scope)
+              .setTypeId(typeId)
+              .setPayload(requestPayload)
+              .setMaxResponseBytes(maxResponseBytes)
+              .build());
     }
 
     @Override
     public void cancel() {
-      openCalls.remove(envelope.getId());
+      openCalls.remove(id);
     }
 
     private void complete(ByteString payload) {

@@ -253,6 +253,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
 
   private void dispatchRequest(Exchange current, MerchantRequest request, boolean isPipelined) {
     request.setPipelined(isPipelined);
+    request.setMultiplexed(false);
     request.setHandshakeNanos(handshakeNanos);
     handshakeNanos = 0;
     group.dispatchRequest(request, isRetired, new Responder(this, current));

@@ -42,16 +42,35 @@ final class FormDecoder {
 
   private void readPair(ParameterTree root) {
     int nameStart = position;
-    readComponent('=');
-    byte[] name = component;
-    int nameEnd = componentEnd;
-    String value = "";
-    if (position < form.length && form[position] == '=') {
-      int valueStart = ++position;
-      readComponent('&');
-      value = decodeText(component, valueStart, componentEnd);
+    int encodedNameEnd = nameStart;
+    while (encodedNameEnd < form.length
+        && form[encodedNameEnd] != '='
+        && form[encodedNameEnd] != '&') {
+      encodedNameEnd++;
     }
-    addParameter(root, name, nameStart, nameEnd, value);
+    if (CommonNames.findKeys(form, nameStart, encodedNameEnd) instanceof String[] keys) {
+      position = encodedNameEnd;
+      String value = readValue();
+      ParameterTree tree = root;
+      for (int index = 0; index < keys.length - 1; index++) {
+        tree = tree.getOrAddTree(keys[index]);
+      }
+      tree.addText(keys[keys.length - 1], value);
+    } else {
+      readComponent('=');
+      byte[] name = component;
+      int nameEnd = componentEnd;
+      addParameter(root, name, nameStart, nameEnd, readValue());
+    }
+  }
+
+  private String readValue() {
+    if (position == form.length || form[position] != '=') {
+      return "";
+    }
+    int valueStart = ++position;
+    readComponent('&');
+    return decodeText(component, valueStart, componentEnd);
   }
 
   /** Advances to the next {@code delimiter} or ampersand. */
@@ -116,7 +135,7 @@ final class FormDecoder {
       ParameterTree root, byte[] name, int start, int end, String value) {
     ParameterTree tree = root;
     int bracketIndex = findByte(name, '[', start, end);
-    String key = decodeKey(name, start, bracketIndex);
+    String key = decodeText(name, start, bracketIndex);
     while (bracketIndex < end) {
       int closingIndex = findByte(name, ']', bracketIndex, end);
       if (name[bracketIndex] != '[' || closingIndex == end) {
@@ -127,15 +146,10 @@ final class FormDecoder {
       key =
           closingIndex == bracketIndex + 1
               ? Integer.toString(tree.getSize())
-              : decodeKey(name, bracketIndex + 1, closingIndex);
+              : decodeText(name, bracketIndex + 1, closingIndex);
       bracketIndex = closingIndex + 1;
     }
     tree.addText(key, value);
-  }
-
-  private static String decodeKey(byte[] bytes, int start, int end) {
-    String key = CommonKeys.findKey(bytes, start, end);
-    return key == null ? decodeText(bytes, start, end) : key;
   }
 
   private static String decodeText(byte[] bytes, int start, int end) {

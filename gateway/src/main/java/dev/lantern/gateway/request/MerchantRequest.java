@@ -22,6 +22,7 @@ public final class MerchantRequest {
   private long earliestArrivalNanos;
   private long handshakeNanos;
   private boolean isPipelined;
+  private boolean isMultiplexed = true;
 
   /**
    * The request line and the headers that the API reads, decoded as ISO 8859-1.
@@ -146,6 +147,15 @@ public final class MerchantRequest {
 
   public void setPipelined(boolean isPipelined) {
     this.isPipelined = isPipelined;
+  }
+
+  /** Returns false if the request's connection has no other request open. */
+  public boolean isMultiplexed() {
+    return isMultiplexed;
+  }
+
+  public void setMultiplexed(boolean isMultiplexed) {
+    this.isMultiplexed = isMultiplexed;
   }
 
   public Head getHead() {
