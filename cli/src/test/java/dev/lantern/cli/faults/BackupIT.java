@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lantern.cli.api.MerchantClient;
 import dev.lantern.cli.api.OpenApiDocument;
+import dev.lantern.cli.api.SavedCardPair;
 import dev.lantern.common.Json;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.ConfigurationFile;
@@ -42,6 +43,8 @@ final class BackupIT extends FaultTestBase {
 
   @Test
   void restoresEveryPaymentFromArchiveThatFollowedTakeover() throws Exception {
+    SavedCardPair cards =
+        SavedCardPair.saveCards(new MerchantClient(cluster, new OpenApiDocument(), 0));
     startArchiver();
     waitUntilArchived();
     await()
@@ -65,6 +68,7 @@ final class BackupIT extends FaultTestBase {
 
     cluster.runCommand("cluster", "release-hold", "--reason=test");
     getScenario().waitUntilHealthy();
+    cards.assertUnchanged(new MerchantClient(cluster, new OpenApiDocument(), 0));
     // Restored journals start at their snapshots, so this store must copy another one's files.
     repairCluster("kill b-store-1", "wipe b-store-1", "restart b-store-1");
     assertThat(cluster.getSandbox().getDirectory().getLogFile("b-store-1"))

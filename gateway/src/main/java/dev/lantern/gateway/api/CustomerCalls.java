@@ -114,6 +114,8 @@ final class CustomerCalls {
                     .setAsEvent(true))
             .thenCompose(found -> {
               if (!found.hasView()) {
+                // The key's shard has answered, and the wait for an issuer is no delay of that.
+                request.call().getPermit().recordIntent();
                 return flow.prepareChange();
               }
               Operation holder = found.getView().getOperation();

@@ -26,6 +26,8 @@ import dev.lantern.payments.proto.CustomerRecords;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.PendingSave;
 import dev.lantern.payments.proto.ReadCustomer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +39,9 @@ final class SetupIntentEndpoints {
   private static final List<String> EXPANDABLE_PATHS = List.of(Expansions.PAYMENT_METHOD);
   private static final List<String> CANCELLATION_REASONS =
       List.of("abandoned", "duplicate", "requested_by_customer");
+
+  /** Bounds the cards that the holder of one client_secret can test. */
+  private static final int MAX_BROWSER_FAILURE_COUNT = 10;
 
   private final CustomerServices services;
   private final CustomerCalls calls;
@@ -92,7 +97,7 @@ final class SetupIntentEndpoints {
                 .thenCompose(change -> store.submitStep(merchant, change.toBuilder(), stepName))
                 .thenCompose(created ->
                     readOpenSetup(
-                        merchant,
+                        call,
                         new ObjectId(
                             ObjectType.SETUP_INTENT,
                             ObjectType.SETUP_INTENT.formatId(created.getReference()),
@@ -107,7 +112,7 @@ final class SetupIntentEndpoints {
         calls.skipIfRepeated(
             request,
             () ->
-                readOpenSetup(call.getMerchant(), getPathId(call))
+                readOpenSetup(call, getPathId(call))
                     .thenCompose(latest ->
                         applyParameters(
                             request,
@@ -118,8 +123,7 @@ final class SetupIntentEndpoints {
 
   private void confirmSetup(ApiCall call) {
     SetupParameters.validateConfirmation(call.getParameters());
-    serveConfirmation(
-        createRequest(call), () -> readOpenSetup(call.getMerchant(), getPathId(call)));
+    serveConfirmation(createRequest(call), () -> readOpenSetup(call, getPathId(call)));
   }
 
   private void cancelSetup(ApiCall call) {
@@ -130,7 +134,7 @@ final class SetupIntentEndpoints {
     calls.serveChange(
         createRequest(call),
         () ->
-            readOpenSetup(call.getMerchant(), getPathId(call))
+            readOpenSetup(call, getPathId(call))
                 .thenApply(latest ->
                     setContent(
                         CustomerStore.createNextChange(latest, CustomerChange.Type.SETUP_CANCELED),
@@ -139,10 +143,11 @@ final class SetupIntentEndpoints {
   }
 
   private void retrieveSetup(ApiCall call) {
-    Parameters parameters = call.getParameters().requireKnownKeys(Set.of("expand"));
+    Parameters parameters =
+        call.getParameters().requireKnownKeys(Set.of("expand", SetupParameters.CLIENT_SECRET));
     calls.respondWithObject(
         call,
-        readSetup(call.getMerchant(), getPathId(call)),
+        readSetup(call, getPathId(call)),
         Expansions.parseExpansions(parameters, EXPANDABLE_PATHS));
   }
 
@@ -238,6 +243,11 @@ final class SetupIntentEndpoints {
   private CompletableFuture<Operation> verifyCard(OperationRequest request, Operation latest) {
     Merchant merchant = request.call().getMerchant();
     SetupDetails setup = personalData.readSetup(latest);
+    if (setup.getFailureCount() >= MAX_BROWSER_FAILURE_COUNT
+        && request.call().getParameters().containsKey(SetupParameters.CLIENT_SECRET)) {
+      throw ApiException.ofInvalidRequest("This SetupIntent has been tried too often. Start again.")
+          .withCode("setup_intent_setup_attempt_expired");
+    }
     long customerReference = latest.getCustomerChange().getCustomerReference();
     String storedId = setup.hasMethod() ? PaymentMethodIds.formatId(setup.getMethod()) : "";
     return resolveCard(request, customerReference, storedId)
@@ -306,23 +316,29 @@ final class SetupIntentEndpoints {
         .getDeclineBuilder()
         .setDeclineReason(decline.getDeclineReason())
         .setNetworkDecline(decline.getNetworkDecline());
+    SetupDetails setup = personalData.readSetup(latest);
     return setContent(
-        change, personalData.readSetup(latest).toBuilder().clearMethod().setDeclinedMethod(method));
+        change,
+        setup.toBuilder()
+            .clearMethod()
+            .setDeclinedMethod(method)
+            .setFailureCount(setup.getFailureCount() + 1));
   }
 
-  private CompletableFuture<Operation> readSetup(Merchant merchant, ObjectId id) {
+  private CompletableFuture<Operation> readSetup(ApiCall call, ObjectId id) {
     return store
-        .readRecords(merchant, ReadCustomer.newBuilder().setReference(id.getReference()))
+        .readRecords(call.getMerchant(), ReadCustomer.newBuilder().setReference(id.getReference()))
         .thenApply(records -> {
-          if (!CustomerChanges.isSetup(records.getObject())) {
+          if (!CustomerChanges.isSetup(records.getObject())
+              || hasWrongSecret(call, records.getObject())) {
             throw id.createMissingError();
           }
           return records.getObject();
         });
   }
 
-  private CompletableFuture<Operation> readOpenSetup(Merchant merchant, ObjectId id) {
-    return readSetup(merchant, id)
+  private CompletableFuture<Operation> readOpenSetup(ApiCall call, ObjectId id) {
+    return readSetup(call, id)
         .thenApply(latest -> {
           if (!CustomerChanges.isOpenSetup(latest)) {
             String status = CustomerWriter.getSetupStatus(latest, personalData.readSetup(latest));
@@ -332,6 +348,14 @@ final class SetupIntentEndpoints {
           }
           return latest;
         });
+  }
+
+  private boolean hasWrongSecret(ApiCall call, Operation latest) {
+    return call.getParameters().findText(SetupParameters.CLIENT_SECRET) instanceof String secret
+        && !MessageDigest.isEqual(
+            secret.getBytes(StandardCharsets.UTF_8),
+            CustomerWriter.formatClientSecret(latest, personalData.readSetup(latest))
+                .getBytes(StandardCharsets.UTF_8));
   }
 
   private Operation setContent(Operation.Builder change, SetupDetails.Builder setup) {

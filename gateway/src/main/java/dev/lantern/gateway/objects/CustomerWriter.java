@@ -87,9 +87,9 @@ public final class CustomerWriter {
 
   private void writeSetup(JsonGenerator json, Operation change, Expansions expansions) {
     SetupDetails setup = personalData.readSetup(change);
-    String id = startObject(json, ObjectType.SETUP_INTENT, change);
+    startObject(json, ObjectType.SETUP_INTENT, change);
     json.writeStringProperty("status", getSetupStatus(change, setup))
-        .writeStringProperty("client_secret", id + "_secret_" + setup.getClientSecretSuffix())
+        .writeStringProperty("client_secret", formatClientSecret(change, setup))
         .writeNullProperty("next_action")
         .writeArrayPropertyStart("payment_method_types")
         .writeString("card")
@@ -118,6 +118,12 @@ public final class CustomerWriter {
     json.writeEndObject();
   }
 
+  public static String formatClientSecret(Operation change, SetupDetails setup) {
+    return ObjectType.SETUP_INTENT.formatId(CustomerChanges.getObjectReference(change))
+        + "_secret_"
+        + setup.getClientSecretSuffix();
+  }
+
   /** Returns the status of the SetupIntent whose latest change is {@code change}. */
   public static String getSetupStatus(Operation change, SetupDetails setup) {
     return switch (change.getCustomerChange().getType()) {
@@ -127,10 +133,9 @@ public final class CustomerWriter {
     };
   }
 
-  private String startObject(JsonGenerator json, ObjectType type, Operation change) {
+  private void startObject(JsonGenerator json, ObjectType type, Operation change) {
     String id = type.formatId(CustomerChanges.getObjectReference(change));
     ObjectFields.startObject(json, type, id, CustomerChanges.getObjectCreatedAtMs(change));
     json.writeBooleanProperty("livemode", isLiveMode);
-    return id;
   }
 }

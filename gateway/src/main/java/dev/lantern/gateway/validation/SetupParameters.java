@@ -8,6 +8,8 @@ import java.util.stream.Stream;
 
 /** Validates the parameters of SetupIntents, except their customer and card. */
 public final class SetupParameters {
+  public static final String CLIENT_SECRET = "client_secret";
+
   private static final int MAX_DESCRIPTION_LENGTH = 1_000;
   private static final List<String> CARD_KEYS = List.of("payment_method", "payment_method_data");
   private static final List<String> COMMON_KEYS = List.of("expand", "payment_method_options");
@@ -32,7 +34,7 @@ public final class SetupParameters {
   }
 
   public static void validateConfirmation(Parameters parameters) {
-    validateKeys(parameters, Stream.of(CONFIRMATION_KEYS));
+    validateKeys(parameters, Stream.of(CONFIRMATION_KEYS, List.of(CLIENT_SECRET)));
   }
 
   public static boolean namesCard(Parameters parameters) {

@@ -20,6 +20,7 @@ import java.util.Map;
 final class HeavyMerchant {
   private final BenchmarkRun run;
   private final LoadProfile profile;
+  private final Duration preparation;
   private final List<String> merchantLines;
 
   HeavyMerchant(BenchmarkRun run, IncidentOptions options, Duration duration) throws IOException {
@@ -31,6 +32,11 @@ final class HeavyMerchant {
             .withRate(options.getHeavyRate(run.profile().getRate()))
             .withDuration(duration)
             .withRefusalsAbandoned();
+    preparation =
+        options.getHeavyCardCount() == 0 ? Duration.ZERO : run.profile().getWarmUp().dividedBy(2);
+    if (options.getHeavyCardCount() != 0) {
+      profile.withRenewalStorm(options.getHeavyCardCount(), preparation);
+    }
     merchantLines = Files.readAllLines(run.cluster().getDirectory().getMerchantsFile());
     if (merchantLines.size() < 2) {
       throw new OperationException("heavy-merchant needs --merchants of at least 2");
@@ -46,7 +52,7 @@ final class HeavyMerchant {
   LoadRun startLoad(long startMs) throws IOException, InterruptedException {
     return LoadRun.start(
         createTarget(profile, List.of(merchantLines.getLast())),
-        profile.withStartAtMs(startMs),
+        profile.withStartAtMs(startMs - preparation.toSeconds() * 1000),
         getHistoryFile(),
         _ -> {});
   }

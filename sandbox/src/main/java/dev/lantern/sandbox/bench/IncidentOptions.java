@@ -59,6 +59,12 @@ public final class IncidentOptions {
   private LoadProfile.@Nullable Client heavyClient;
 
   @Option(
+      names = "--heavy-saved-cards",
+      paramLabel = "N",
+      description = "heavy-merchant: it saves this many cards in the warm-up, and sends renewals.")
+  private @Nullable Integer heavyCardCount;
+
+  @Option(
       names = "--absence",
       paramLabel = "SECONDS",
       description = "stale-standby: how long the standby's stores are cut off. Default: 120.")
@@ -74,6 +80,8 @@ public final class IncidentOptions {
     requireApplicable("--min-ms", minAcquirerMs, incident, isSlowAcquirers);
     requireApplicable("--max-ms", maxAcquirerMs, incident, isSlowAcquirers);
     requireApplicable("--heavy-rate", heavyRate, incident, incident == Incident.HEAVY_MERCHANT);
+    requireApplicable(
+        "--heavy-saved-cards", heavyCardCount, incident, incident == Incident.HEAVY_MERCHANT);
     requireApplicable("--heavy-client", heavyClient, incident, incident == Incident.HEAVY_MERCHANT);
     requireApplicable("--absence", absenceSeconds, incident, incident == Incident.STALE_STANDBY);
     if (isThrottle) {
@@ -109,6 +117,11 @@ public final class IncidentOptions {
 
   int getHeavyRate(int otherMerchantsRate) {
     return requireNonNullElse(heavyRate, HEAVY_RATE_FACTOR * otherMerchantsRate);
+  }
+
+  /** Returns 0 for a heavy merchant whose payments bring their cards. */
+  int getHeavyCardCount() {
+    return requireNonNullElse(heavyCardCount, 0);
   }
 
   LoadProfile.Client getHeavyClient() {

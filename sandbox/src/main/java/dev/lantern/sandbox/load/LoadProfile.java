@@ -152,6 +152,12 @@ public final class LoadProfile {
   double detachedShare = 0.02;
 
   @Option(
+      names = "--renewal-storm",
+      description =
+          "Only save the cards during the warm-up, and then renew them in turn at the full rate.")
+  boolean isRenewalStorm;
+
+  @Option(
       names = "--probe-rate",
       paramLabel = "N",
       description = "Requests a second sent straight to each gateway of both sites.")
@@ -296,6 +302,18 @@ public final class LoadProfile {
   public LoadProfile withSavedCardShare(double share) {
     savedCardShare = share;
     return this;
+  }
+
+  /** Saves {@code cardCount} cards during {@code warmUp}, and then sends only renewals. */
+  public LoadProfile withRenewalStorm(long cardCount, Duration warmUp) {
+    isRenewalStorm = true;
+    savedCardCount = cardCount;
+    warmUpSeconds = warmUp.toSeconds();
+    return this;
+  }
+
+  public Duration getWarmUp() {
+    return Duration.ofSeconds(warmUpSeconds);
   }
 
   public LoadProfile withCheckoutShare(double share) {

@@ -55,6 +55,7 @@ final class LoadWorker implements Request.Listener {
 
   private @Nullable Schedule schedule;
   private List<Exchange> exchanges = new ArrayList<>();
+  private long startUs;
   private long nextHistoryFlushAtUs;
   private long drainDeadlineUs = Long.MAX_VALUE;
   private int unresolvedCount;
@@ -77,12 +78,7 @@ final class LoadWorker implements Request.Listener {
     this.history = history;
     operations = new OperationFactory(merchants, profile, random);
     this.merchants = merchants;
-    savedCards =
-        new SavedCards(
-            operations,
-            random,
-            profile.detachedShare,
-            Math.round(profile.savedCardCount * trafficShare));
+    savedCards = new SavedCards(operations, random, profile, trafficShare);
     retryTargets = new RetryTargets(random);
     routes = new Routes(run, connectors, loop, this);
     maxUnresolvedCount = profile.maxUnresolvedCount / run.partition().count();
@@ -104,7 +100,10 @@ final class LoadWorker implements Request.Listener {
 
   /** The result completes when every exchange has been passed to the history. */
   CompletableFuture<Void> startSubmitting(long startUs) {
-    loop.execute(() -> schedule = Schedule.create(run, trafficShare, startUs, random));
+    loop.execute(() -> {
+      this.startUs = startUs;
+      schedule = Schedule.create(run, trafficShare, startUs, random);
+    });
     return finished;
   }
 
@@ -148,10 +147,10 @@ final class LoadWorker implements Request.Listener {
   private void submitPayments(ArrivalProcess arrivals, long nowUs) {
     for (int count = 0; count < MAX_ARRIVALS_PER_TICK && arrivals.isDue(nowUs); count++) {
       long dueAtUs = arrivals.takeDueTimeUs();
-      MerchantOperation payment =
-          profile.savedCardShare > 0 && random.nextDouble() < profile.savedCardShare
-              ? savedCards.createRequest(merchants, dueAtUs)
-              : operations.createPayment(dueAtUs, false);
+      MerchantOperation payment = createArrival(dueAtUs);
+      if (payment == null) {
+        continue;
+      }
       if (profile.isPooled() && profile.stormRate > 0) {
         payment.isAwaited = true;
         retryTargets.addAwaited(payment);
@@ -170,6 +169,16 @@ final class LoadWorker implements Request.Listener {
         }
       }
     }
+  }
+
+  private @Nullable MerchantOperation createArrival(long dueAtUs) {
+    if (profile.isRenewalStorm) {
+      double warmUpUs = Math.max(1, profile.warmUpSeconds * MICROS_PER_SECOND);
+      return savedCards.createStormRequest(merchants, dueAtUs, (dueAtUs - startUs) / warmUpUs);
+    }
+    return profile.savedCardShare > 0 && random.nextDouble() < profile.savedCardShare
+        ? savedCards.createRequest(merchants, dueAtUs)
+        : operations.createPayment(dueAtUs, false);
   }
 
   private void submitOperation(MerchantOperation operation, Consumer<Request> route, long nowUs) {

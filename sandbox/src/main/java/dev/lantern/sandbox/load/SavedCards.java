@@ -13,10 +13,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The customers of one worker's merchants. A customer's first payment saves its card, and later
- * ones are renewals. A card has one open request at a time, so each answer has one right value.
+ * ones are renewals. A card is detached only while idle, so each answer has one right value.
  */
 final class SavedCards {
   private static final AsciiString CUSTOMERS_PATH = AsciiString.cached("/v1/customers");
+
+  /**
+   * The part of a storm's warm-up in which the cards are saved. The rest is for the last answers.
+   */
+  private static final double SAVING_SHARE = 0.75;
 
   /** {@code cardId} is empty until the card is saved. */
   record Subscription(String customerId, String cardId) {
@@ -27,6 +32,7 @@ final class SavedCards {
 
   private final OperationFactory operations;
   private final RandomGenerator random;
+  private final boolean isStorm;
   private final double detachedShare;
   private final long targetCardCount;
   private final Queue<IdleCard> idleCards = new ArrayDeque<>();
@@ -37,20 +43,28 @@ final class SavedCards {
   SavedCards(
       OperationFactory operations,
       RandomGenerator random,
-      double detachedShare,
-      long targetCardCount) {
+      LoadProfile profile,
+      double trafficShare) {
     this.operations = operations;
     this.random = random;
-    this.detachedShare = detachedShare;
-    this.targetCardCount = targetCardCount;
+    this.isStorm = profile.isRenewalStorm;
+    this.detachedShare = isStorm ? 0 : profile.detachedShare;
+    this.targetCardCount = Math.round(profile.savedCardCount * trafficShare);
   }
 
   /** Returns the renewal of the card that has been idle longest, or else a new customer. */
   MerchantOperation createRequest(Merchants merchants, long submittedAtUs) {
-    if (cardCount >= targetCardCount && idleCards.poll() instanceof IdleCard card) {
-      return operations.createOperation(
-          card.merchant(), planPayment(Operation.AUTHORIZE, card.subscription()), submittedAtUs);
-    }
+    return cardCount >= targetCardCount && !idleCards.isEmpty()
+        ? createRenewal(idleCards.remove(), submittedAtUs)
+        : createCustomer(merchants, submittedAtUs);
+  }
+
+  private MerchantOperation createRenewal(IdleCard card, long submittedAtUs) {
+    return operations.createOperation(
+        card.merchant(), planPayment(Operation.AUTHORIZE, card.subscription()), submittedAtUs);
+  }
+
+  private MerchantOperation createCustomer(Merchants merchants, long submittedAtUs) {
     cardCount++;
     return operations.createOperation(
         merchants.drawMerchant(random),
@@ -60,6 +74,26 @@ final class SavedCards {
             "name=Customer&email=" + random.nextInt(Integer.MAX_VALUE) + "%40example.com",
             Subscription.NONE),
         submittedAtUs);
+  }
+
+  /**
+   * Returns a new customer, if fewer cards are saved than are due at this point of the warm-up.
+   * After the warm-up it returns the next renewal, whether or not that card's last one has ended.
+   *
+   * @param warmUpProgress the elapsed share of the warm-up
+   */
+  @Nullable MerchantOperation createStormRequest(
+      Merchants merchants, long submittedAtUs, double warmUpProgress) {
+    if (warmUpProgress < 1) {
+      return cardCount < targetCardCount * Math.min(1, warmUpProgress / SAVING_SHARE)
+          ? createCustomer(merchants, submittedAtUs)
+          : null;
+    }
+    if (idleCards.isEmpty()) {
+      return createCustomer(merchants, submittedAtUs);
+    }
+    idleCards.add(idleCards.element());
+    return createRenewal(idleCards.remove(), submittedAtUs);
   }
 
   /** Returns what the merchant does after the final response to {@code previous}, if anything. */
@@ -79,6 +113,7 @@ final class SavedCards {
       return isApproved ? planPayment(Operation.MISUSE_CARD, subscription) : null;
     }
     if (type == Operation.MISUSE_CARD
+        || (isStorm && !subscription.cardId().isEmpty())
         || (type != Operation.CREATE_CUSTOMER && subscription.equals(Subscription.NONE))) {
       return null;
     }

@@ -18,26 +18,27 @@ record SavedCardChecker(Findings findings) {
   }
 
   /** Compares what the acquirers were told under one reference with the ledger's payment. */
-  void checkReference(List<AcquirerRecord> records, List<LedgerPayment> payments) {
+  void checkReference(
+      String reference, List<AcquirerRecord> records, List<LedgerPayment> payments) {
     for (LedgerPayment payment : payments) {
       if (!payment.getCardUsage().isEmpty()) {
         records.stream()
             .filter(record -> record.getEvent().equals("authorization"))
-            .forEach(record -> checkAuthorization(record, payment));
+            .forEach(record -> checkAuthorization(reference, record, payment));
       }
     }
   }
 
-  private void checkAuthorization(AcquirerRecord record, LedgerPayment payment) {
+  private void checkAuthorization(String reference, AcquirerRecord record, LedgerPayment payment) {
     findings.addCases(Check.STORED_CREDENTIAL_SENT, 1);
     boolean isFirstUse = payment.getCardUsage().equals("first");
     if (!record.getCardUsage().equals(payment.getCardUsage())
         || record.getHasNetworkTransactionId() == isFirstUse) {
       findings.addViolation(
           Check.STORED_CREDENTIAL_SENT,
-          "%s is %s, but its acquirer got card_usage=%s has_network_transaction_id=%b"
+          "reference %s is %s, but its acquirer got card_usage=%s has_network_transaction_id=%b"
               .formatted(
-                  payment.getId(),
+                  reference,
                   payment.getCardUsage(),
                   record.getCardUsage(),
                   record.getHasNetworkTransactionId()));

@@ -109,29 +109,21 @@ public final class Verifier {
     KeyChecker keys = new KeyChecker(faults, inputs.isSettled(), findings);
     ReferenceChecker references =
         new ReferenceChecker(faults, exceptions, refunds, inputs.isSettled(), findings);
-    SavedCardChecker savedCards = new SavedCardChecker(findings);
+    SavedCardChecker cards = new SavedCardChecker(findings);
     runTasks(
-        executor,
-        createJoinTasks(
-            history,
-            ledgerByKey,
-            (key, exchanges, payments) -> {
-              keys.checkKey(key, exchanges, payments);
-              savedCards.checkKey(key, exchanges, payments);
-            }));
+        executor, createJoinTasks(history, ledgerByKey, List.of(keys::checkKey, cards::checkKey)));
     runTasks(
         executor,
         createJoinTasks(
             acquirerRecords,
             ledgerByReference,
-            (reference, records, payments) -> {
-              references.checkReference(reference, records, payments);
-              savedCards.checkReference(records, payments);
-            }));
+            List.of(references::checkReference, cards::checkReference)));
     runTasks(
         executor,
         createJoinTasks(
-            rejectedConfirmations, attemptsById, new CheckoutChecker(findings)::checkCheckout));
+            rejectedConfirmations,
+            attemptsById,
+            List.of(new CheckoutChecker(findings)::checkCheckout)));
     fencing.finish();
     outages.finish();
     keys.finish();
@@ -190,7 +182,7 @@ public final class Verifier {
   private static <M extends Message> List<Callable<Void>> createJoinTasks(
       PartitionedSpool<M> spool,
       PartitionedSpool<LedgerPayment> ledger,
-      JoinedGroupChecker<M> checker) {
+      List<JoinedGroupChecker<M>> checkers) {
     List<Callable<Void>> tasks = new ArrayList<>();
     for (int index = 0; index < PartitionedSpool.PARTITION_COUNT; index++) {
       int partition = index;
@@ -198,8 +190,10 @@ public final class Verifier {
         Map<String, List<M>> records = spool.takePartition(partition);
         Map<String, List<LedgerPayment>> payments = ledger.takePartition(partition);
         payments.keySet().forEach(key -> records.putIfAbsent(key, List.of()));
-        records.forEach(
-            (key, group) -> checker.checkGroup(key, group, payments.getOrDefault(key, List.of())));
+        for (JoinedGroupChecker<M> checker : checkers) {
+          records.forEach((key, group) ->
+              checker.checkGroup(key, group, payments.getOrDefault(key, List.of())));
+        }
         return null;
       });
     }
