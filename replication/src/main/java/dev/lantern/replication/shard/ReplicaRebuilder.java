@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * store's checkpoint. Terms do not concern it, and no timeout applies to its own disk.
  *
  * <pre>
- * IDLE        -> REQUESTING         the leader cannot stream to this replica
+ * IDLE        -> REQUESTING         the leader cannot stream to this replica, or none can lead
  * REQUESTING  -> PREPARING          a source has sent a manifest
  * PREPARING   -> WAITING_FOR_SPACE  and back, each second
  * PREPARING   -> INSTALLING         an empty state, to make room, and back
@@ -177,6 +177,7 @@ final class ReplicaRebuilder {
   void handleTick() {
     stateTicks++;
     activeTicks = Math.max(0, activeTicks - 1);
+    startIfRequiredByWitnesses();
     switch (state) {
       case IDLE -> {}
       case REQUESTING -> {
@@ -231,6 +232,18 @@ final class ReplicaRebuilder {
       estimator.estimateRemainingSeconds().ifPresent(progress::setRemainingSeconds);
     }
     return Optional.of(progress.build());
+  }
+
+  /** The snapshot supersedes the whole log, so no acknowledged entry is given up for it. */
+  private void startIfRequiredByWitnesses() {
+    long index = configuration.getRequiredSnapshotIndex();
+    if (index > 0
+        && (state == State.IDLE || state == State.CATCHING_UP)
+        && !configuration.getLeader().equals(context.getSelf())
+        && (applier.needsSnapshot() || context.log().getLastIndex() < index)) {
+      handleSnapshotNeeded(
+          SnapshotNeeded.newBuilder().setStartIndex(index).setIsUrgent(true).build());
+    }
   }
 
   private boolean isTransferring() {

@@ -75,6 +75,22 @@ final class CandidateSelector {
     return hosts;
   }
 
+  /**
+   * Returns the index from which a store of the active site could copy the standby's entries of
+   * {@code shard}. It is 0 unless the standby has a candidate and the active site has none.
+   */
+  long findRequiredSnapshotIndex(ClusterView view, ShardConfiguration shard) {
+    Location site = Location.parseLabel(view.getActiveSite());
+    if (!findCandidates(view, shard, site, health::isRunning).isEmpty()) {
+      return 0;
+    }
+    return findCandidates(view, shard, site.getOtherSite(), health::isRunning).stream()
+        .filter(store -> getStanding(store, shard) != Standing.CAN_COPY_ENTRIES)
+        .mapToLong(store -> Math.max(1, getReplica(store, shard).getStartIndex()))
+        .min()
+        .orElse(0);
+  }
+
   /** Explains why no site can lead every shard of {@code view}, if some adopt the survivors. */
   Optional<String> findAdoptionObstacle(ClusterView view) {
     if (view.getShardsList().stream().noneMatch(ShardConfiguration::getAdoptSurvivors)) {

@@ -104,6 +104,7 @@ final class ClusterController {
     epochs.advancePhase(next, wallClockMillis);
     ClusterView.Builder view = next.getViewBuilder();
     if (view.getEpoch() == epoch && view.getPhase() != EpochPhase.EPOCH_PHASE_REVOKING) {
+      leaders.requestSnapshots(view);
       leaders.repairLeaders(view);
       leaders.replaceStallingLeaders(view);
     }

@@ -2,12 +2,15 @@ package dev.lantern.replication.witness;
 
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.ShardConfiguration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +32,9 @@ final class LeaderPolicy {
 
   /** About 2 s of a shard's entries at peak, which a candidate copies in a few round trips. */
   private static final long MAX_SUCCESSOR_LAG_ENTRIES = 500;
+
+  /** A takeover is faster than a copy from the other site, and comes within this time if at all. */
+  private static final long TAKEOVER_WAIT_MILLIS = 5_000;
 
   private final Topology topology;
   private final ClusterHealth health;
@@ -84,6 +90,25 @@ final class LeaderPolicy {
     }
   }
 
+  /**
+   * Tells the active site's stores to copy a snapshot of each shard that only the standby could
+   * lead, when no takeover comes. No leader exists that would tell them.
+   */
+  void requestSnapshots(ClusterView.Builder next) {
+    ClusterView view = next.build();
+    for (ShardConfiguration shard : view.getShardsList()) {
+      boolean isStuck =
+          getProgress(shard.getShard()).isLeaderlessFor(TAKEOVER_WAIT_MILLIS, health.getNowMillis())
+              && ClusterFormat.hasFormat4(view)
+              && !shard.getAdoptSurvivors();
+      long index = isStuck ? selector.findRequiredSnapshotIndex(view, shard) : 0;
+      if (index != shard.getRequiredSnapshotIndex()) {
+        next.getShardsBuilder(shard.getShard()).setRequiredSnapshotIndex(index);
+        eventLog.accept("shard=%d: requiredSnapshotIndex=%d".formatted(shard.getShard(), index));
+      }
+    }
+  }
+
   /** Hands every shard of a stalling store to a prompt follower, without asking the store (E5). */
   void replaceStallingLeaders(ClusterView.Builder next) {
     for (ShardConfiguration shard : List.copyOf(next.getShardsList())) {
@@ -91,7 +116,7 @@ final class LeaderPolicy {
       if (shard.hasLeader() && slowNodes.isStalling(leader)) {
         // The stores of a site that stalls as a whole are found slow a moment apart.
         long maxStalledMillis = slowNodes.getStalledMillis(leader) / SlowNodes.PEER_RATIO;
-        findSuccessors(next.build(), shard)
+        findSuccessors(next.build(), shard, /* mayRetry= */ _ -> true)
             .filter(store -> slowNodes.getStalledMillis(store) <= maxStalledMillis)
             .findFirst()
             .ifPresent(store ->
@@ -106,7 +131,10 @@ final class LeaderPolicy {
       String leader = shard.getLeader().getNode();
       if (shard.getShard() != Topology.SYSTEM_SHARD
           && slowLeaders.isStillSlow(leader)
-          && findSuccessors(next.build(), shard).findFirst().orElse(null) instanceof String store) {
+          && findSuccessors(next.build(), shard, slowLeaders::mayHaveRecovered)
+                  .findFirst()
+                  .orElse(null)
+              instanceof String store) {
         String cause =
             "%s takes %d ms for an intent"
                 .formatted(leader, slowLeaders.findLatencyMillis(leader).orElse(0));
@@ -116,9 +144,18 @@ final class LeaderPolicy {
     }
   }
 
-  /** Returns the prompt stores that could take over {@code shard} at once, members first. */
-  private Stream<String> findSuccessors(ClusterView view, ShardConfiguration shard) {
-    return selector.findCandidates(view, shard, getActiveSite(view), this::isPrompt).stream()
+  /**
+   * Returns the prompt stores that could take over {@code shard} at once, members first. Those that
+   * were late leaders follow if {@code mayRetry}, since that verdict can be minutes old.
+   */
+  private Stream<String> findSuccessors(
+      ClusterView view, ShardConfiguration shard, Predicate<String> mayRetry) {
+    return selector
+        .findCandidates(view, shard, getActiveSite(view), this::runsWithoutStalls)
+        .stream()
+        .filter(store -> !store.equals(shard.getLeader().getNode()))
+        .filter(store -> !slowLeaders.isSlow(store) || mayRetry.test(store))
+        .sorted(Comparator.comparing(slowLeaders::isSlow))
         .filter(store -> selector.isContinuousMember(store, shard) || followsClosely(store, shard))
         .filter(_ -> !shard.getAdoptSurvivors());
   }
@@ -136,7 +173,7 @@ final class LeaderPolicy {
   private boolean mayLeadAgain(String store, ClusterView view, ShardConfiguration shard) {
     return selector.isContinuousMember(store, shard)
         || (slowLeaders.isLateWithoutPeers(shard.getLeader().getNode())
-            && findSuccessors(view, shard).anyMatch(store::equals));
+            && findSuccessors(view, shard, /* mayRetry= */ _ -> false).anyMatch(store::equals));
   }
 
   /** Raises every shard's term for the epoch of {@code next}, with a leader where one exists. */
@@ -250,7 +287,11 @@ final class LeaderPolicy {
   }
 
   private boolean isPrompt(String store) {
-    return health.isSteady(store) && !slowNodes.isSlow(store) && !slowLeaders.isSlow(store);
+    return runsWithoutStalls(store) && !slowLeaders.isSlow(store);
+  }
+
+  private boolean runsWithoutStalls(String store) {
+    return health.isSteady(store) && !slowNodes.isSlow(store);
   }
 
   private Stream<String> getActiveReplicas(ClusterView view, ShardConfiguration shard) {
@@ -272,7 +313,8 @@ final class LeaderPolicy {
     return shard.toBuilder()
         .setTerm(shard.getTerm() + 1)
         .setVersion(shard.getVersion() + 1)
-        .setEpoch(epoch);
+        .setEpoch(epoch)
+        .clearRequiredSnapshotIndex();
   }
 
   private static Location getActiveSite(ClusterView view) {

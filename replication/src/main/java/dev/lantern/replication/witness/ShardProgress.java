@@ -64,6 +64,10 @@ final class ShardProgress {
     return cause;
   }
 
+  boolean isLeaderlessFor(long durationMillis, long nowMillis) {
+    return status == Status.LEADERLESS && nowMillis - statusStartMillis >= durationMillis;
+  }
+
   boolean hasServedFor(long durationMillis, long nowMillis) {
     return status == Status.SERVING && nowMillis - statusStartMillis >= durationMillis;
   }

@@ -42,6 +42,8 @@ final class SlowLeaders {
   /** Three round trips between sites that are 30 ms apart, where a grant needs one. */
   private static final long LATE_MILLIS = 180;
 
+  private static final long MIN_EJECTION_MILLIS = 30_000;
+
   /** A store without shards gives no evidence, so each return is a trial that merchants pay for. */
   private static final OutlierPolicy POLICY =
       new OutlierPolicy(
@@ -49,7 +51,7 @@ final class SlowLeaders {
           /* latencyMargin= */ Duration.ofMillis(120),
           /* confirmation= */ Duration.ofMillis(1_500),
           /* toleratedDutyCycle= */ 0.2,
-          /* minEjection= */ Duration.ofSeconds(30),
+          /* minEjection= */ Duration.ofMillis(MIN_EJECTION_MILLIS),
           /* maxEjection= */ Duration.ofMinutes(16),
           /* recovery= */ Duration.ZERO);
 
@@ -59,6 +61,7 @@ final class SlowLeaders {
   private final List<ShardLatency> latenciesByShard;
   private final Map<String, IntentTotals> countedTotalsByGateway = new HashMap<>();
   private final Map<String, Long> latencyMillisByStore = new TreeMap<>();
+  private final Map<String, Long> lastSlowMillisByStore = new HashMap<>();
   private long epoch;
   private long nextComparisonMillis;
 
@@ -91,6 +94,9 @@ final class SlowLeaders {
           detector.recordMeasurement(store, TimeUnit.MILLISECONDS.toNanos(latencyMillis)));
     }
     detector.evaluatePeers(TimeUnit.MILLISECONDS.toNanos(nowMillis));
+    latencyMillisByStore.keySet().stream()
+        .filter(this::isStillSlow)
+        .forEach(store -> lastSlowMillisByStore.put(store, nowMillis));
   }
 
   /** Returns whether {@code store} was a slow leader so recently that it should get no shard. */
@@ -104,6 +110,13 @@ final class SlowLeaders {
    */
   boolean isStillSlow(String store) {
     return detector.isOutlier(store) && detector.isDegraded(store);
+  }
+
+  /** Returns whether {@code store} deserves a trial in preference to a leader that is slow now. */
+  boolean mayHaveRecovered(String store) {
+    return !isSlow(store)
+        || health.getNowMillis() - lastSlowMillisByStore.getOrDefault(store, 0L)
+            >= MIN_EJECTION_MILLIS;
   }
 
   /** Returns whether {@code store} is the only measured leader, and grants intents late. */

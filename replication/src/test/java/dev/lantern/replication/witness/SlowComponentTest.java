@@ -155,6 +155,30 @@ class SlowComponentTest {
   }
 
   @Test
+  void handsAStallingLeadersShardsToAStoreThatWasOnceALateLeader() {
+    ejectAsLateLeader("a-store-2");
+
+    cluster.throttleNodes("a-store-1", 90, 100, () -> true);
+
+    cluster.waitUntil(() -> countLedShards("a-store-1") == 0, 1000);
+  }
+
+  @Test
+  void handsALateLeadersShardsToAStoreWhoseOwnVerdictIsOld() {
+    // Each relapse doubles the time for which the store gets no shard back.
+    for (int relapseCount = 0; relapseCount < 2; relapseCount++) {
+      ejectAsLateLeader("a-store-2");
+      cluster.waitUntil(() -> countLedShards("a-store-2") > 0, 120_000);
+    }
+    ejectAsLateLeader("a-store-2");
+    cluster.runFor(30_000);
+
+    setIntentLatency(shard -> isLedBy(shard, "a-store-1") ? 400 : 65);
+
+    cluster.waitUntil(() -> countLedShards("a-store-1") == 0, 6000);
+  }
+
+  @Test
   void comparesNoLeadersInTheFirstSecondsOfAnEpoch() {
     cluster.executeCommand(OperatorAction.OPERATOR_ACTION_SWITCHOVER, "b");
     cluster.waitUntilServing("b", 2000);
@@ -207,6 +231,12 @@ class SlowComponentTest {
           assertThat(percents.subList(0, 10)).containsOnly(0);
           assertThat(percents.subList(10, 12)).allMatch(percent -> percent >= 60 && percent <= 75);
         });
+  }
+
+  private void ejectAsLateLeader(String store) {
+    setIntentLatency(shard -> isLedBy(shard, store) ? 400 : 65);
+    cluster.waitUntil(() -> countLedShards(store) == 0, 10_000);
+    setIntentLatency(_ -> 65);
   }
 
   private void setIntentLatency(ToLongFunction<ShardConfiguration> latencyMillis) {
