@@ -28,6 +28,9 @@ public final class KeyIndex implements AutoCloseable {
   /** A merge pauses after each slice for as long as the slice took. */
   private static final int SLICE_ENTRY_COUNT = 1 << 16;
 
+  /** The summary of a larger run, over 2 MB, is loaded in the background. */
+  private static final int MAX_PRELOADED_ENTRY_COUNT = 1 << 20;
+
   private final Path directory;
   private final double mergeRatio;
   private final List<Run> runs = new ArrayList<>();
@@ -58,7 +61,12 @@ public final class KeyIndex implements AutoCloseable {
     try {
       for (RunRange range : RunRange.recoverRanges(directory, batchCount)) {
         index.runs.add(Run.openRun(directory, range));
+        if (index.runs.getLast().entryCount() <= MAX_PRELOADED_ENTRY_COUNT) {
+          index.runs.getLast().loadSummary();
+        }
       }
+      List<Run> openedRuns = List.copyOf(index.runs);
+      index.mergeThread.execute(() -> index.loadSummaries(openedRuns));
       return index;
     } catch (IOException e) {
       index.close();
@@ -70,7 +78,7 @@ public final class KeyIndex implements AutoCloseable {
   public synchronized long findSequence(long hash) throws IOException {
     int checksum = 0;
     for (Run run : runs) {
-      checksum += run.summary().prefetchLine(hash);
+      checksum += run.prefetchLine(hash);
     }
     prefetchChecksum = checksum;
     for (Run run : runs) {
@@ -82,7 +90,7 @@ public final class KeyIndex implements AutoCloseable {
     return ShardStorage.NO_SEQUENCE;
   }
 
-  /** Stores a batch durably, unless it is empty. Also reports the failure of an earlier merge. */
+  /** Stores a batch durably, unless it is empty. Also reports the failure of background work. */
   public void addBatch(IndexBatch batch) throws IOException {
     IOException failure = mergeFailure;
     if (failure != null) {
@@ -165,6 +173,19 @@ public final class KeyIndex implements AutoCloseable {
 
   private List<Run> listRuns(long batchCount) {
     return runs.stream().filter(run -> run.range().lastNumber() <= batchCount).toList();
+  }
+
+  /** Each run without a summary costs a lookup the same, so the smallest go first. */
+  private void loadSummaries(List<Run> openedRuns) {
+    try {
+      for (Run run : openedRuns.reversed()) {
+        if (!isClosed) {
+          run.loadSummary();
+        }
+      }
+    } catch (IOException e) {
+      mergeFailure = e;
+    }
   }
 
   private void mergeDueRuns() {

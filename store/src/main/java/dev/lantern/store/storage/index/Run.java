@@ -4,20 +4,49 @@ import dev.lantern.replication.storage.ShardStorage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
-/** An open, immutable file of entries in the order of their signed hashes. */
-record Run(RunRange range, RunFile file, int entryCount, RunSummary summary)
-    implements AutoCloseable {
+/**
+ * An open, immutable file of entries in the order of their signed hashes. Until its summary is
+ * loaded and verified it may contain any hash, and a lookup searches its blocks.
+ */
+final class Run implements AutoCloseable {
+  /** After this many guesses the hashes are not uniform, and a search bisects. */
+  private static final int MAX_INTERPOLATION_COUNT = 6;
 
+  private final RunRange range;
+  private final RunFile file;
+  private final int entryCount;
+  private volatile @Nullable RunSummary summary;
+
+  Run(RunRange range, RunFile file, int entryCount, @Nullable RunSummary summary) {
+    this.range = range;
+    this.file = file;
+    this.entryCount = entryCount;
+    this.summary = summary;
+  }
+
+  /** Opens the run without its summary. */
   static Run openRun(Path directory, RunRange range) throws IOException {
     RunFile file = new RunFile(range.getPath(directory));
     try {
-      int entryCount = file.readEntryCount();
-      return new Run(range, file, entryCount, file.readSummary(entryCount));
+      return new Run(range, file, file.readEntryCount(), null);
     } catch (IOException e) {
       file.close();
       throw e;
     }
+  }
+
+  RunRange range() {
+    return range;
+  }
+
+  RunFile file() {
+    return file;
+  }
+
+  int entryCount() {
+    return entryCount;
   }
 
   long getStoredBytes() {
@@ -25,15 +54,32 @@ record Run(RunRange range, RunFile file, int entryCount, RunSummary summary)
         + RunSummary.getSize(entryCount);
   }
 
-  /** Reads at most one block, into {@code block}. */
+  /** Reads the summary unless it is loaded. Lookups can continue on another thread. */
+  void loadSummary() throws IOException {
+    if (summary == null) {
+      summary = file.readSummary(entryCount);
+    }
+  }
+
+  /** See {@link RunSummary#prefetchLine}. */
+  byte prefetchLine(long hash) {
+    RunSummary loaded = summary;
+    return loaded == null ? 0 : loaded.prefetchLine(hash);
+  }
+
+  boolean mayContain(long hash) {
+    RunSummary loaded = summary;
+    return loaded == null || loaded.mayContain(hash);
+  }
+
+  /** Reads into {@code block}: at most once with a summary, and about three times without. */
   long findSequence(long hash, ByteBuffer block) throws IOException {
-    if (!summary.mayContain(hash)) {
+    if (!mayContain(hash)) {
       return ShardStorage.NO_SEQUENCE;
     }
-    int blockIndex = summary.findBlock(hash);
-    file.readSection(block, blockIndex);
+    RunSummary loaded = summary;
     int blockEntryCount =
-        Math.min(RunFile.ENTRIES_PER_BLOCK, entryCount - blockIndex * RunFile.ENTRIES_PER_BLOCK);
+        loaded == null ? searchBlocks(hash, block) : readBlock(loaded.findBlock(hash), block);
     for (int index = 0; index < blockEntryCount; index++) {
       if (block.getLong(index * RunFile.ENTRY_BYTES) == hash) {
         return block.getLong(index * RunFile.ENTRY_BYTES + Long.BYTES);
@@ -44,7 +90,43 @@ record Run(RunRange range, RunFile file, int entryCount, RunSummary summary)
 
   @Override
   public void close() throws IOException {
-    summary.close();
+    if (summary instanceof RunSummary loaded) {
+      loaded.close();
+    }
     file.close();
+  }
+
+  /** Reads the block whose range has {@code hash}, and returns its entry count, or 0 for none. */
+  private int searchBlocks(long hash, ByteBuffer block) throws IOException {
+    int lowIndex = 0;
+    int highIndex = RunFile.getBlockCount(entryCount) - 1;
+    double lowHash = Long.MIN_VALUE;
+    double highHash = Long.MAX_VALUE;
+    for (int readCount = 0; lowIndex <= highIndex; readCount++) {
+      double fraction =
+          readCount < MAX_INTERPOLATION_COUNT ? (hash - lowHash) / (highHash - lowHash) : 0.5;
+      int blockIndex =
+          Math.clamp(
+              lowIndex + (long) (fraction * (highIndex - lowIndex + 1)), lowIndex, highIndex);
+      int blockEntryCount = readBlock(blockIndex, block);
+      long firstHash = block.getLong(0);
+      long lastHash = block.getLong((blockEntryCount - 1) * RunFile.ENTRY_BYTES);
+      if (hash < firstHash) {
+        highIndex = blockIndex - 1;
+        highHash = (double) firstHash;
+      } else if (hash > lastHash) {
+        lowIndex = blockIndex + 1;
+        lowHash = (double) lastHash;
+      } else {
+        return blockEntryCount;
+      }
+    }
+    return 0;
+  }
+
+  /** Returns the block's entry count. */
+  private int readBlock(int blockIndex, ByteBuffer block) throws IOException {
+    file.readSection(block, blockIndex);
+    return Math.min(RunFile.ENTRIES_PER_BLOCK, entryCount - blockIndex * RunFile.ENTRIES_PER_BLOCK);
   }
 }

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lantern.replication.storage.ShardStorage;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class KeyIndexTest {
@@ -50,6 +52,27 @@ final class KeyIndexTest {
     assertMatchesModel();
     reopenIndex(3);
     assertMatchesModel();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 64", "255, 64", "70000, 64", "70000, 40"})
+  void runFindsEveryEntryBeforeItsSummaryIsLoaded(int entryCount, int hashBits) throws IOException {
+    Long2LongHashMap sequencesByHash = new Long2LongHashMap(ShardStorage.NO_SEQUENCE);
+    while (sequencesByHash.size() < entryCount) {
+      sequencesByHash.put(
+          random.nextLong() >> (Long.SIZE - hashBits) & ~1L, 1 + random.nextLong(1L << 40));
+    }
+    addBatch(sequencesByHash);
+    ByteBuffer block = ByteBuffer.allocate(RunFile.BLOCK_BYTES);
+
+    try (Run run = Run.openRun(directory, new RunRange(1, 1))) {
+      for (Map.Entry<Long, Long> entry : model.entrySet()) {
+        assertThat(run.findSequence(entry.getKey(), block)).isEqualTo(entry.getValue());
+        assertThat(run.findSequence(entry.getKey() + 1, block)).isEqualTo(ShardStorage.NO_SEQUENCE);
+      }
+      assertThat(run.findSequence(Long.MIN_VALUE, block)).isEqualTo(ShardStorage.NO_SEQUENCE);
+      assertThat(run.findSequence(Long.MAX_VALUE, block)).isEqualTo(ShardStorage.NO_SEQUENCE);
+    }
   }
 
   @Test
@@ -174,7 +197,7 @@ final class KeyIndexTest {
         writer.addEntry(hash, 1);
       }
       try (Run run = writer.finishRun()) {
-        assertThat(random.longs(100_000, 0, 1L << 50).filter(run.summary()::mayContain).count())
+        assertThat(random.longs(100_000, 0, 1L << 50).filter(run::mayContain).count())
             .isLessThan(300);
       }
     }
