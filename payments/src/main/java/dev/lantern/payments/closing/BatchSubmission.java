@@ -158,7 +158,7 @@ final class BatchSubmission {
         || !(passes.isClean() || deadlines.isOverdue())) {
       deadlines.measureWait();
       pollProgress(this::runNextStep);
-    } else if (mayChargeStrays(progress)) {
+    } else if (mayChargeStrays()) {
       awaitOperator(progress);
     } else if (deadlines.getChargeVoidCount() > 0) {
       reportOverdueVoids(progress, () -> finishReconciliation(progress));
@@ -187,7 +187,7 @@ final class BatchSubmission {
    * A close makes a host settle every stray that it could still void. After its own cutoff it has
    * settled them, so a list that it refuses no longer delays the close.
    */
-  private boolean mayChargeStrays(BatchProgress progress) {
+  private boolean mayChargeStrays() {
     return schedule.isHostCapture()
         && !passes.isClean()
         && overdueState != OverdueState.OVERRIDDEN
