@@ -106,6 +106,7 @@ final class Dialer {
 
     @Override
     public void channelActive(ChannelHandlerContext context) {
+      CongestionControl.selectBbr(context.channel());
       context.pipeline().addLast(clientHandler);
       context.writeAndFlush(preamble.encodePreamble());
       context
