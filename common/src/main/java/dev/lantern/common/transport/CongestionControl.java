@@ -11,8 +11,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Selects BBR for a link. CUBIC, the default of most kernels, cannot carry a busy journal over 60 ms
- * with 1% loss, and the standby then leaves the in-sync sets (journal/separate-machines.md).
+ * Selects BBR for a link. CUBIC, the default of most kernels, cannot carry a busy journal over 60
+ * ms with 1% loss, and the standby then leaves the in-sync sets (journal/separate-machines.md).
  */
 final class CongestionControl {
   private static final Logger LOG = LoggerFactory.getLogger(CongestionControl.class);
@@ -33,7 +33,8 @@ final class CongestionControl {
       channel.config().setOption(OPTION, encodeName("bbr"));
     } catch (ChannelException e) {
       if (!hasWarned.getAndSet(true)) {
-        LOG.warn("Cannot use BBR, so packet loss can remove the standby: run 'modprobe tcp_bbr'", e);
+        LOG.warn(
+            "Cannot use BBR, so packet loss can remove the standby: run 'modprobe tcp_bbr'", e);
       }
     }
   }

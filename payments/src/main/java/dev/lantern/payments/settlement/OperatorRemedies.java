@@ -67,9 +67,9 @@ final class OperatorRemedies {
   }
 
   /**
-   * Has no effect on an exception that {@link #needsDecision}, on that of a stuck batch or a
-   * pending capture or refund (S6), or on a lost refund whose exception keeps a pending one from
-   * being paid again.
+   * Has no effect on an exception that {@link ExceptionActions#needsDecision}, on that of a stuck
+   * batch or a pending capture or refund (S6), or on a lost refund whose exception keeps a pending
+   * one from being paid again.
    */
   void closeException(ExceptionKey key) {
     SettlementException exception = exceptions.findException(key);
