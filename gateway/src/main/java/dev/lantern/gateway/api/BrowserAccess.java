@@ -50,6 +50,8 @@ final class BrowserAccess {
     addRoute("POST", "/v1/payment_methods", CARD_KEYS);
     addRoute("GET", "/v1/payment_intents/{id}", Set.of(CLIENT_SECRET));
     addRoute("POST", "/v1/payment_intents/{id}/confirm", CONFIRMATION_KEYS);
+    addRoute("GET", "/v1/setup_intents/{id}", Set.of(CLIENT_SECRET));
+    addRoute("POST", "/v1/setup_intents/{id}/confirm", CONFIRMATION_KEYS);
   }
 
   Router.Match findRoute(MerchantRequest.Head head) {

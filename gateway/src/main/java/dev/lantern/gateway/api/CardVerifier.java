@@ -3,6 +3,7 @@ package dev.lantern.gateway.api;
 import dev.lantern.gateway.api.OperationStore.ObjectId;
 import dev.lantern.gateway.objects.OperationErrors;
 import dev.lantern.gateway.objects.PaymentMethodIds;
+import dev.lantern.gateway.proto.PaymentMethodDetails;
 import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.validation.CardParameters;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
@@ -22,8 +23,10 @@ final class CardVerifier {
   record VerifiedCard(CardParameters method, String networkTransactionId, boolean isBound) {}
 
   private final CustomerServices services;
+  private final KeptCvcs cvcs;
 
-  CardVerifier(CustomerServices services) {
+  CardVerifier(CustomerServices services, KeptCvcs cvcs) {
+    this.cvcs = cvcs;
     this.services = services;
   }
 
@@ -60,10 +63,21 @@ final class CardVerifier {
         });
   }
 
-  /** Completes with the issuer's approval or decline. */
-  CompletableFuture<AcquirerResult> verifyCard(Merchant merchant, AuthorizeCall.Builder call) {
+  /** Completes with the issuer's approval or decline. That uses up the CVC of a tokenized card. */
+  CompletableFuture<AcquirerResult> verifyCard(
+      Merchant merchant, PaymentMethodDetails method, AuthorizeCall.Builder call) {
     call.getStoredCredentialBuilder().setUsage(StoredCredential.Usage.FIRST);
-    return services.store().verifyCard(merchant, call.build());
+    if (!method.getHadCvc()) {
+      return services.store().verifyCard(merchant, call.build());
+    }
+    CompletableFuture<String> keptCvc = new CompletableFuture<>();
+    cvcs.findCvc(merchant, method, keptCvc::complete);
+    return keptCvc
+        .thenCompose(cvc -> services.store().verifyCard(merchant, call.setCvc(cvc).build()))
+        .thenApply(result -> {
+          cvcs.eraseCvc(merchant, method);
+          return result;
+        });
   }
 
   /** Verifies {@code card} for {@code customerReference}, which is 0 for a new customer. */
@@ -83,7 +97,7 @@ final class CardVerifier {
               isBound));
     }
     CardParameters method = services.cards().decryptCard(card);
-    return verifyCard(merchant, method.createCall())
+    return verifyCard(merchant, method.details(), method.createCall())
         .thenApply(result -> {
           if (result.getStatus() != AcquirerResult.Status.APPROVED) {
             throw new ApiException(

@@ -47,8 +47,8 @@ record CustomerServices(
   }
 
   /** Adds the routes of Customers, saved cards and SetupIntents. */
-  void addRoutes(Router router, OperationStore operations) {
-    CardVerifier verifier = new CardVerifier(this);
+  void addRoutes(Router router, OperationStore operations, KeptCvcs cvcs) {
+    CardVerifier verifier = new CardVerifier(this, cvcs);
     new CustomerEndpoints(this, verifier, operations).addRoutes(router);
     new SavedCardEndpoints(this, verifier).addRoutes(router);
     new SetupIntentEndpoints(this, verifier, operations).addRoutes(router);

@@ -37,13 +37,12 @@ record KeptCvcs(Scheduler scheduler, CvcClient client, CardCipher cipher) {
 
   /** Passes on {@code card}, with its CVC if that is still kept. The payment's result erases it. */
   void addCvc(Merchant merchant, SelectedCard card, Consumer<SelectedCard> onResult) {
-    ByteString idSecret = card.method().details().getIdSecretBytes();
-    client.findCvc(
-        merchant.number(),
-        idSecret,
-        encryptedCvc -> {
-          String cvc = decryptCvc(encryptedCvc);
-          Runnable eraser = () -> client.keepCvc(merchant.number(), idSecret, ByteString.EMPTY);
+    PaymentMethodDetails method = card.method().details();
+    findCvc(
+        merchant,
+        method,
+        cvc -> {
+          Runnable eraser = () -> eraseCvc(merchant, method);
           onResult.accept(
               cvc.isEmpty()
                   ? card
@@ -52,6 +51,18 @@ record KeptCvcs(Scheduler scheduler, CvcClient client, CardCipher cipher) {
                       card.call().toBuilder().setCvc(cvc).build(),
                       new ErasingCondition(card.sendCondition(), eraser)));
         });
+  }
+
+  /** Passes on the CVC of the stored {@code method}, or an empty string if none is kept. */
+  void findCvc(Merchant merchant, PaymentMethodDetails method, Consumer<String> onResult) {
+    client.findCvc(
+        merchant.number(),
+        method.getIdSecretBytes(),
+        encryptedCvc -> onResult.accept(decryptCvc(encryptedCvc)));
+  }
+
+  void eraseCvc(Merchant merchant, PaymentMethodDetails method) {
+    client.keepCvc(merchant.number(), method.getIdSecretBytes(), ByteString.EMPTY);
   }
 
   /** Another gateway can have used a card key that this one has yet to load. */

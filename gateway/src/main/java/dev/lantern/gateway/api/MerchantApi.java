@@ -65,9 +65,9 @@ public final class MerchantApi {
             format,
             submissions,
             new CustomerStore(scheduler, submitter, queries));
-    customers.addRoutes(router, store);
     KeptCvcs cvcs =
         new KeptCvcs(scheduler, queries.createCvcClient(), new CardCipher(settings.cardKeys()));
+    customers.addRoutes(router, store, cvcs);
     PaymentSubmitter payments =
         new PaymentSubmitter(
             submissions, customers.cards(), new CardSelector(customers), cvcs, format);

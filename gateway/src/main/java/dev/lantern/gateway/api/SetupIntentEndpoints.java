@@ -266,7 +266,7 @@ final class SetupIntentEndpoints {
             call.setThreeDSecure(authentication);
           }
           return verifier
-              .verifyCard(merchant, call)
+              .verifyCard(merchant, card.method().details(), call)
               .thenCompose(result ->
                   result.getStatus() == AcquirerResult.Status.APPROVED
                       ? prepareSuccess(request, latest, card, result)

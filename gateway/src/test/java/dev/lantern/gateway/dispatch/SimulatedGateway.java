@@ -65,6 +65,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
 
   final SimulatedProcess process;
   final Lease lease;
+  final Rpc rpc;
   final ShardClient shardClient;
   final ApiSettings settings;
   final MerchantApi api;
@@ -87,6 +88,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   int submissionCount;
   long submittedAgeNanos;
   AuthorizeCall submittedCard = AuthorizeCall.getDefaultInstance();
+  SendCondition submittedCondition = SendCondition.NONE;
   int connectionCloseCount;
   boolean isConnectionRetired;
   boolean isStopping;
@@ -106,7 +108,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
     this.lease = new Lease(process::getMonotonicNanos);
     Network network = process.getNetwork(1);
     String node = network.getLocalAddress().node();
-    Rpc rpc = new Rpc(process, network);
+    this.rpc = new Rpc(process, network);
     rpc.registerHandler(
         1,
         FindOperation.getDefaultInstance(),
@@ -204,6 +206,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
     submittedAgeNanos = ageNanos;
     submissions.add(request);
     submittedCard = card;
+    submittedCondition = condition;
     if (followUpRejection != Rejection.NOT_REJECTED && Revisions.hasTarget(request)) {
       onAnswer.accept(new SubmissionResult.Rejected(followUpRejection));
       return;

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.agrona.IoUtil;
 
@@ -64,19 +65,14 @@ public final class Verifier {
             LedgerPayment.parser(),
             payment -> formatKey(payment.getMerchantId(), payment.getIdempotencyKey()));
     var ledgerByReference =
-        new PartitionedSpool<>(
-            directory.resolve("ledger-by-reference"),
-            LedgerPayment.parser(),
-            LedgerPayment::getReference);
+        createLedgerSpool(directory.resolve("by-reference"), LedgerPayment::getReference);
     var acquirerRecords =
         new PartitionedSpool<>(
             directory.resolve("acquirers"), AcquirerRecord.parser(), AcquirerRecord::getReference);
     var rejectedConfirmations =
         new PartitionedSpool<>(
             directory.resolve("confirmations"), Exchange.parser(), Exchange::getCheckoutId);
-    var attemptsById =
-        new PartitionedSpool<>(
-            directory.resolve("attempts"), LedgerPayment.parser(), LedgerPayment::getId);
+    var attemptsById = createLedgerSpool(directory.resolve("attempts"), LedgerPayment::getId);
     try (history;
         rejectedConfirmations;
         attemptsById;
@@ -129,6 +125,11 @@ public final class Verifier {
     keys.finish();
     refunds.finish();
     return findings.createReport();
+  }
+
+  private static PartitionedSpool<LedgerPayment> createLedgerSpool(
+      Path directory, Function<LedgerPayment, String> keyFunction) throws IOException {
+    return new PartitionedSpool<>(directory, LedgerPayment.parser(), keyFunction);
   }
 
   /** Returns the payment and its refunds' attempts, each of which has a reference of its own. */
