@@ -112,6 +112,19 @@ enum PlantedBug {
       "customers",
       "a saved card (is listed|pays)",
       new Edit("gateway.api.SavedCards", "if (saves.isEmpty()) {", "if (true) {")),
+  ADMIT_CONCURRENT_CONFIRMATIONS(
+      "a PaymentIntent is paid or canceled once",
+      new Edit(
+          "payments.shard.IntentService", "waitersByProposedSlot.put(revisionSlot, waiters);", "")),
+
+  CONFIRM_AGAIN_AFTER_A_RESTORE(
+      "restore",
+      "a PaymentIntent is paid or canceled once",
+      new Edit(
+          "payments.shard.RevisionAdmission",
+          "boolean precedesGap =",
+          "boolean precedesGap = false &&")),
+
   KEEP_THE_DUTY_AT_A_CUT_GATEWAY(
       "gateway_link",
       "every approval settles",

@@ -55,7 +55,8 @@ abstract class ExceptionCommand implements Callable<Integer> {
         @Nullable String merchant,
         @Nullable String idempotencyKey,
         @Nullable String payment,
-        @Nullable String refund) {}
+        @Nullable String refund,
+        @Nullable String paymentIntent) {}
 
     @Option(names = "--merchant", paramLabel = "ID", description = "The merchant of the payments.")
     private @Nullable String merchant;
@@ -76,10 +77,17 @@ abstract class ExceptionCommand implements Callable<Integer> {
     private @Nullable String refund;
 
     @Option(
+        names = "--payment-intent",
+        paramLabel = "ID",
+        description =
+            "The id that the merchant holds, if the payment confirmed an earlier PaymentIntent.")
+    private @Nullable String paymentIntent;
+
+    @Option(
         names = "--file",
         paramLabel = "FILE",
         description =
-            "JSON Lines with id and, as needed, merchant, idempotency_key, payment and refund.")
+            "JSON Lines with id and, as needed, merchant, idempotency_key, payment_intent, payment and refund.")
     private @Nullable Path file;
 
     Adopt() {
@@ -90,14 +98,20 @@ abstract class ExceptionCommand implements Callable<Integer> {
     @Override
     List<List<Item>> listPhases(List<String> ids) throws IOException {
       List<Line> lines = new ArrayList<>(file == null ? List.of() : readLines(file));
-      ids.forEach(id -> lines.add(new Line(id, merchant, idempotencyKey, payment, refund)));
+      ids.forEach(
+          id -> lines.add(new Line(id, merchant, idempotencyKey, payment, refund, paymentIntent)));
       List<List<Item>> phases = List.of(new ArrayList<>(), new ArrayList<>());
       for (Line line : lines) {
         if (line.id() == null) {
           throw new OperationException("Every line of " + file + " needs an id");
         }
         AdoptRequest body =
-            new AdoptRequest(line.merchant(), line.idempotencyKey(), line.payment(), line.refund());
+            new AdoptRequest(
+                line.merchant(),
+                line.idempotencyKey(),
+                line.payment(),
+                line.refund(),
+                line.paymentIntent());
         phases.get(line.payment() == null ? 0 : 1).add(new Item(line.id(), body));
       }
       return phases;

@@ -115,7 +115,9 @@ public final class PaymentWriter {
         Revisions.getRootCreatedAtMs(payment));
     boolean isUnconfirmed = Revisions.isUnconfirmed(payment.getKind());
     boolean hasMethod =
-        status != PaymentStatus.CANCELED && !details.getCheckout().getPaymentMethodId().isEmpty();
+        isUnconfirmed
+            && status != PaymentStatus.CANCELED
+            && !details.getCheckout().getPaymentMethodId().isEmpty();
     json.writeStringProperty("status", hasMethod ? "requires_confirmation" : status.getLabel());
     writeNullableString(json, "outcome", isUnconfirmed ? "" : Operations.getOutcomeLabel(outcome));
     json.writeNumberProperty("amount", amount)

@@ -140,6 +140,9 @@ final class Adoption {
     if (Transactions.isRefund(line)) {
       return adoptRefund(request, command);
     }
+    if (command.getRootReference() != 0) {
+      request.getRevisionBuilder().setRootReference(command.getRootReference());
+    }
     boolean isSale = line.getKind() == TransactionKind.TRANSACTION_KIND_SALE;
     return adoptOperation(
         request

@@ -10,6 +10,7 @@ import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
@@ -147,6 +148,9 @@ public record Adoptions(SettlementTables tables, ShardState shard, ExceptionTabl
     }
     if (operation != null) {
       recorded.setMerchant(operation.getMerchant());
+      if (operation.hasRevision()) {
+        recorded.setRootReference(Revisions.getRootReference(operation));
+      }
       if (operation.getKind() == OperationKind.REFUND) {
         recorded
             .setPaymentReference(operation.getPaymentReference())
@@ -166,6 +170,12 @@ public record Adoptions(SettlementTables tables, ShardState shard, ExceptionTabl
         && (request.getPaymentReference() != 0 || request.getRefundReference() != 0)) {
       return "it is no refund, and so takes no payment or refund id";
     }
+    if (request.getRootReference() != 0
+        && request.getRootReference() != recorded.getRootReference()
+        && !(recorded.getRootReference() == 0 && canTakeRoot(exception, request))) {
+      return "it cannot be a confirmation of payment_intent="
+          + References.formatId("pi_", request.getRootReference());
+    }
     int merchant = findMerchant(exception, request.toBuilder().mergeFrom(recorded).build());
     if (isConflict(merchant, request.getMerchant())) {
       return "it belongs to merchant=" + MerchantIds.formatId(merchant);
@@ -181,6 +191,19 @@ public record Adoptions(SettlementTables tables, ShardState shard, ExceptionTabl
     return recordedKey.isEmpty() || key.isEmpty() || recordedKey.equals(key)
         ? NO_REFUSAL
         : "the ledger holds it under another idempotency key";
+  }
+
+  /** Only a payment that the ledger still lacks can join a PaymentIntent. */
+  private boolean canTakeRoot(SettlementException exception, ResolveException request) {
+    AcquirerTransaction line = exception.getTransaction();
+    long rootReference = request.getRootReference();
+    return !Transactions.isRefund(line)
+        && tables.findRecordedOperation(line.getReference()) == null
+        && rootReference < line.getReference()
+        && tables.isOwnReference(rootReference)
+        && (tables.getShardState().findOperation(rootReference) == null
+            ? tables.getGaps().reachesFirstGap(References.getSequence(rootReference))
+            : tables.getShardState().isUnpaidPaymentIntent(request.getMerchant(), rootReference));
   }
 
   private static boolean isConflict(long recordedValue, long requestedValue) {

@@ -231,6 +231,11 @@ final class AppliedState implements ShardState {
   }
 
   @Override
+  public boolean isUnpaidPaymentIntent(int merchant, long rootReference) {
+    return adopter.isUnpaidPaymentIntent(merchant, rootReference);
+  }
+
+  @Override
   public long getUnreservedAmount(Operation payment) {
     return lifecycle.getUnreservedAmount(payment);
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.Decision;
 import dev.lantern.payments.proto.DecisionSource;
 import dev.lantern.payments.proto.Deferral;
@@ -78,8 +79,11 @@ final class OperationAdopter {
             instanceof Admission.Admitted admitted)) {
       return null;
     }
+    if (request.hasRevision() && !tryRestoreRoot(request)) {
+      return null;
+    }
     Operation intent =
-        admitted.request().toBuilder()
+        (request.hasRevision() ? linkAttempt(request) : admitted.request().toBuilder())
             .setReference(operations.adoptReference(request.getReference()))
             .setCreatedAtMs(state.getJournalTimeMs())
             .setIntentEpoch(state.getEpoch())
@@ -87,11 +91,56 @@ final class OperationAdopter {
     if (!key.isEmpty() && holder == null) {
       operations.indexKey(keySlot.slot(), intent.getReference());
     }
+    if (intent.hasRevision()) {
+      operations.indexKey(
+          lifecycle.getRevisions().findSlot(intent.getRevision()), intent.getReference());
+    }
     adoptionCount++;
     state.getAuditor().excludeLaterRecord(intent);
     lifecycle.recordIntent(intent);
     state.getTransitions().listIntent(intent);
     return intent;
+  }
+
+  boolean isUnpaidPaymentIntent(int merchant, long rootReference) {
+    return operations.findOperation(rootReference) instanceof Operation root
+        && Revisions.isRoot(root)
+        && root.getMerchant() == merchant
+        && Revisions.isUnpaid(lifecycle.getRevisions().findLatestRevision(root));
+  }
+
+  /** Creates the PaymentIntent of {@code attempt} if that is lost too. It must be unpaid. */
+  private boolean tryRestoreRoot(Operation attempt) {
+    long rootReference = attempt.getRevision().getRootReference();
+    if (operations.findOperation(rootReference) == null) {
+      Operation root =
+          Operation.newBuilder()
+              .setKind(OperationKind.CHECKOUT)
+              .setMerchant(attempt.getMerchant())
+              .setAmount(attempt.getAmount())
+              .setCurrency(attempt.getCurrency())
+              .setReference(operations.adoptReference(rootReference))
+              .setCreatedAtMs(state.getJournalTimeMs())
+              .setIntentEpoch(state.getEpoch())
+              .build();
+      state.getAuditor().excludeLaterRecord(root);
+      state.getTransitions().listIntent(root);
+      state.getTransitions().decideOperation(root, Outcome.APPROVED, Decision.getDefaultInstance());
+    }
+    return isUnpaidPaymentIntent(attempt.getMerchant(), rootReference);
+  }
+
+  /**
+   * Gives {@code attempt} the next revision, and the last details that name no other card's use.
+   */
+  private Operation.Builder linkAttempt(Operation attempt) {
+    Operation root = operations.getOperation(attempt.getRevision().getRootReference());
+    Operation latest = lifecycle.getRevisions().findLatestRevision(root);
+    Operation content = Revisions.isUnconfirmed(latest.getKind()) ? latest : root;
+    return attempt.toBuilder()
+        .setRevision(Revisions.createNextRevision(latest))
+        .setDetails(
+            Revisions.isUnconfirmed(content.getKind()) ? content.getDetails() : ByteString.EMPTY);
   }
 
   @Nullable Operation findOperationByKey(int merchant, ByteString key) {

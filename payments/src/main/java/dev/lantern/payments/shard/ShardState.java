@@ -114,6 +114,9 @@ public interface ShardState {
    */
   @Nullable Operation adoptDeferredRefund(Operation refund);
 
+  /** Returns whether {@code rootReference} names a PaymentIntent that can take another attempt. */
+  boolean isUnpaidPaymentIntent(int merchant, long rootReference);
+
   /** Returns the operation or the claim that holds the merchant's {@code key}, or null. */
   @Nullable Operation findOperationByKey(int merchant, ByteString key);
 

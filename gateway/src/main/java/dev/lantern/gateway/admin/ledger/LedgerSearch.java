@@ -46,6 +46,16 @@ final class LedgerSearch {
             FindOperation.newBuilder().setReference(reference).setWithFollowUps(true)));
   }
 
+  /** Finds the latest attempt of a PaymentIntent, if that is also its latest revision. */
+  FindOperationResponse findLatestRevision(long reference) {
+    return awaitOperation(
+        requestOperation(
+            FindOperation.newBuilder()
+                .setReference(reference)
+                .setFindsLatestRevision(true)
+                .setWithFollowUps(true)));
+  }
+
   /** Reads concurrently, without follow-ups. */
   List<FindOperationResponse> findByReferences(List<Long> references) {
     return references.stream()

@@ -16,6 +16,7 @@ import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.PaymentStatus;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -58,7 +59,10 @@ final class TimelineReader {
       throw new AdminException(HTTP_BAD_REQUEST, "Search by id or by key, not by both");
     }
     long reference = parseReference(id.get());
-    FindOperationResponse match = search.findByReference(reference);
+    FindOperationResponse match =
+        id.get().strip().toLowerCase(Locale.ROOT).startsWith("pi_")
+            ? search.findLatestRevision(reference)
+            : search.findByReference(reference);
     if (match.hasView()) {
       requireMatchingKind(id.get(), match.getView().getOperation());
     }
@@ -172,7 +176,7 @@ final class TimelineReader {
     Operation payment = root.getView().getOperation();
     PaymentState state = root.getView().getState();
     return new Timeline(
-        formatId(payment.getReference()),
+        formatId(Revisions.getRootReference(payment)),
         MerchantIds.formatId(payment.getMerchant()),
         KeyEncodings.decodeKey(payment.getIdempotencyKey()),
         payment.getAmount(),

@@ -90,7 +90,11 @@ record ExceptionRoutes(
   private SearchRequest searchObject(AdminRequest request) throws IOException {
     SearchRequest body = request.readJson(SearchRequest.class);
     String id = Objects.requireNonNullElse(body.objectId(), "");
-    long reference = parseReference(id.startsWith("re_") ? "re_" : "pi_", id, "payment or refund");
+    long reference =
+        parseReference(
+            id.startsWith("re_") || id.startsWith("ch_") ? id.substring(0, 3) : "pi_",
+            id,
+            "payment, charge or refund");
     int shard = References.getShard(reference);
     if (shard < 1 || shard > reader.getShardCount()) {
       throw new AdminException(HTTP_BAD_REQUEST, "'" + id + "' is not an id of this cluster");
@@ -148,6 +152,9 @@ record ExceptionRoutes(
     if (payment != null) {
       command.setPaymentReference(parseReference("pi_", payment, "payment"));
     }
+    if (body.paymentIntent() instanceof String paymentIntent) {
+      command.setRootReference(parseReference("pi_", paymentIntent, "PaymentIntent"));
+    }
     String refund = body.refund();
     if (refund != null) {
       command.setRefundReference(parseReference("re_", refund, "refund"));
@@ -192,9 +199,10 @@ record ExceptionRoutes(
     int shard = findShard(request, command.getKey());
     ByteString key = command.getIdempotencyKey();
     String refusal = "the merchant and the idempotency key do not belong to this payment";
-    // A payment lives in the shard of its key, and a refund in that of its payment.
+    // A payment lives in the shard of its key, and a confirmation or a refund in that of its
+    // PaymentIntent.
     Optional<ByteString> encodedKey =
-        key.isEmpty() || command.getMerchant() == 0
+        key.isEmpty() || command.getMerchant() == 0 || command.getRootReference() != 0
             ? Optional.of(key)
             : KeyEncodings.findEncodingInShard(
                 key.toStringUtf8(), command.getMerchant(), shard, reader.getShardCount());

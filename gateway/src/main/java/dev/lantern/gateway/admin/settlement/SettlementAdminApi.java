@@ -114,7 +114,8 @@ public final class SettlementAdminApi {
       @Nullable String merchant,
       @Nullable String idempotencyKey,
       @Nullable String payment,
-      @Nullable String refund) {}
+      @Nullable String refund,
+      @Nullable String paymentIntent) {}
 
   /** {@code objectId} is a payment or refund that a merchant holds, and that the ledger lacks. */
   public record SearchRequest(@Nullable String objectId) {}

@@ -178,14 +178,19 @@ final class SettlementReport {
     boolean isRefund = Transactions.isRefund(line);
     TransactionView view = SettlementViews.toView(line);
     return List.of(
-        owner.getRefundReference() == 0
-            ? SettlementViews.formatObjectId(line)
-            : References.formatId("re_", owner.getRefundReference()),
+        formatObjectId(line, owner),
         view.kind(),
         SettlementViews.formatTime(owner.getCreatedAtMs()),
         formatText(KeyEncodings.decodeKey(owner.getIdempotencyKey())),
         line.getCurrency(),
         formatAmount(isRefund ? -line.getAmount() : line.getAmount(), line.getCurrency()));
+  }
+
+  private static String formatObjectId(AcquirerTransaction line, BatchPage.Owner owner) {
+    if (owner.getRootReference() != 0) {
+      return References.formatId("pi_", owner.getRootReference());
+    }
+    return SettlementViews.formatObjectId(line, owner.getRefundReference());
   }
 
   private static long getNetAmount(BatchTotal total) {

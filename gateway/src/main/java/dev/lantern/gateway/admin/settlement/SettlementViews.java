@@ -132,7 +132,7 @@ final class SettlementViews {
     return References.formatId(Transactions.isRefund(line) ? "re_" : "pi_", line.getReference());
   }
 
-  private static String formatObjectId(AcquirerTransaction line, long refundReference) {
+  static String formatObjectId(AcquirerTransaction line, long refundReference) {
     return refundReference == 0
         ? formatObjectId(line)
         : References.formatId("re_", refundReference);

@@ -242,7 +242,12 @@ final class BatchPages {
         Attempts.hasParent(operation)
             ? Objects.requireNonNull(shard.findOperation(operation.getParentReference()))
             : operation;
+    Operation payment =
+        operation.getKind() == OperationKind.CAPTURE
+            ? Objects.requireNonNull(shard.findOperation(operation.getPaymentReference()))
+            : operation;
     return BatchPage.Owner.newBuilder()
+        .setRootReference(payment.getRevision().getRootReference())
         .setRefundReference(
             operation.getKind() == OperationKind.REFUND ? operation.getParentReference() : 0)
         .setMerchant(operation.getMerchant())
