@@ -128,8 +128,10 @@ abstract class BrowserAccessCases {
 
   @Test
   void theCvcOfAStoredCardReachesTheIssuerOnce() {
+    // The simulated issuer reports its checks only for a card with an address.
+    String card = CARD + "&billing_details[address][postal_code]=10115";
     String form =
-        SALE.replace("pm_card_visa", browser.post(METHODS, CARD).getId())
+        SALE.replace("pm_card_visa", browser.post(METHODS, card).getId())
             + "&expand[]=latest_charge";
     String check = "/latest_charge/payment_method_details/card/checks/cvc_check";
 

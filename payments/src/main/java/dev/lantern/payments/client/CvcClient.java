@@ -15,7 +15,7 @@ public final class CvcClient {
   public static final long LIFETIME_NANOS = TimeUnit.MINUTES.toNanos(30);
 
   private static final long KEEP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
-  private static final long FIND_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long FIND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final ShardClient shardClient;
   private final int paymentShardCount;

@@ -150,7 +150,8 @@ record ExceptionRoutes(
     }
     String payment = body.payment();
     if (payment != null) {
-      command.setPaymentReference(parseReference("pi_", payment, "payment"));
+      command.setPaymentReference(
+          parseReference(payment.startsWith("ch_") ? "ch_" : "pi_", payment, "payment"));
     }
     if (body.paymentIntent() instanceof String paymentIntent) {
       command.setRootReference(parseReference("pi_", paymentIntent, "PaymentIntent"));
