@@ -10,7 +10,6 @@ import dev.lantern.gateway.admission.RequestBudget;
 import dev.lantern.gateway.edge.EdgeDispatcher;
 import dev.lantern.gateway.edge.GatewayHealth;
 import dev.lantern.gateway.http.ConnectionGroup;
-import dev.lantern.gateway.http.OverloadControl;
 import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.replication.gateway.EdgeReporter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
@@ -177,7 +176,7 @@ public final class EdgeProcess {
       int maxRequestCount = RequestBudget.computeMaxCount(runtime.getNode().workerCount());
       EdgeDispatcher dispatcher =
           new EdgeDispatcher(loop, loop.getNetwork(), runtime.getTopology(), maxRequestCount, this);
-      connections = port.addLoop(loop, dispatcher, OverloadControl.NONE);
+      connections = port.addLoop(loop, dispatcher);
       statistics = dispatcher.getStatistics();
       loop.schedulePeriodically(
           PUBLISH_PERIOD_NANOS, () -> publishStatistics(dispatcher.getStatistics()));

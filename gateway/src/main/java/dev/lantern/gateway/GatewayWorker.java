@@ -16,7 +16,6 @@ import dev.lantern.gateway.card.CardCipher;
 import dev.lantern.gateway.dispatch.RequestDispatcher;
 import dev.lantern.gateway.dispatch.RequestPipeline;
 import dev.lantern.gateway.http.ConnectionGroup;
-import dev.lantern.gateway.http.OverloadControl;
 import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.gateway.webhook.HttpWebhookSender;
 import dev.lantern.gateway.webhook.WebhookSigner;
@@ -125,7 +124,7 @@ public final class GatewayWorker {
                 lease,
                 new HttpWebhookSender(runtime, loop, signer, process.getApiSettings().cardKeys()))
             : null;
-    connections = process.getPort().addLoop(loop, pipeline.getDispatcher(), OverloadControl.NONE);
+    connections = process.getPort().addLoop(loop, pipeline.getDispatcher());
     loop.schedulePeriodically(PUBLISH_PERIOD_NANOS, this::publishStatistics);
   }
 

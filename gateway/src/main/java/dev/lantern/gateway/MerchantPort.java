@@ -1,7 +1,6 @@
 package dev.lantern.gateway;
 
 import dev.lantern.common.config.NodeConfiguration;
-import dev.lantern.common.node.LoopLagMonitor;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.common.security.SharedTicketKeys;
@@ -11,7 +10,6 @@ import dev.lantern.gateway.http.ConnectionGroup;
 import dev.lantern.gateway.http.HttpLimits;
 import dev.lantern.gateway.http.MerchantListener;
 import dev.lantern.gateway.http.MerchantTls;
-import dev.lantern.gateway.http.OverloadControl;
 import dev.lantern.gateway.request.MerchantHandler;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -71,11 +69,9 @@ public final class MerchantPort {
   }
 
   /** Returns the connections of {@code loop}, which {@code handler} serves. */
-  ConnectionGroup addLoop(NodeLoop loop, MerchantHandler handler, OverloadControl overloadControl) {
-    ConnectionGroup group =
-        new ConnectionGroup(loop.getEventLoop(), limits, handler, overloadControl);
+  ConnectionGroup addLoop(NodeLoop loop, MerchantHandler handler) {
+    ConnectionGroup group = new ConnectionGroup(loop.getEventLoop(), limits, handler);
     groupsByLoop.put(loop, group);
-    new LoopLagMonitor(loop, overloadControl::recordLoopLag);
     return group;
   }
 

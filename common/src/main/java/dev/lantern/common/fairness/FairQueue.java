@@ -102,7 +102,7 @@ public final class FairQueue<T> {
 
   /** Returns whether the next item precedes those of every backlogged key. */
   public boolean hasItemWithinShare() {
-    return !entries.isEmpty() && entries.getFirst().startTime < virtualTime;
+    return !entries.isEmpty() && getFirstStartTime() < virtualTime;
   }
 
   /** Returns the newest entry of the key with the largest excess. The queue must not be empty. */

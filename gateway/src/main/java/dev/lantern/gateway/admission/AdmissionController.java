@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,15 +23,16 @@ public final class AdmissionController {
   /** Stands for the shard of a request whose idempotency key does not determine one. */
   public static final int ANY_SHARD = 0;
 
-  // Shared equally by the shards. The credits at rest allow 60,000 intents a second of 65 ms each.
-  private static final int REST_CREDIT_COUNT = 4_096;
+  // Shared equally by the shards. The most credits allow 60,000 intents a second of 65 ms each.
+  private static final int MAX_CREDIT_COUNT = 4_096;
+  private static final int REST_CREDIT_COUNT = 1_536;
   private static final int START_CREDIT_COUNT = 256;
 
   private static final int MIN_SHARD_CREDIT_COUNT = 8;
 
   private static final CreditLimit.Bounds ANY_SHARD_BOUNDS =
       new CreditLimit.Bounds(
-          /* minCount= */ 64, /* startCount= */ 256, /* restCount= */ 2_048, /* maxCount= */ 2_048);
+          /* minCount= */ 64, /* startCount= */ 256, /* restCount= */ 1_024, /* maxCount= */ 2_048);
 
   /**
    * A disk, a follower or a store of release 0.3.0 reports no delay. An intent's latency above this
@@ -43,6 +45,11 @@ public final class AdmissionController {
 
   /** A shard without a commit for this long is unavailable, and not just overloaded. */
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  // A shard is much slower than the rest after this pause, or below this part of the median
+  // credits.
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int SLOW_SHARD_DIVISOR = 4;
 
   /** Held requests and retries follow a takeover. They are finite, so they are not refused. */
   public static final long TAKEOVER_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -65,7 +72,7 @@ public final class AdmissionController {
   private final List<Shard> shards;
 
   private final List<CreditQueue<Ticket>> queues;
-  private final int[] waitingCounts;
+  private final int[] creditCounts;
   private int tickStartCount;
   private int previousTickStartCount;
 
@@ -83,7 +90,7 @@ public final class AdmissionController {
     loopDelay = new LoopDelay(scheduler);
     intentLatency = new IntentLatency(scheduler.getMonotonicNanos());
     budget = new RequestBudget(maxRequestCount);
-    waitingCounts = new int[paymentShardCount];
+    creditCounts = new int[paymentShardCount];
     acquirerQueue =
         new CreditQueue<>(
             scheduler,
@@ -91,10 +98,13 @@ public final class AdmissionController {
             maxRequestCount / 4,
             Ticket::requestShardCredit,
             Ticket::refuseRequest);
-    int restCount = Math.max(MIN_SHARD_CREDIT_COUNT, REST_CREDIT_COUNT / paymentShardCount);
-    int startCount = Math.max(MIN_SHARD_CREDIT_COUNT, START_CREDIT_COUNT / paymentShardCount);
+    IntUnaryOperator share = count -> Math.max(MIN_SHARD_CREDIT_COUNT, count / paymentShardCount);
     CreditLimit.Bounds bounds =
-        new CreditLimit.Bounds(MIN_SHARD_CREDIT_COUNT, startCount, restCount, restCount);
+        new CreditLimit.Bounds(
+            MIN_SHARD_CREDIT_COUNT,
+            share.applyAsInt(START_CREDIT_COUNT),
+            share.applyAsInt(REST_CREDIT_COUNT),
+            share.applyAsInt(MAX_CREDIT_COUNT));
     int maxWaitingCount = maxRequestCount / 2 / paymentShardCount;
     shards =
         IntStream.rangeClosed(ANY_SHARD, paymentShardCount)
@@ -165,8 +175,8 @@ public final class AdmissionController {
   }
 
   /**
-   * Returns the wait that the requests of most shards have. A few slow shards leave it empty, and
-   * their excess is refused here, because an edge does not know a request's shard.
+   * Returns the operations that wait, except for a few shards that are much slower than the rest.
+   * Their excess is refused here, because an edge does not know a request's shard.
    */
   public EdgeCredits.Backlog getBacklog() {
     int count = countBacklog();
@@ -192,12 +202,19 @@ public final class AdmissionController {
   }
 
   private int countBacklog() {
-    for (int index = 0; index < waitingCounts.length; index++) {
-      waitingCounts[index] = shards.get(index + 1).queue.getWaitingCount();
+    long nowNanos = scheduler.getMonotonicNanos();
+    for (int index = 0; index < creditCounts.length; index++) {
+      creditCounts[index] = shards.get(index + 1).getUsefulCreditCount(nowNanos);
     }
-    Arrays.sort(waitingCounts);
-    int medianCount = waitingCounts[(waitingCounts.length - 1) / 2];
-    return acquirerQueue.getWaitingCount() + medianCount * waitingCounts.length;
+    Arrays.sort(creditCounts);
+    int minCreditCount = creditCounts[creditCounts.length / 2] / SLOW_SHARD_DIVISOR;
+    int count = acquirerQueue.getWaitingCount();
+    for (Shard shard : shards) {
+      if (shard.number != ANY_SHARD && shard.getUsefulCreditCount(nowNanos) >= minCreditCount) {
+        count += shard.queue.getWaitingCount();
+      }
+    }
+    return count;
   }
 
   private void runTick() {
@@ -227,6 +244,12 @@ public final class AdmissionController {
               this::refuseTicket);
     }
 
+    /** Returns 0 if requests wait for a shard that commits nothing. */
+    private int getUsefulCreditCount(long nowNanos) {
+      boolean isPaused = queue.getWaitingCount() > 0 && nowNanos - lastProgressNanos >= PAUSE_NANOS;
+      return isPaused ? 0 : limit.getCount();
+    }
+
     private void refuseTicket(Ticket ticket, RefusalReason reason) {
       boolean isStalled =
           reason != RefusalReason.NOT_ACTIVE
@@ -241,7 +264,7 @@ public final class AdmissionController {
       long delayNanos = loopDelay.getDelayNanos() - ALLOWED_LOOP_DELAY_NANOS;
       int storeShard = number;
       if (number == ANY_SHARD) {
-        storeShard = 1 + scheduler.getRandom().nextInt(waitingCounts.length);
+        storeShard = 1 + scheduler.getRandom().nextInt(creditCounts.length);
       } else {
         delayNanos = Math.max(delayNanos, nowNanos - startNanos - MAX_INTENT_LATENCY_NANOS);
       }

@@ -21,7 +21,7 @@ final class CreditLimit {
   /** An interval ends with the first request that started this long after its beginning. */
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** The target from the limit at rest upward. */
+  /** The target from twice the limit at rest upward. */
   private static final double MIN_TARGET_NANOS = 5e6;
 
   /**
@@ -33,7 +33,7 @@ final class CreditLimit {
   /** Keeps the samples near zero from dominating the geometric mean. */
   private static final double DELAY_OFFSET_NANOS = 2e6;
 
-  private static final double MIN_DECREASE_FACTOR = 0.5;
+  private static final double MIN_DECREASE_FACTOR = 0.25;
   private static final double CONGESTED_GROWTH = 0.15;
 
   /** For this many intervals after a decrease, the limit grows slowly. It then doubles. */
@@ -113,7 +113,7 @@ final class CreditLimit {
     double usedCount = Math.clamp(peakUsage, 1, limit);
     double roundTripNanos = Math.max(delayNanos, (double) roundTripSumNanos / sampleCount);
     double targetNanos =
-        MIN_TARGET_NANOS * Math.sqrt(Math.max(1, bounds.restCount() / usedCount))
+        MIN_TARGET_NANOS * Math.sqrt(Math.max(1, 2 * bounds.restCount() / usedCount))
             + Math.max(0, roundTripNanos - delayNanos - USUAL_ROUND_TRIP_NANOS) / 2;
     boolean isDelayed = delayNanos > targetNanos;
     if (!isDelayed) {

@@ -24,13 +24,13 @@ public final class EdgeCredits {
   }
 
   // For all sessions together.
-  private static final int MIN_TOTAL_COUNT = 64;
+  private static final int MIN_TOTAL_COUNT = 32;
   private static final int START_TOTAL_COUNT = 256;
-  private static final int REST_TOTAL_COUNT = 2_048;
+  private static final int REST_TOTAL_COUNT = 512;
 
   // For one session, whose probes take credits too.
   private static final int MIN_COUNT = 4;
-  private static final int MIN_REST_COUNT = 32;
+  private static final int MIN_REST_COUNT = 16;
 
   /** A short backlog keeps the stores busy, and is in fair order. */
   private static final long ALLOWED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);

@@ -119,7 +119,7 @@ public final class WaitQueue<T> {
 
   /** Returns how many of the merchant's turns would precede a new request of its. */
   public long getBacklogCount(long merchantKey) {
-    return requests.getClock(merchantKey) - Math.max(servedTime, tickServedTime);
+    return requests.getClock(merchantKey) - getServedTime();
   }
 
   /** Refuses the request of {@link #getHeaviestEntry}. */
@@ -161,6 +161,10 @@ public final class WaitQueue<T> {
     tickServedTime = Long.MIN_VALUE;
     tickArrivalCount = 0;
     tickDepartureCount = 0;
+  }
+
+  private long getServedTime() {
+    return Math.max(servedTime, tickServedTime);
   }
 
   private long computeMaxBacklogCount() {

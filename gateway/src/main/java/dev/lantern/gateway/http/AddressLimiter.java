@@ -89,7 +89,7 @@ final class AddressLimiter {
   }
 
   /** One IPv6 host can use every address of its /64. */
-  private static long getPrefix(InetAddress address) {
+  static long getPrefix(InetAddress address) {
     ByteBuffer bytes = ByteBuffer.wrap(address.getAddress());
     return bytes.remaining() == Integer.BYTES ? bytes.getInt() : bytes.getLong();
   }

@@ -82,14 +82,13 @@ public final class ConnectionGroup {
   private int nextSliceIndex;
 
   /** Creates a group that is served by {@code handler}. Callable from any thread. */
-  public ConnectionGroup(
-      EventLoop loop, HttpLimits limits, MerchantHandler handler, OverloadControl overloadControl) {
+  public ConnectionGroup(EventLoop loop, HttpLimits limits, MerchantHandler handler) {
     this.loop = loop;
 
     this.limits = limits;
     this.handler = handler;
     this.buffers = new BufferLimiter(limits.maxBufferedBytesPerLoop());
-    this.readScheduler = new ReadScheduler(loop, overloadControl);
+    this.readScheduler = new ReadScheduler(loop);
     this.idleConnections = new IdleConnections(loop, limits.receiveTimeout());
 
     long slicePeriodNanos =
@@ -246,8 +245,7 @@ public final class ConnectionGroup {
       ReadScheduler.ConnectionReader reader = readScheduler.createReader();
       channel.pipeline().addAfter(channel.pipeline().context(meter).name(), null, reader);
       Http2MerchantConnection codec =
-          new Http2ConnectionBuilder(this, meter.getBudget(), reader::isThrottled)
-              .createConnection();
+          new Http2ConnectionBuilder(this, meter.getBudget(), reader).createConnection();
       channel.pipeline().addLast(codec);
       connection = codec;
       http2Connections.add(codec);

@@ -1,10 +1,15 @@
 package dev.lantern.gateway.http;
 
+import dev.lantern.common.fairness.FairQueue;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
+import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -14,18 +19,27 @@ import java.util.function.Consumer;
  *
  * <p>The newest connection goes first. A load balancer's health check that waited behind the burst
  * would time out, and the load balancer would cause the next burst by closing every connection.
+ *
+ * <p>Every second start goes to the client addresses in turn, so that one address's flood cannot
+ * take all handshakes.
  */
 final class HandshakeQueue {
 
   private static final int MAX_BURST = 32;
 
-  private record WaitingChannel(Channel channel, long acceptNanos) {}
+  private record WaitingChannel(Channel channel, long prefix, long acceptNanos) {}
 
   private final EventExecutor loop;
   private final long intervalNanos;
   private final long timeoutNanos;
   private final Consumer<Channel> handshakeStarter;
-  private final Deque<WaitingChannel> waitingChannels = new ArrayDeque<>();
+  private final SequencedSet<WaitingChannel> waitingChannels = new LinkedHashSet<>();
+
+  /** Each of these addresses has one entry in {@link #prefixes}. */
+  private final Map<Long, SequencedSet<WaitingChannel>> channelsByPrefix = new HashMap<>();
+
+  private final FairQueue<Long> prefixes = new FairQueue<>(/* burstCost= */ 1);
+  private boolean isFairTurn;
   private long nextStartNanos;
 
   /** Creates a queue that closes a channel which has waited for longer than {@code timeout}. */
@@ -41,7 +55,16 @@ final class HandshakeQueue {
   void addChannel(Channel channel) {
     // A reset is reported even while the channel is not read.
     channel.pipeline().addLast(new ConnectionGroup.ErrorHandler());
-    waitingChannels.add(new WaitingChannel(channel, loop.ticker().nanoTime()));
+    long prefix =
+        channel.remoteAddress() instanceof InetSocketAddress address
+            ? AddressLimiter.getPrefix(address.getAddress())
+            : 0;
+    WaitingChannel waiting = new WaitingChannel(channel, prefix, loop.ticker().nanoTime());
+    if (!channelsByPrefix.containsKey(prefix)) {
+      prefixes.addItem(prefix, 1, prefix);
+    }
+    channelsByPrefix.computeIfAbsent(prefix, _ -> new LinkedHashSet<>()).add(waiting);
+    waitingChannels.add(waiting);
     // With others waiting, a timer is already set.
     if (waitingChannels.size() == 1) {
       startHandshakes();
@@ -52,14 +75,15 @@ final class HandshakeQueue {
     long nowNanos = loop.ticker().nanoTime();
     while (!waitingChannels.isEmpty()
         && nowNanos - waitingChannels.getFirst().acceptNanos() > timeoutNanos) {
-      waitingChannels.removeFirst().channel().close();
+      removeChannel(waitingChannels.getFirst()).close();
     }
     long earliestNanos = nowNanos - MAX_BURST * intervalNanos;
     if (nextStartNanos - earliestNanos < 0) {
       nextStartNanos = earliestNanos;
     }
     while (nextStartNanos - nowNanos <= 0 && !waitingChannels.isEmpty()) {
-      Channel channel = waitingChannels.removeLast().channel();
+      isFairTurn = !isFairTurn;
+      Channel channel = removeChannel(isFairTurn ? findFairChannel() : waitingChannels.getLast());
       if (channel.isOpen()) {
         nextStartNanos += intervalNanos;
         channel.pipeline().removeLast();
@@ -68,6 +92,31 @@ final class HandshakeQueue {
     }
     if (!waitingChannels.isEmpty()) {
       loop.schedule(this::startHandshakes, intervalNanos, TimeUnit.NANOSECONDS);
+      return;
     }
+    channelsByPrefix.clear();
+    while (!prefixes.isEmpty()) {
+      prefixes.removeFirst();
+    }
+    prefixes.forgetUsage();
+  }
+
+  /** Returns the newest channel of the address whose turn it is. */
+  private WaitingChannel findFairChannel() {
+    while (true) {
+      long prefix = prefixes.removeFirst();
+      SequencedSet<WaitingChannel> channels = Objects.requireNonNull(channelsByPrefix.get(prefix));
+      if (!channels.isEmpty()) {
+        prefixes.addItem(prefix, 1, prefix);
+        return channels.getLast();
+      }
+      channelsByPrefix.remove(prefix);
+    }
+  }
+
+  private Channel removeChannel(WaitingChannel waiting) {
+    waitingChannels.remove(waiting);
+    Objects.requireNonNull(channelsByPrefix.get(waiting.prefix())).remove(waiting);
+    return waiting.channel();
   }
 }

@@ -9,7 +9,6 @@ import io.netty.handler.codec.http2.Http2ConnectionDecoder;
 import io.netty.handler.codec.http2.Http2ConnectionEncoder;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
-import java.util.function.BooleanSupplier;
 
 /** Sets up Netty's HTTP/2 layer for a merchant, with its limits on floods of cheap frames. */
 final class Http2ConnectionBuilder
@@ -27,12 +26,13 @@ final class Http2ConnectionBuilder
 
   private final ConnectionGroup group;
   private final BufferBudget budget;
-  private final BooleanSupplier isThrottled;
+  private final ReadScheduler.ConnectionReader reader;
 
-  Http2ConnectionBuilder(ConnectionGroup group, BufferBudget budget, BooleanSupplier isThrottled) {
+  Http2ConnectionBuilder(
+      ConnectionGroup group, BufferBudget budget, ReadScheduler.ConnectionReader reader) {
     this.group = group;
     this.budget = budget;
-    this.isThrottled = isThrottled;
+    this.reader = reader;
   }
 
   Http2MerchantConnection createConnection() {
@@ -68,6 +68,6 @@ final class Http2ConnectionBuilder
   @Override
   protected Http2MerchantConnection build(
       Http2ConnectionDecoder decoder, Http2ConnectionEncoder encoder, Http2Settings settings) {
-    return new Http2MerchantConnection(decoder, encoder, settings, group, budget, isThrottled);
+    return new Http2MerchantConnection(decoder, encoder, settings, group, budget, reader);
   }
 }

@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +55,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
 
   private final ConnectionGroup group;
   private final ResponseFrames responseFrames;
-  private final BooleanSupplier isThrottled;
+  private final ReadScheduler.ConnectionReader reader;
   private final BufferBudget budget;
   private final Http2Connection.PropertyKey exchangeKey;
   private final Runnable flushTask = this::flushResponses;
@@ -83,10 +82,10 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
       Http2Settings settings,
       ConnectionGroup group,
       BufferBudget budget,
-      BooleanSupplier isThrottled) {
+      ReadScheduler.ConnectionReader reader) {
     super(decoder, encoder, settings);
     this.group = group;
-    this.isThrottled = isThrottled;
+    this.reader = reader;
     this.budget = budget;
     this.responseFrames = new ResponseFrames(this);
     this.exchangeKey = connection().newKey();
@@ -180,7 +179,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
 
   @Override
   public boolean isThrottled() {
-    return isThrottled.getAsBoolean();
+    return reader.isThrottled();
   }
 
   /** Sends the first GOAWAY of RFC 9113 section 6.8, which refuses no stream in transit. */
@@ -249,6 +248,7 @@ final class Http2MerchantConnection extends Http2ConnectionHandler implements Me
             Objects.toString(headers.path(), ""),
             keys.hasNext() ? keys.next().toString() : null,
             headers::get);
+    reader.recordAuthorization(head.authorization());
     Exchange exchange = new Exchange(head, budget, System.nanoTime());
     stream.setProperty(exchangeKey, exchange);
     transferringCount++;

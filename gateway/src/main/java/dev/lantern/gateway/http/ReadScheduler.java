@@ -1,43 +1,49 @@
 package dev.lantern.gateway.http;
 
+import dev.lantern.common.fairness.FairQueue;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the time that one iteration of an event loop spends on the input of HTTP/2 connections, so
  * that payments in flight, timers and probes keep their latency when the loop is saturated.
  *
  * <p>Input beyond the time slice is deferred, one read for each connection, and the rest stays in
- * the sockets. Connections whose last read caused a refusal are served after all others, so the
- * heaviest merchants get the backpressure however many connections they open.
+ * the sockets. Deferred reads share the loop's time fairly by merchant, so the heaviest merchants
+ * get the backpressure however many connections they open. Unread bytes cost less than any refusal.
  */
 final class ReadScheduler {
   static final long TIME_SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-  /** About a dozen requests. A connection of normal priority is never deferred for so few. */
+  /** About a dozen requests. A merchant within its share is never deferred for so few. */
   static final int MAX_SMALL_READ_BYTES = 4 * 1024;
+
+  /** Only a backlog that has lasted this long delays responses and moves connections. */
+  static final long THROTTLING_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Without a backlog, the merchants' use of the loop is forgotten after this time. */
+  private static final long USAGE_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record DeferredRead(
       ConnectionReader reader, ChannelHandlerContext context, ByteBuf input) {}
 
   private final EventExecutor loop;
-  private final OverloadControl control;
-  private final Queue<DeferredRead> normalReads = new ArrayDeque<>();
-  private final Queue<DeferredRead> lowPriorityReads = new ArrayDeque<>();
+  private final FairQueue<DeferredRead> deferredReads = new FairQueue<>(2 * TIME_SLICE_NANOS);
   private final Runnable iterationTask = this::finishIteration;
   private boolean isIterationTaskScheduled;
   private boolean hasBacklog;
   private long backlogStartNanos;
+  private long usageStartNanos;
   private long spentNanos;
+  private long readerCount;
 
-  ReadScheduler(EventExecutor loop, OverloadControl control) {
+  ReadScheduler(EventExecutor loop) {
     this.loop = loop;
-    this.control = control;
+    this.usageStartNanos = getNowNanos();
   }
 
   /** Returns a handler for the head of one connection's pipeline. */
@@ -51,9 +57,11 @@ final class ReadScheduler {
       backlogStartNanos = nowNanos;
     }
     hasBacklog = isSaturated();
-    control.recordReadBacklog(nowNanos - backlogStartNanos);
-    resumeReads(normalReads);
-    resumeReads(lowPriorityReads);
+    if (!hasBacklog && nowNanos - usageStartNanos >= USAGE_MEMORY_NANOS) {
+      usageStartNanos = nowNanos;
+      deferredReads.forgetUsage();
+    }
+    resumeReads();
     spentNanos = 0;
     isIterationTaskScheduled = hasBacklog;
     if (hasBacklog) {
@@ -62,10 +70,10 @@ final class ReadScheduler {
     }
   }
 
-  /** Processes one read even if the time slice is spent, so that neither queue can starve. */
-  private void resumeReads(Queue<DeferredRead> reads) {
-    while (!reads.isEmpty()) {
-      DeferredRead read = reads.remove();
+  /** Processes one read even if the time slice is spent, so that small reads cannot starve it. */
+  private void resumeReads() {
+    while (!deferredReads.isEmpty()) {
+      DeferredRead read = deferredReads.removeFirst();
       read.reader().resumeRead(read.context(), read.input());
       if (spentNanos >= TIME_SLICE_NANOS) {
         return;
@@ -74,7 +82,7 @@ final class ReadScheduler {
   }
 
   private boolean isSaturated() {
-    return spentNanos >= TIME_SLICE_NANOS || !normalReads.isEmpty() || !lowPriorityReads.isEmpty();
+    return spentNanos >= TIME_SLICE_NANOS || !deferredReads.isEmpty();
   }
 
   private long getNowNanos() {
@@ -86,11 +94,23 @@ final class ReadScheduler {
     /** Exceeds 1 only after the client's FIN, when Netty reads the socket to its end. */
     private int deferredReadCount;
 
-    private boolean hasLowPriority;
+    /** Outside the range of the hashes of API keys. */
+    private final long connectionKey = Long.MAX_VALUE - readerCount++;
 
-    /** Returns whether the connection has low priority while the loop is saturated. */
+    private long shareKey = connectionKey;
+    private int authorizationHash;
+    private @Nullable String latestAuthorization;
+
+    /** Reports the Authorization header of a request that the current read contains. */
+    void recordAuthorization(@Nullable String authorization) {
+      latestAuthorization = authorization;
+    }
+
+    /** Returns whether the connection exceeds its share of a loop that stays saturated. */
     boolean isThrottled() {
-      return hasLowPriority && hasBacklog;
+      return hasBacklog
+          && getNowNanos() - backlogStartNanos >= THROTTLING_BACKLOG_NANOS
+          && deferredReads.getExcess(shareKey) > 0;
     }
 
     @Override
@@ -101,12 +121,12 @@ final class ReadScheduler {
         loop.execute(iterationTask);
       }
       boolean isSmall = input.readableBytes() <= MAX_SMALL_READ_BYTES;
-      if (!isSaturated() || (isSmall && !hasLowPriority && deferredReadCount == 0)) {
+      if (!isSaturated()
+          || (isSmall && deferredReadCount == 0 && deferredReads.getExcess(shareKey) < 0)) {
         processInput(context, input);
       } else {
         deferredReadCount++;
-        (hasLowPriority ? lowPriorityReads : normalReads)
-            .add(new DeferredRead(this, context, input));
+        deferredReads.addItem(shareKey, 0, new DeferredRead(this, context, input));
         context.channel().config().setAutoRead(false);
       }
     }
@@ -121,14 +141,19 @@ final class ReadScheduler {
 
     private void processInput(ChannelHandlerContext context, ByteBuf input) {
       long startNanos = getNowNanos();
-      long requestCount = control.getRequestCount();
-      long refusalCount = control.getRefusalCount();
       context.fireChannelRead(input);
-      spentNanos += getNowNanos() - startNanos;
-      // Changing queues with reads still deferred would reorder the connection's bytes.
-      if (deferredReadCount == 0 && control.getRequestCount() != requestCount) {
-        hasLowPriority = control.getRefusalCount() != refusalCount;
+      long durationNanos = getNowNanos() - startNanos;
+      spentNanos += durationNanos;
+      // Changing the key with reads still deferred would reorder the connection's bytes.
+      if (deferredReadCount == 0 && latestAuthorization != null) {
+        // A connection that mixes or invents API keys has one share of its own.
+        int hash = latestAuthorization.hashCode();
+        shareKey = hash == authorizationHash ? hash : connectionKey;
+        authorizationHash = hash;
       }
+      latestAuthorization = null;
+      // A pause of the process is not the merchant's cost.
+      deferredReads.chargeKey(shareKey, Math.min(durationNanos, TIME_SLICE_NANOS));
     }
 
     private void resumeRead(ChannelHandlerContext context, ByteBuf input) {

@@ -16,7 +16,6 @@ import dev.lantern.gateway.http.ConnectionGroup;
 import dev.lantern.gateway.http.HttpLimits;
 import dev.lantern.gateway.http.MerchantListener;
 import dev.lantern.gateway.http.MerchantTls;
-import dev.lantern.gateway.http.OverloadControl;
 import dev.lantern.gateway.request.MerchantHandler;
 import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.payments.client.PaymentClient;
@@ -88,8 +87,7 @@ public final class WarmUp implements WarmUpRunner.Workload {
         new ConnectionGroup(
             loop.getEventLoop(),
             HttpLimits.createDefaults(1),
-            loop.callAndWait(this::createHandler),
-            OverloadControl.NONE);
+            loop.callAndWait(this::createHandler));
     listener =
         new MerchantListener(
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls, List.of(connections));

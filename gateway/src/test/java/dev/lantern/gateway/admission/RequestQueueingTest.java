@@ -17,7 +17,7 @@ final class RequestQueueingTest {
   private static final int MAX_REQUEST_COUNT = 40_000;
   private static final int MAX_WAITING_COUNT = MAX_REQUEST_COUNT / 4;
   private static final int HEAVY_MERCHANT = 0;
-  private static final int CREDIT_COUNT = 2_048;
+  private static final int CREDIT_COUNT = 768;
 
   private static final int BURST_COUNT = 8;
 
@@ -106,6 +106,16 @@ final class RequestQueueingTest {
     admission.submitRequest(new Request(1, 0), ANY_SHARD);
 
     assertThat(startedMerchants).containsExactly(1);
+  }
+
+  @Test
+  void withholdsNoCreditsFromTheEdgesForOneShardThatCommitsNothing() {
+    submitRequests(HEAVY_MERCHANT, 100);
+    assertThat(admission.getBacklog().requestCount()).isEqualTo(100);
+    world.runFor(CreditQueue.WAIT_TIMEOUT_NANOS / 10);
+
+    assertThat(admission.getWaitingRequestCount()).isEqualTo(100);
+    assertThat(admission.getBacklog().requestCount()).isZero();
   }
 
   @Test

@@ -51,9 +51,8 @@ final class EchoServer implements AutoCloseable {
     loops = new MultiThreadIoEventLoopGroup(loopCount, EpollIoHandler.newFactory());
     for (int index = 0; index < loopCount; index++) {
       EventLoop loop = loops.next();
-      RecordingOverloadControl control = new RecordingOverloadControl();
       eventLoops.add(loop);
-      groups.add(new ConnectionGroup(loop, limits, new EchoHandler(loop, control), control));
+      groups.add(new ConnectionGroup(loop, limits, new EchoHandler(loop)));
     }
     listener =
         new MerchantListener(
@@ -91,11 +90,9 @@ final class EchoServer implements AutoCloseable {
 
   private final class EchoHandler implements MerchantHandler {
     private final EventLoop loop;
-    private final RecordingOverloadControl control;
 
-    private EchoHandler(EventLoop loop, RecordingOverloadControl control) {
+    private EchoHandler(EventLoop loop) {
       this.loop = loop;
-      this.control = control;
     }
 
     @Override
@@ -103,7 +100,6 @@ final class EchoServer implements AutoCloseable {
       pipelinedFlags.add(request.isPipelined());
       Runnable respond = () -> responder.accept(new MerchantResponse(200, request.getBody()));
       if (request.getHead().getPath().equals("/overload")) {
-        control.recordDecision(true);
         LockSupport.parkNanos(10 * ReadScheduler.TIME_SLICE_NANOS);
       }
       if (request.getHead().getPath().equals("/defer")) {

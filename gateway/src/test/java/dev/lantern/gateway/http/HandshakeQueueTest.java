@@ -75,7 +75,6 @@ final class HandshakeQueueTest {
   }
 
   @Test
-  @ExpectedToFail("4.1: one address can take all handshakes")
   void startsTheHandshakeOfAnotherAddressDuringAFlood() {
     addChannels(2);
     Channel merchant =

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.TimeUnit;
@@ -147,16 +148,19 @@ final class MerchantListenerTest {
       sendRequest(client, createPost("/echo", "")).join();
       CompletableFuture<HttpResponse<String>> openResponse =
           sendRequest(client, createPost("/defer", "open"));
+      // Each request takes the loop 30 ms, so that its backlog lasts.
+      List<CompletableFuture<HttpResponse<String>>> responses = new CopyOnWriteArrayList<>();
       await()
           .atMost(Duration.ofSeconds(30))
-          .pollInterval(Duration.ofMillis(1))
+          .pollInterval(Duration.ofMillis(15))
           .until(() -> {
-            sendRequest(client, createPost("/overload", "")).join();
+            responses.add(sendRequest(client, createPost("/overload", "")));
             return groups.stream().allMatch(group -> group.getConnectionCount() == 1);
           });
       deferredResponses.remove().run();
 
       assertThat(openResponse.join().body()).isEqualTo("open");
+      assertThat(responses).allMatch(response -> response.join().statusCode() == 200);
     }
   }
 

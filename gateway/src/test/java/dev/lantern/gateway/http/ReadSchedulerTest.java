@@ -11,7 +11,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Processing a large read takes one time slice of simulated time, and a small one takes none. */
@@ -19,13 +22,12 @@ final class ReadSchedulerTest {
   private static final int LARGE_READ_BYTES = MAX_SMALL_READ_BYTES + 1;
 
   private final EmbeddedChannel loopOwner = new EmbeddedChannel();
-  private final RecordingOverloadControl control = new RecordingOverloadControl();
-  private final ReadScheduler scheduler = new ReadScheduler(loopOwner.eventLoop(), control);
+  private final ReadScheduler scheduler = new ReadScheduler(loopOwner.eventLoop());
   private final List<String> events = new ArrayList<>();
   private final EmbeddedChannel first = createConnection("first");
   private final EmbeddedChannel second = createConnection("second");
   private final EmbeddedChannel third = createConnection("third");
-  private String refusedConnectionName = "";
+  private final Map<String, String> merchantsByConnection = new HashMap<>();
 
   ReadSchedulerTest() {
     loopOwner.freezeTime();
@@ -53,20 +55,27 @@ final class ReadSchedulerTest {
   }
 
   @Test
-  void servesAConnectionLastUntilItsRequestsAreAdmittedAgain() {
-    refusedConnectionName = "second";
-    receiveInput(second, 1);
-    refusedConnectionName = "";
-    receiveInput(first, LARGE_READ_BYTES);
+  void sharesTheLoopByMerchantAndNotByConnection() {
+    merchantsByConnection.put("second", "first");
+    keepBacklog(10);
     events.clear();
-    receiveInput(second, 1);
-    receiveInput(third, LARGE_READ_BYTES);
-    finishIteration();
-    assertThat(events).containsExactly("third", "third complete", "second", "second complete");
+    keepBacklog(100);
 
-    receiveInput(first, LARGE_READ_BYTES);
+    assertThat(Collections.frequency(events, "third")).isBetween(49, 51);
+  }
+
+  @Test
+  void defersTheSmallReadsOfAMerchantBeyondItsShare() {
+    for (int count = 0; count < 4; count++) {
+      receiveInput(first, LARGE_READ_BYTES);
+      finishIteration();
+    }
+    receiveInput(third, LARGE_READ_BYTES);
+    events.clear();
+    receiveInput(first, 1);
     receiveInput(second, 1);
-    assertThat(events).endsWith("first complete", "second", "second complete");
+
+    assertThat(events).containsExactly("second", "second complete");
   }
 
   @Test
@@ -94,15 +103,33 @@ final class ReadSchedulerTest {
   }
 
   @Test
-  void reportsTheDurationOfABacklogAndItsEnd() {
-    for (int iteration = 0; iteration < 3; iteration++) {
+  void throttlesAConnectionOnlyDuringALastingBacklog() {
+    ReadScheduler.ConnectionReader reader =
+        first.pipeline().get(ReadScheduler.ConnectionReader.class);
+    int iterationCount = (int) (ReadScheduler.THROTTLING_BACKLOG_NANOS / TIME_SLICE_NANOS);
+    for (int iteration = 0; iteration < iterationCount + 5; iteration++) {
       receiveInput(first, LARGE_READ_BYTES);
       finishIteration();
+      if (iteration < iterationCount) {
+        assertThat(reader.isThrottled()).isFalse();
+      }
     }
-    finishIteration();
+    assertThat(reader.isThrottled()).isTrue();
 
-    assertThat(control.backlogNanos).hasSize(4).startsWith(0L).endsWith(0L);
-    assertThat(control.backlogNanos.get(2)).isGreaterThanOrEqualTo(2 * TIME_SLICE_NANOS);
+    finishIteration();
+    assertThat(reader.isThrottled()).isFalse();
+  }
+
+  /** Every connection that is being read has input in each iteration. */
+  private void keepBacklog(int iterationCount) {
+    for (int iteration = 0; iteration < iterationCount; iteration++) {
+      for (EmbeddedChannel connection : List.of(first, second, third)) {
+        if (connection.config().isAutoRead()) {
+          receiveInput(connection, LARGE_READ_BYTES);
+        }
+      }
+      finishIteration();
+    }
   }
 
   private static ByteBuf receiveInput(EmbeddedChannel connection, int sizeBytes) {
@@ -117,13 +144,14 @@ final class ReadSchedulerTest {
   }
 
   private EmbeddedChannel createConnection(String name) {
+    ReadScheduler.ConnectionReader reader = scheduler.createReader();
     return new EmbeddedChannel(
-        scheduler.createReader(),
+        reader,
         new SimpleChannelInboundHandler<ByteBuf>() {
           @Override
           protected void channelRead0(ChannelHandlerContext context, ByteBuf input) {
             events.add(name);
-            control.recordDecision(name.equals(refusedConnectionName));
+            reader.recordAuthorization(merchantsByConnection.getOrDefault(name, name));
             if (input.readableBytes() == LARGE_READ_BYTES) {
               loopOwner.advanceTimeBy(TIME_SLICE_NANOS, NANOSECONDS);
             }
