@@ -23,7 +23,7 @@ final class CongestionControl {
   static final RawUnixChannelOption OPTION =
       new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION, MAX_NAME_LENGTH);
 
-  private static final AtomicBoolean hasWarned = new AtomicBoolean();
+  private static final AtomicBoolean HAS_WARNED = new AtomicBoolean();
 
   private CongestionControl() {}
 
@@ -32,7 +32,7 @@ final class CongestionControl {
     try {
       channel.config().setOption(OPTION, encodeName("bbr"));
     } catch (ChannelException e) {
-      if (!hasWarned.getAndSet(true)) {
+      if (!HAS_WARNED.getAndSet(true)) {
         LOG.warn(
             "Cannot use BBR, so packet loss can remove the standby: run 'modprobe tcp_bbr'", e);
       }
