@@ -1,6 +1,6 @@
-# A shard that the active site has lost entirely needs a takeover
+# A shard that the active site had lost entirely needed a takeover
 
-**Open.** No data is lost.
+**Fixed.** No data was lost.
 
 **Found by.** Settlement schedule 7100707 at 16b409a0, in a model-run campaign. Later commits draw other schedules from that seed.
 
@@ -18,5 +18,10 @@
 
 It takes two faults: the loss of every replica of a shard at the active site, and a standby that lacks acquirers, merchants or gateways. The seed passes once site a's link returns, because the takeover then happens.
 
-**Possible fix, not built.** Let a replica start its rebuild from the view, when its shard has no leader and a member at the other site has trimmed entries that it lacks. The copy already ignores terms.
-It must then become a candidate from the installed snapshot, which needs its own check against R6.
+**Fix.** When a shard has had no leader for 5 s, the active site has no candidate and the standby has one, the witnesses put the start of the standby's journal into the view as `required_snapshot_index`.
+A store whose log ends before that index then rebuilds, as it would on a leader's order. The snapshot supersedes its whole log, so it gives up nothing that it has acknowledged. It becomes a candidate that can copy entries,
+and its election needs the same seals as any other (R5, R6).
+
+**Test.** `EmptiedSiteTest`, whose four seeds had no leader within 30 s before the fix.
+
+**Still open.** A store whose log is longer than that index, but diverges before it, does not rebuild. That was not seen.

@@ -74,9 +74,11 @@ final class ClusterWaiter {
   private void requireRedundancy() {
     for (int count = cluster.getTopology().getPaymentShardCount() / 4; count > 0; count--) {
       List<List<String>> placement = getPlacement();
-      // The condition can also hold for one poll between two moves.
-      if (waitUntil(cluster::isFullyRedundant, REDUNDANCY_TIMEOUT_NANOS)
-          && waitUntil(cluster::isFullyRedundant, POLL_PERIOD_NANOS)) {
+      // The condition can also hold for one poll between two moves, or just before a switchover.
+      BooleanSupplier isSteadilyRedundant =
+          () ->
+              cluster.isFullyRedundant() && waitUntil(cluster::isFullyRedundant, POLL_PERIOD_NANOS);
+      if (waitUntil(isSteadilyRedundant, REDUNDANCY_TIMEOUT_NANOS)) {
         return;
       }
       if (placement.equals(getPlacement())) {
