@@ -114,12 +114,8 @@ public final class Verifier {
             acquirerRecords,
             ledgerByReference,
             List.of(references::checkReference, cards::checkReference)));
-    runTasks(
-        executor,
-        createJoinTasks(
-            rejectedConfirmations,
-            attemptsById,
-            List.of(new CheckoutChecker(findings)::checkCheckout)));
+    JoinedGroupChecker<Exchange> checkouts = new CheckoutChecker(findings)::checkCheckout;
+    runTasks(executor, createJoinTasks(rejectedConfirmations, attemptsById, List.of(checkouts)));
     fencing.finish();
     outages.finish();
     keys.finish();
