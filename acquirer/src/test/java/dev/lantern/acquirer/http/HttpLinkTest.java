@@ -44,7 +44,7 @@ final class HttpLinkTest {
   private final RequestLimit requestLimit = new RequestLimit();
   private final HttpLink link =
       new HttpLink(
-          "acquirer.test", listener, requestLimit, CallContext.createDetached(0), Map.of());
+          "acquirer.test", listener, requestLimit, CallContext.createDetached(0), Map.of("authorization", "Bearer t"));
   private final Server server = new Server();
   private int streamId;
 
@@ -56,6 +56,17 @@ final class HttpLinkTest {
     streamId = (int) link.writeCall(SALE);
     exchangeBytes();
     assertThat(server.streamIds).containsExactly(streamId);
+  }
+
+  @Test
+  void sendsTheCredentialsWithEveryCall() {
+    AcquirerCall.Builder reversal = AcquirerCall.newBuilder();
+    reversal.getReverseBuilder().setTransactionId(7).setRemainingAmount(100);
+
+    link.writeCall(reversal.build());
+    exchangeBytes();
+
+    assertThat(server.requests).containsExactly("/v1/authorizations Bearer t", "/v1/partial_reversals Bearer t");
   }
 
   @ParameterizedTest
@@ -316,6 +327,7 @@ final class HttpLinkTest {
 
   private final class Server extends Http2FrameAdapter {
     final List<Integer> streamIds = new ArrayList<>();
+    final List<String> requests = new ArrayList<>();
     final ByteArrayOutputStream bodies = new ByteArrayOutputStream();
     final Http2ConnectionHandler handler =
         new Http2ConnectionHandlerBuilder()
@@ -339,6 +351,11 @@ final class HttpLinkTest {
       handler
           .encoder()
           .writeData(getContext(), streamId, data, 0, isLast, serverChannel.newPromise());
+    }
+
+    @Override
+    public void onHeadersRead(ChannelHandlerContext context, int id, Http2Headers headers, int dependency, short weight, boolean isExclusive, int padding, boolean isLast) {
+      requests.add(headers.path() + " " + headers.get("authorization"));
     }
 
     @Override

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
  * id that is not the plain decimal form of its number is also kept as a transaction text.
  */
 public final class TransactionIds {
-  public static final int MAX_TEXT_LENGTH = 64;
+  private static final int MAX_TEXT_LENGTH = 64;
 
   private static final String MAX_NUMBER = Long.toUnsignedString(-1);
 
@@ -54,8 +54,7 @@ public final class TransactionIds {
     return text.isEmpty() ? Long.toUnsignedString(number) : text;
   }
 
-  /** Returns whether {@code number} can stand for an id that only its text reproduces. */
-  public static boolean isHash(long number) {
+  private static boolean isHash(long number) {
     return (number & HASH_PREFIX) == HASH_PREFIX;
   }
 }

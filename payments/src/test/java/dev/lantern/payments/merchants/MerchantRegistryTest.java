@@ -1,5 +1,8 @@
 package dev.lantern.payments.merchants;
 
+import dev.lantern.payments.merchants.proto.ChangeAcceptors;
+import dev.lantern.payments.merchants.proto.AcceptorChange;
+import dev.lantern.payments.acquirer.proto.CardAcceptor;
 import static dev.lantern.payments.merchants.proto.RejectionReason.REJECTION_REASON_DUPLICATE_KEY;
 import static dev.lantern.payments.merchants.proto.RejectionReason.REJECTION_REASON_DUPLICATE_REFERENCE;
 import static dev.lantern.payments.merchants.proto.RejectionReason.REJECTION_REASON_NONE;
@@ -62,6 +65,31 @@ final class MerchantRegistryTest {
     sendChunk("corrected", 0, true, "r1", "r2");
     assertThat(listReferences()).containsExactly("taken", "r1", "r2");
     assertThat(directory.findByApiKey("import-r1")).isNull();
+  }
+
+  @Test
+  void mergesAllChangesOfAcceptorsOrNone() {
+    sendChunk("import", 0, true, "r1");
+    MerchantCommand.Builder first = createCommand("first");
+    ChangeAcceptors.Builder changes = first.getChangeAcceptorsBuilder();
+    changes.addChangesBuilder().setNumber(1).setCategory("5411").addAccountsBuilder().setAcquirer("y").setMerchantId("Y").setTerminalId("T");
+    changes.addChangesBuilder().setNumber(1).addAccountsBuilder().setAcquirer("x").setMerchantId("X");
+    MerchantCommand.Builder second = createCommand("second");
+    AcceptorChange.Builder change = second.getChangeAcceptorsBuilder().addChangesBuilder().setNumber(1).setCity("Oslo");
+    change.addAccountsBuilder().setAcquirer("x").setMerchantId("");
+    change.addAccountsBuilder().setAcquirer("y").setMerchantId("Z");
+    MerchantCommand.Builder refused = createCommand("refused");
+    refused.getChangeAcceptorsBuilder().addChangesBuilder().setNumber(1).setCategory("0000");
+    refused.getChangeAcceptorsBuilder().addChangesBuilder().setNumber(2);
+
+    assertThat(registry.applyCommand(first.build(), term).getMerchants(0).getAcceptor().getAccountsCount()).isEqualTo(2);
+    assertThat(registry.applyCommand(refused.build(), term).getRejectedIndex()).isEqualTo(1);
+    registry.applyCommand(second.build(), term);
+
+    synchronizeDirectory();
+    CardAcceptor.Builder expected = CardAcceptor.newBuilder().setCategory("5411").setCity("Oslo");
+    expected.addAccountsBuilder().setAcquirer("y").setMerchantId("Z").setTerminalId("T");
+    assertThat(directory.getAcceptor(1)).isEqualTo(expected.build());
   }
 
   @Test
