@@ -22,7 +22,8 @@ final class CredentialFilesTest {
   @Test
   void readsHeadersAndKeysAsEditorsSaveThem() throws IOException {
     Files.writeString(file, "\ufeffAuthorization: Basic YTpi \r\n\r\nX-Api-Key:k:1\r\n");
-    assertThat(CredentialFiles.readHeaders(file)).isEqualTo(Map.of("authorization", "Basic YTpi", "x-api-key", "k:1"));
+    assertThat(CredentialFiles.readHeaders(file))
+        .isEqualTo(Map.of("authorization", "Basic YTpi", "x-api-key", "k:1"));
 
     Files.writeString(file, "0011 2233 4455 66aA\n");
     assertThat(CredentialFiles.readKey(file)).asHexString().isEqualTo("00112233445566AA");
@@ -33,7 +34,11 @@ final class CredentialFilesTest {
   void refusesAWrongFileWithoutQuotingIt(String text) throws IOException {
     Files.writeString(file, text);
 
-    assertThatThrownBy(() -> CredentialFiles.readHeaders(file)).hasMessageContaining(file.toString()).hasMessageNotContaining("hunter2");
-    assertThatThrownBy(() -> CredentialFiles.readKey(file)).hasMessageContaining("hexadecimal").hasMessageNotContaining("hunter2");
+    assertThatThrownBy(() -> CredentialFiles.readHeaders(file))
+        .hasMessageContaining(file.toString())
+        .hasMessageNotContaining("hunter2");
+    assertThatThrownBy(() -> CredentialFiles.readKey(file))
+        .hasMessageContaining("hexadecimal")
+        .hasMessageNotContaining("hunter2");
   }
 }

@@ -75,6 +75,9 @@ public final class SettlementSchedule {
     if (seed % 4 < 2) {
       cluster.useSmallSegments();
     }
+    if (seed % 3 == 0 && !faults.contains(SettlementFault.UPGRADE)) {
+      cluster.getAcquirerLinks().useOpaqueIds();
+    }
     merchants = new Merchants(cluster);
     waiter = new ClusterWaiter(cluster);
     operator = new SimulatedOperator(cluster, history);

@@ -9,6 +9,7 @@ import dev.lantern.common.admin.AdminRequest;
 import dev.lantern.common.admin.LoopCalls;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.node.NodeRuntime;
+import dev.lantern.replication.witness.AcquirerStatus;
 import dev.lantern.replication.witness.ClusterStatus;
 import dev.lantern.replication.witness.WitnessNode;
 import java.time.Duration;
@@ -96,14 +97,16 @@ final class StatusSource {
     return merged.setAll(Json.MAPPER.<ObjectNode>valueToTree(external));
   }
 
+  /** The cluster's acquirers include those that were added after this witness started. */
   private List<String> listUnreachableAcquirers(ClusterStatus status) {
+    List<String> names =
+        status.acquirers().isEmpty()
+            ? runtime.getConfiguration().acquirers().stream().map(AcquirerProfile::name).toList()
+            : status.acquirers().stream().map(AcquirerStatus::name).toList();
     return status.sites().stream()
         .filter(site -> site.name().equals(status.activeSite()) && site.liveGatewayCount() > 0)
         .flatMap(site -> Stream.ofNullable(site.reachableAcquirers()))
-        .flatMap(reachable ->
-            runtime.getConfiguration().acquirers().stream()
-                .map(AcquirerProfile::name)
-                .filter(name -> !reachable.contains(name)))
+        .flatMap(reachable -> names.stream().filter(name -> !reachable.contains(name)))
         .toList();
   }
 }

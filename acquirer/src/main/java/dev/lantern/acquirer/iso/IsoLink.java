@@ -164,7 +164,7 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
   @Override
   protected void channelRead0(ChannelHandlerContext handlerContext, ByteBuf frame) {
     try {
-      handleMessage(dialect.format().decodeMessage(frame.duplicate()), frame);
+      handleMessage(dialect.format().decodeMessage(frame), frame);
     } catch (IllegalArgumentException e) {
       if (state == State.SIGNING_ON) {
         throw e;

@@ -44,7 +44,11 @@ final class HttpLinkTest {
   private final RequestLimit requestLimit = new RequestLimit();
   private final HttpLink link =
       new HttpLink(
-          "acquirer.test", listener, requestLimit, CallContext.createDetached(0), Map.of("authorization", "Bearer t"));
+          "acquirer.test",
+          listener,
+          requestLimit,
+          CallContext.createDetached(0),
+          Map.of("authorization", "Bearer t"));
   private final Server server = new Server();
   private int streamId;
 
@@ -66,7 +70,8 @@ final class HttpLinkTest {
     link.writeCall(reversal.build());
     exchangeBytes();
 
-    assertThat(server.requests).containsExactly("/v1/authorizations Bearer t", "/v1/partial_reversals Bearer t");
+    assertThat(server.requests)
+        .containsExactly("/v1/authorizations Bearer t", "/v1/partial_reversals Bearer t");
   }
 
   @ParameterizedTest
@@ -354,7 +359,15 @@ final class HttpLinkTest {
     }
 
     @Override
-    public void onHeadersRead(ChannelHandlerContext context, int id, Http2Headers headers, int dependency, short weight, boolean isExclusive, int padding, boolean isLast) {
+    public void onHeadersRead(
+        ChannelHandlerContext context,
+        int id,
+        Http2Headers headers,
+        int dependency,
+        short weight,
+        boolean isExclusive,
+        int padding,
+        boolean isLast) {
       requests.add(headers.path() + " " + headers.get("authorization"));
     }
 

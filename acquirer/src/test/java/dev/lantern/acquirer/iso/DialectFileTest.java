@@ -45,13 +45,15 @@ final class DialectFileTest {
   void encodesAndDecodesAsTheFileSays(String line, String expectedHex) throws IOException {
     var format = readDialect(line).format();
 
-    ByteBuf frame = format.encodeFrame(new IsoMessage(format, 200).setField(2, "12345").setField(39, "A1"));
+    ByteBuf frame =
+        format.encodeFrame(new IsoMessage(format, 200).setField(2, "12345").setField(39, "A1"));
 
     assertThat(ByteBufUtil.hexDump(frame)).isEqualTo(expectedHex.replace(" ", ""));
     EmbeddedChannel channel = new EmbeddedChannel(format.getFraming().createFrameDecoder());
     channel.writeInbound(frame);
     IsoMessage decoded = format.decodeMessage(channel.readInbound());
-    assertThat(decoded.getType() + " " + decoded.getField(2) + " " + decoded.getField(39)).isEqualTo("200 12345 A1");
+    assertThat(decoded.getType() + " " + decoded.getField(2) + " " + decoded.getField(39))
+        .isEqualTo("200 12345 A1");
   }
 
   @ParameterizedTest
@@ -79,7 +81,7 @@ final class DialectFileTest {
           rows: {total: "{currency}{charge_count}"}           | needs a width
           mac: {algorithm: md5}                               | expected one of [retail, aes_cmac, hmac_sha256]
           messages: {sale: {type: 200}}                       | expected four digits
-          messages: {sale: {like: verification}}              | in a cycle
+          messages: {sale: {like: sale}}                      | in a cycle
           messages: {sale: {fields: {4: {amount}}}}           | {amount} needs quotation marks
           messages: {sale: {fields: {4: "{amont}"}}}          | got 'amont'
           messages: {sale: {fields: {4: "{amount"}}}          | a brace has no counterpart
@@ -102,23 +104,27 @@ final class DialectFileTest {
     assertThatThrownBy(() -> readDialect(line))
         .isInstanceOf(OperationException.class)
         .hasMessageContaining(expectedCause)
-        .hasMessageContaining(expectedCause.startsWith("like") ? "simulator: line " : file + ": line 2: ");
+        .hasMessageContaining(
+            expectedCause.startsWith("like") ? "simulator: line " : file + ": line 2: ");
   }
 
   @ParameterizedTest
   @CsvSource({"08, DECLINED", "00, APPROVED", "51, UNKNOWN", "41, DECLINED"})
   void letsAFileRedefineInheritedCodes(String code, Status expected) throws IOException {
     Dialect dialect = readDialect("codes: {expired_card: [08], insufficient_funds: none}");
-    IsoMessage response = new IsoMessage(dialect.format(), 210).setField(39, code).setField(62, "7");
+    IsoMessage response =
+        new IsoMessage(dialect.format(), 210).setField(39, code).setField(62, "7");
 
-    assertThat(dialect.getMessage(MessageKind.SALE).readResult(response).getStatus()).isEqualTo(expected);
+    assertThat(dialect.getMessage(MessageKind.SALE).readResult(response).getStatus())
+        .isEqualTo(expected);
   }
 
   @Test
   void readsAFileAsWindowsSavesIt() throws IOException {
     Files.writeString(file, "\ufeffbase: simulator\r\nencoding: {text: EBCDIC}\r\n");
 
-    assertThat(DialectFile.readDialect(file).format().getField(39).encoding()).hasToString("EBCDIC");
+    assertThat(DialectFile.readDialect(file).format().getField(39).encoding())
+        .hasToString("EBCDIC");
   }
 
   private Dialect readDialect(String line) throws IOException {

@@ -78,7 +78,8 @@ final class ResponseMatchingTest {
     requests.reversed().forEach(request -> respond(request, "00"));
     requests.forEach(request -> respond(request, "00"));
 
-    assertThat(listener.getEvents()).containsExactly(inquiryId + ":APPROVED", saleId + ":APPROVED", "0:APPROVED");
+    assertThat(listener.getEvents())
+        .containsExactly(inquiryId + ":APPROVED", saleId + ":APPROVED", "0:APPROVED");
   }
 
   @Test
@@ -98,7 +99,10 @@ final class ResponseMatchingTest {
     List<String> codes =
         List.of("161", "999", "002", "001").stream()
             .map(function -> {
-              channel.writeInbound(dialect.format().encodeFrame(new IsoMessage(dialect.format(), 800).setField(70, function)));
+              channel.writeInbound(
+                  dialect
+                      .format()
+                      .encodeFrame(new IsoMessage(dialect.format(), 800).setField(70, function)));
               return readRequest().getField(39) + " " + link.isExpiring();
             })
             .toList();
@@ -113,9 +117,11 @@ final class ResponseMatchingTest {
   }
 
   private void respond(IsoMessage request, String code) {
-    IsoMessage response = new IsoMessage(dialect.format(), IsoMessage.getResponseType(request.getType()));
+    IsoMessage response =
+        new IsoMessage(dialect.format(), IsoMessage.getResponseType(request.getType()));
     List.of(3, 11, 37).forEach(number -> response.copyField(number, request));
-    channel.writeInbound(dialect.format().encodeFrame(response.setField(39, code).setField(62, "T-7")));
+    channel.writeInbound(
+        dialect.format().encodeFrame(response.setField(39, code).setField(62, "T-7")));
   }
 
   private static AcquirerCall createSale(long reference) {

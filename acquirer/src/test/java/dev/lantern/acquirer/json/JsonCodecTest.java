@@ -1,6 +1,5 @@
 package dev.lantern.acquirer.json;
 
-import dev.lantern.payments.acquirer.proto.CardAcceptor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import dev.lantern.acquirer.link.CallContext;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.CardAcceptor;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,13 +109,20 @@ final class JsonCodecTest {
     byte[] body = "{\"status\":\"approved\",\"transaction_id\":\"ch_1A\"}".getBytes(UTF_8);
     var approval = JsonCodec.decodeResponse(body).result();
     AcquirerCall.Builder refund = AcquirerCall.newBuilder().setMerchant(3);
-    refund.getRefundBuilder().setChargeTransactionId(approval.getTransactionId()).setChargeTransactionText(approval.getTransactionText());
+    refund
+        .getRefundBuilder()
+        .setChargeTransactionId(approval.getTransactionId())
+        .setChargeTransactionText(approval.getTransactionText());
     CardAcceptor.Builder acceptor = CardAcceptor.newBuilder();
     acceptor.addAccountsBuilder().setAcquirer("x").setMerchantId("X3");
     acceptor.addAccountsBuilder().setAcquirer("y").setMerchantId("Y3").setTerminalId("T1");
 
-    byte[] request = JsonCodec.encodeCall(refund.build(), new CallContext("y", _ -> acceptor.build(), _ -> "", () -> 0));
+    byte[] request =
+        JsonCodec.encodeCall(
+            refund.build(), new CallContext("y", _ -> acceptor.build(), _ -> "", () -> 0));
 
-    assertThat(request).asString().endsWith("\"transaction_id\":\"ch_1A\",\"merchant_id\":\"Y3\",\"terminal_id\":\"T1\"}");
+    assertThat(request)
+        .asString()
+        .endsWith("\"transaction_id\":\"ch_1A\",\"merchant_id\":\"Y3\",\"terminal_id\":\"T1\"}");
   }
 }

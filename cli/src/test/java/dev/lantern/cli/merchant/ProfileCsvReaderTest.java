@@ -15,13 +15,22 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class ProfileCsvReaderTest {
   @Test
   void readsASpreadsheetsExport() {
-    String text = "Merchant\n\nMCC;Reference;Acquirer;MID;Descriptor;Country;Entry Mode\n742;m1;Bank;007;Café;fr;MO/TO\n;m1;b;None;;;\n";
+    String text =
+        "Merchant\n\nMCC;Reference;Acquirer;MID;Descriptor;Country;Entry Mode\n742;m1;Bank;007;Café;fr;MO/TO\n;m1;b;None;;;\n";
 
     assertThat(parseProfiles(text))
         .extracting(Row::profile)
         .containsExactly(
-            new MerchantProfile("0742", "Cafe", null, "FR", null, "mail_order", List.of(new Account("bank", "007", null))),
-            new MerchantProfile(null, null, null, null, null, null, List.of(new Account("b", "", null))));
+            new MerchantProfile(
+                "0742",
+                "Cafe",
+                null,
+                "FR",
+                null,
+                "mail_order",
+                List.of(new Account("bank", "007", null))),
+            new MerchantProfile(
+                null, null, null, null, null, null, List.of(new Account("b", "", null))));
   }
 
   @ParameterizedTest
@@ -41,7 +50,8 @@ final class ProfileCsvReaderTest {
           m1,bank,2,5999,   | category is '5999', but '5411' in row 2
           """)
   void namesAWrongRow(String row, String expectedCause) {
-    assertThatThrownBy(() -> parseProfiles("merchant,acquirer,mid,mcc,country\nm1,b,1,5411,\n" + row))
+    assertThatThrownBy(
+            () -> parseProfiles("merchant,acquirer,mid,mcc,country\nm1,b,1,5411,\n" + row))
         .hasMessageContainingAll("nothing was imported", "row 3: ", expectedCause);
   }
 

@@ -108,7 +108,7 @@ public record AcquirerProfile(
       requirePresent("ca_certificate", caCertificate);
       endpoints = Collections.unmodifiableMap(new EnumMap<>(endpoints));
       require(
-          dialect == null || protocol == Protocol.ISO_8583, "dialect requires protocol iso-8583");
+          dialect == null || protocol == Protocol.ISO_8583, "dialect requires protocol iso8583");
       if (credentials != null) {
         credentials.checkProtocol(protocol);
       }
@@ -156,7 +156,7 @@ public record AcquirerProfile(
           "credentials.headers requires protocol http-json");
       require(
           (macKey == null && keyEncryptionKey == null) || protocol == Protocol.ISO_8583,
-          "credentials.mac_key and key_encryption_key require protocol iso-8583");
+          "credentials.mac_key and key_encryption_key require protocol iso8583");
     }
   }
 

@@ -1,8 +1,5 @@
 package dev.lantern.payments.merchants;
 
-import dev.lantern.payments.merchants.proto.ChangeAcceptors;
-import dev.lantern.payments.merchants.proto.AcceptorChange;
-import dev.lantern.payments.acquirer.proto.CardAcceptor;
 import static dev.lantern.payments.merchants.proto.RejectionReason.REJECTION_REASON_DUPLICATE_KEY;
 import static dev.lantern.payments.merchants.proto.RejectionReason.REJECTION_REASON_DUPLICATE_REFERENCE;
 import static dev.lantern.payments.merchants.proto.RejectionReason.REJECTION_REASON_NONE;
@@ -13,7 +10,10 @@ import static dev.lantern.payments.merchants.proto.RejectionReason.REJECTION_REA
 import static dev.lantern.payments.merchants.proto.RejectionReason.REJECTION_REASON_UNKNOWN_MERCHANT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lantern.payments.acquirer.proto.CardAcceptor;
+import dev.lantern.payments.merchants.proto.AcceptorChange;
 import dev.lantern.payments.merchants.proto.ApiKeyRecord;
+import dev.lantern.payments.merchants.proto.ChangeAcceptors;
 import dev.lantern.payments.merchants.proto.ChangeCursor;
 import dev.lantern.payments.merchants.proto.ChunkResult;
 import dev.lantern.payments.merchants.proto.CreateMerchants;
@@ -72,17 +72,36 @@ final class MerchantRegistryTest {
     sendChunk("import", 0, true, "r1");
     MerchantCommand.Builder first = createCommand("first");
     ChangeAcceptors.Builder changes = first.getChangeAcceptorsBuilder();
-    changes.addChangesBuilder().setNumber(1).setCategory("5411").addAccountsBuilder().setAcquirer("y").setMerchantId("Y").setTerminalId("T");
-    changes.addChangesBuilder().setNumber(1).addAccountsBuilder().setAcquirer("x").setMerchantId("X");
+    changes
+        .addChangesBuilder()
+        .setNumber(1)
+        .setCategory("5411")
+        .addAccountsBuilder()
+        .setAcquirer("y")
+        .setMerchantId("Y")
+        .setTerminalId("T");
+    changes
+        .addChangesBuilder()
+        .setNumber(1)
+        .addAccountsBuilder()
+        .setAcquirer("x")
+        .setMerchantId("X");
     MerchantCommand.Builder second = createCommand("second");
-    AcceptorChange.Builder change = second.getChangeAcceptorsBuilder().addChangesBuilder().setNumber(1).setCity("Oslo");
+    AcceptorChange.Builder change =
+        second.getChangeAcceptorsBuilder().addChangesBuilder().setNumber(1).setCity("Oslo");
     change.addAccountsBuilder().setAcquirer("x").setMerchantId("");
     change.addAccountsBuilder().setAcquirer("y").setMerchantId("Z");
     MerchantCommand.Builder refused = createCommand("refused");
     refused.getChangeAcceptorsBuilder().addChangesBuilder().setNumber(1).setCategory("0000");
     refused.getChangeAcceptorsBuilder().addChangesBuilder().setNumber(2);
 
-    assertThat(registry.applyCommand(first.build(), term).getMerchants(0).getAcceptor().getAccountsCount()).isEqualTo(2);
+    assertThat(
+            registry
+                .applyCommand(first.build(), term)
+                .getMerchants(0)
+                .getAcceptor()
+                .getAccountsCount())
+        .isEqualTo(2);
     assertThat(registry.applyCommand(refused.build(), term).getRejectedIndex()).isEqualTo(1);
     registry.applyCommand(second.build(), term);
 

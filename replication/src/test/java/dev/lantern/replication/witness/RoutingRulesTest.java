@@ -11,7 +11,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class RoutingRulesTest {
-  private final ClusterView.Builder view = ClusterView.newBuilder().setFormatVersion(ClusterFormat.CURRENT);
+  private final ClusterView.Builder view =
+      ClusterView.newBuilder().setFormatVersion(ClusterFormat.CURRENT);
 
   RoutingRulesTest() {
     view.getSettingsBuilder().addAcquirersBuilder().getIdentityBuilder().setName("x");
@@ -20,14 +21,16 @@ final class RoutingRulesTest {
   @Test
   void changesOnlyTheGivenSettingsAndDropsARuleThatRestrictsNothing() {
     RoutingFilter dollars = RoutingFilter.newBuilder().addValues("usd").build();
-    RoutingFilter notEuros = RoutingFilter.newBuilder().addValues("eur").setIsExclusion(true).build();
+    RoutingFilter notEuros =
+        RoutingFilter.newBuilder().addValues("eur").setIsExclusion(true).build();
 
     applyChange(createChange().setWeight(0).setCurrencies(dollars));
     assertThat(applyChange(createChange().setIsInMaintenance(true)))
         .containsExactly("in maintenance", "weight 0", "only the currencies usd");
     assertThat(applyChange(createChange().setWeight(-1).setCurrencies(notEuros)))
         .containsExactly("in maintenance", "all currencies except eur");
-    applyChange(createChange().setIsInMaintenance(false).setCurrencies(RoutingFilter.getDefaultInstance()));
+    applyChange(
+        createChange().setIsInMaintenance(false).setCurrencies(RoutingFilter.getDefaultInstance()));
 
     assertThat(view.getRoutingRulesList()).isEmpty();
   }

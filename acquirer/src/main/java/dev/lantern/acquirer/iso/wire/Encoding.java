@@ -2,8 +2,7 @@ package dev.lantern.acquirer.iso.wire;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
 import java.nio.charset.Charset;
 import java.util.HexFormat;
 
@@ -19,6 +18,9 @@ public enum Encoding {
   /** A number in big-endian order, or the bytes that a hexadecimal string denotes. */
   BINARY;
 
+  /** Above every valid length, and small enough to be doubled. */
+  private static final int MAX_READ_NUMBER = 1 << 29;
+
   private static final Charset CODE_PAGE = Charset.forName("IBM037");
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
@@ -32,71 +34,77 @@ public enum Encoding {
   }
 
   /** Returns the largest number that fits in {@code byteCount} bytes, up to 2^31 - 1. */
-  public int getMaxNumber(int byteCount) {
-    double limit = Math.pow(this == BINARY ? 256 : isText() ? 10 : 100, byteCount);
-    return (int) Math.min(limit - 1, Integer.MAX_VALUE);
+  int getMaxNumber(int byteCount) {
+    return (int) Math.min(Math.powExact((long) getRadix(), byteCount) - 1, Integer.MAX_VALUE);
   }
 
-  void writeString(ByteBuf buffer, String value) {
-    String padding = value.length() % 2 == 0 ? "" : this == BCD_LEFT ? "F" : "0";
-    switch (this) {
-      case ASCII -> buffer.writeCharSequence(value, ISO_8859_1);
-      case EBCDIC -> buffer.writeBytes(value.getBytes(CODE_PAGE));
-      case BCD_LEFT -> buffer.writeBytes(HEX.parseHex(value + padding));
-      case BCD, BINARY -> buffer.writeBytes(HEX.parseHex(padding + value));
+  void writeString(ByteBuffer buffer, String value) {
+    if (this == ASCII) {
+      byte[] bytes = buffer.array();
+      int start = buffer.position();
+      for (int index = 0; index < value.length(); index++) {
+        bytes[start + index] = (byte) value.charAt(index);
+      }
+      buffer.position(start + value.length());
+    } else if (this == EBCDIC) {
+      buffer.put(value.getBytes(CODE_PAGE));
+    } else if (value.length() % 2 == 0) {
+      buffer.put(HEX.parseHex(value));
+    } else {
+      buffer.put(HEX.parseHex(this == BCD_LEFT ? value + "F" : "0" + value));
     }
   }
 
-  String readString(ByteBuf buffer, int length) {
+  String readString(ByteBuffer buffer, int length) {
     int byteCount = getByteCount(length);
-    requireBytes(buffer, byteCount);
+    int start = requireBytes(buffer, byteCount).position();
+    buffer.position(start + byteCount);
     if (isText()) {
-      return buffer.readString(length, this == ASCII ? ISO_8859_1 : CODE_PAGE);
+      return new String(buffer.array(), start, length, this == ASCII ? ISO_8859_1 : CODE_PAGE);
     }
-    String digits = HEX.formatHex(ByteBufUtil.getBytes(buffer, buffer.readerIndex(), byteCount));
-    buffer.skipBytes(byteCount);
+    String digits = HEX.formatHex(buffer.array(), start, start + byteCount);
     return this == BCD_LEFT ? digits.substring(0, length) : digits.substring(length % 2);
   }
 
-  /** Overwrites {@code byteCount} bytes at {@code index} with {@code value}, which must fit. */
-  void setNumber(ByteBuf buffer, int index, int byteCount, int value) {
+  /** Writes {@code value}, which must fit in {@code byteCount} bytes. */
+  void writeNumber(ByteBuffer buffer, int byteCount, int value) {
+    int start = buffer.position();
     int rest = value;
-    for (int offset = byteCount - 1; offset >= 0; offset--) {
-      int digit = rest % getRadix();
-      rest /= getRadix();
-      buffer.setByte(
-          index + offset,
-          isText() ? getZero() + digit : this == BINARY ? digit : digit / 10 * 16 + digit % 10);
+    for (int index = start + byteCount - 1; index >= start; index--) {
+      // The divisors are constants, so that they compile to multiplications.
+      if (isText()) {
+        buffer.put(index, (byte) (getZero() + rest % 10));
+        rest /= 10;
+      } else if (this == BINARY) {
+        buffer.put(index, (byte) rest);
+        rest >>>= Byte.SIZE;
+      } else {
+        buffer.put(index, (byte) (rest / 10 % 10 * 16 + rest % 10));
+        rest /= 100;
+      }
     }
+    buffer.position(start + byteCount);
   }
 
-  void writeNumber(ByteBuf buffer, int byteCount, int value) {
-    int index = buffer.ensureWritable(byteCount).writerIndex();
-    setNumber(buffer.writerIndex(index + byteCount), index, byteCount, value);
-  }
-
-  long getNumber(ByteBuf buffer, int index, int byteCount) {
+  /** Reads a number, and returns {@link #MAX_READ_NUMBER} for any larger one. */
+  int readNumber(ByteBuffer buffer, int byteCount) {
+    requireBytes(buffer, byteCount);
     long value = 0;
-    for (int offset = 0; offset < byteCount; offset++) {
-      int digit = decodeDigit(buffer.getUnsignedByte(index + offset));
+    for (int index = 0; index < byteCount; index++) {
+      int digit = decodeDigit(Byte.toUnsignedInt(buffer.get()));
       if (digit < 0 || digit >= getRadix()) {
         throw new IllegalArgumentException(
-            "ISO message has no digit at offset=" + (index + offset));
+            "ISO message has no digit at offset=" + (buffer.position() - 1));
       }
       value = value * getRadix() + digit;
     }
-    return value;
+    return (int) Math.min(value, MAX_READ_NUMBER);
   }
 
-  int readNumber(ByteBuf buffer, int byteCount) {
-    int index = requireBytes(buffer, byteCount).readerIndex();
-    return (int) Math.min(getNumber(buffer.skipBytes(byteCount), index, byteCount), 1 << 29);
-  }
-
-  static ByteBuf requireBytes(ByteBuf buffer, int byteCount) {
-    if (!buffer.isReadable(byteCount)) {
+  static ByteBuffer requireBytes(ByteBuffer buffer, int byteCount) {
+    if (buffer.remaining() < byteCount) {
       throw new IllegalArgumentException(
-          "ISO message ends within length=" + byteCount + " at offset=" + buffer.readerIndex());
+          "ISO message ends within length=" + byteCount + " at offset=" + buffer.position());
     }
     return buffer;
   }

@@ -1,6 +1,6 @@
 package dev.lantern.acquirer.iso.wire;
 
-import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 
 /**
  * The layout of one data element. A field has no delimiter, so each one must be known to read those
@@ -73,7 +73,12 @@ public record FieldFormat(
     }
   }
 
-  void writeValue(ByteBuf buffer, String value) {
+  /** Returns the size of a value of {@code length} characters, with its prefix. */
+  int getByteCount(int length) {
+    return prefixEncoding.getByteCount(prefixDigitCount) + encoding.getByteCount(length);
+  }
+
+  void writeValue(ByteBuffer buffer, String value) {
     if (prefixDigitCount > 0) {
       int length = content == Content.BINARY ? value.length() / 2 : value.length();
       prefixEncoding.writeNumber(buffer, prefixEncoding.getByteCount(prefixDigitCount), length);
@@ -81,7 +86,7 @@ public record FieldFormat(
     encoding.writeString(buffer, value);
   }
 
-  String readValue(ByteBuf buffer) {
+  String readValue(ByteBuffer buffer) {
     int length =
         prefixDigitCount == 0
             ? maxLength

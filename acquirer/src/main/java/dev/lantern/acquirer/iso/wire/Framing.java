@@ -2,7 +2,9 @@ package dev.lantern.acquirer.iso.wire;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /**
@@ -22,7 +24,8 @@ public record Framing(
       @Override
       protected long getUnadjustedFrameLength(
           ByteBuf buffer, int offset, int byteCount, ByteOrder order) {
-        return lengthEncoding.getNumber(buffer, offset, byteCount);
+        return lengthEncoding.readNumber(
+            ByteBuffer.wrap(ByteBufUtil.getBytes(buffer, offset, byteCount)), byteCount);
       }
     };
   }
@@ -31,20 +34,18 @@ public record Framing(
     return lengthByteCount + header.size();
   }
 
-  void startFrame(ByteBuf frame) {
-    frame.writeZero(lengthByteCount);
-    if (!header.isEmpty()) {
-      frame.writeBytes(header.asReadOnlyByteBuffer());
-    }
-  }
-
-  /** Sets the length of {@code frame}, which starts at index 0. */
-  void finishFrame(ByteBuf frame) {
-    int length = frame.writerIndex() - (lengthIncludesItself ? 0 : lengthByteCount);
+  /**
+   * Returns a frame that has its length and header, and room for a message of {@code byteCount}.
+   */
+  ByteBuffer allocateFrame(int byteCount) {
+    int length = (lengthIncludesItself ? lengthByteCount : 0) + header.size() + byteCount;
     if (length > lengthEncoding.getMaxNumber(lengthByteCount)) {
       throw new IllegalArgumentException(
           "ISO message of length=" + length + " exceeds length_bytes=" + lengthByteCount);
     }
-    lengthEncoding.setNumber(frame, 0, lengthByteCount, length);
+    ByteBuffer frame = ByteBuffer.allocate(getPrefixByteCount() + byteCount);
+    lengthEncoding.writeNumber(frame, lengthByteCount, length);
+    header.copyTo(frame);
+    return frame;
   }
 }

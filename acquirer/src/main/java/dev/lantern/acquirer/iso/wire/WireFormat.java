@@ -2,8 +2,9 @@ package dev.lantern.acquirer.iso.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.buffer.UnpooledHeapByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WireFormat {
   private static final int TYPE_DIGIT_COUNT = 4;
-  private static final int INITIAL_FRAME_BYTES = 192;
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
 
   /** Field 1, the highest bit of the primary bitmap, announces the secondary bitmap. */
@@ -63,10 +63,14 @@ public final class WireFormat {
     long secondaryBitmap = message.getSecondaryBitmap();
     long primaryBitmap = message.getPrimaryBitmap() | (secondaryBitmap == 0 ? 0 : FIRST_BIT);
     long macBit = keys == null ? 0 : 1;
-    ByteBuf frame =
-        new UnpooledHeapByteBuf(
-            UnpooledByteBufAllocator.DEFAULT, INITIAL_FRAME_BYTES, Integer.MAX_VALUE);
-    framing.startFrame(frame);
+    FieldFormat macField = keys == null ? null : getMacField(message);
+    ByteBuffer frame =
+        framing.allocateFrame(
+            typeEncoding.getByteCount(TYPE_DIGIT_COUNT)
+                + bitmapEncoding.getByteCount(2 * Long.BYTES) * (secondaryBitmap == 0 ? 1 : 2)
+                + countFieldBytes(message, message.getPrimaryBitmap(), 1)
+                + countFieldBytes(message, secondaryBitmap, 1 + Long.SIZE)
+                + (macField == null ? 0 : macField.getByteCount(macField.getMaxValueLength())));
     typeEncoding.writeNumber(frame, typeEncoding.getByteCount(TYPE_DIGIT_COUNT), message.getType());
     if (secondaryBitmap == 0) {
       writeBitmap(frame, primaryBitmap | macBit);
@@ -76,27 +80,26 @@ public final class WireFormat {
     }
     writeFields(frame, message, message.getPrimaryBitmap(), 1);
     writeFields(frame, message, secondaryBitmap, 1 + Long.SIZE);
-    if (keys != null) {
-      FieldFormat field = getMacField(message);
-      int start = framing.getPrefixByteCount();
-      byte[] content = ByteBufUtil.getBytes(frame, start, frame.writerIndex() - start);
-      field.writeValue(frame, keys.computeMac(content, field.getMaxValueLength()));
+    if (keys != null && macField != null) {
+      byte[] content =
+          Arrays.copyOfRange(frame.array(), framing.getPrefixByteCount(), frame.position());
+      macField.writeValue(frame, keys.computeMac(content, macField.getMaxValueLength()));
     }
-    framing.finishFrame(frame);
-    return frame;
+    return Unpooled.wrappedBuffer(frame.array());
   }
 
-  /** Parses one message, as the frame decoder delivers it. */
-  public IsoMessage decodeMessage(ByteBuf buffer) {
+  /** Parses one message, as the frame decoder delivers it, and leaves {@code bytes} unread. */
+  public IsoMessage decodeMessage(ByteBuf bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(ByteBufUtil.getBytes(bytes));
     int type = typeEncoding.readNumber(buffer, typeEncoding.getByteCount(TYPE_DIGIT_COUNT));
     IsoMessage message = new IsoMessage(this, type);
     long primaryBitmap = readBitmap(buffer);
     long secondaryBitmap = (primaryBitmap & FIRST_BIT) == 0 ? 0 : readBitmap(buffer);
     readFields(buffer, message, primaryBitmap & ~FIRST_BIT, 1);
     readFields(buffer, message, secondaryBitmap, 1 + Long.SIZE);
-    if (buffer.isReadable()) {
+    if (buffer.hasRemaining()) {
       throw new IllegalArgumentException(
-          "ISO message has " + buffer.readableBytes() + " bytes after its last field");
+          "ISO message has " + buffer.remaining() + " bytes after its last field");
     }
     return message;
   }
@@ -115,28 +118,37 @@ public final class WireFormat {
     return getField(message.getSecondaryBitmap() == 0 ? Long.SIZE : IsoMessage.MAX_FIELD_NUMBER);
   }
 
-  private void writeBitmap(ByteBuf frame, long bitmap) {
+  private void writeBitmap(ByteBuffer frame, long bitmap) {
     if (bitmapEncoding.isText()) {
       bitmapEncoding.writeString(frame, HEX.toHexDigits(bitmap));
     } else {
-      frame.writeLong(bitmap);
+      frame.putLong(bitmap);
     }
   }
 
-  private long readBitmap(ByteBuf buffer) {
+  private long readBitmap(ByteBuffer buffer) {
     return bitmapEncoding.isText()
         ? HexFormat.fromHexDigitsToLong(bitmapEncoding.readString(buffer, 2 * Long.BYTES))
-        : Encoding.requireBytes(buffer, Long.BYTES).readLong();
+        : Encoding.requireBytes(buffer, Long.BYTES).getLong();
   }
 
-  private void writeFields(ByteBuf frame, IsoMessage message, long bitmap, int firstNumber) {
+  private int countFieldBytes(IsoMessage message, long bitmap, int firstNumber) {
+    int byteCount = 0;
+    for (long bits = bitmap; bits != 0; bits ^= Long.highestOneBit(bits)) {
+      int number = firstNumber + Long.numberOfLeadingZeros(bits);
+      byteCount += getField(number).getByteCount(message.getUncheckedField(number).length());
+    }
+    return byteCount;
+  }
+
+  private void writeFields(ByteBuffer frame, IsoMessage message, long bitmap, int firstNumber) {
     for (long bits = bitmap; bits != 0; bits ^= Long.highestOneBit(bits)) {
       int number = firstNumber + Long.numberOfLeadingZeros(bits);
       getField(number).writeValue(frame, message.getUncheckedField(number));
     }
   }
 
-  private void readFields(ByteBuf buffer, IsoMessage message, long bitmap, int firstNumber) {
+  private void readFields(ByteBuffer buffer, IsoMessage message, long bitmap, int firstNumber) {
     for (long bits = bitmap; bits != 0; bits ^= Long.highestOneBit(bits)) {
       int number = firstNumber + Long.numberOfLeadingZeros(bits);
       message.putValue(number, getField(number).readValue(buffer));

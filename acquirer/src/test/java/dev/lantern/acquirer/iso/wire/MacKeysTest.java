@@ -18,7 +18,8 @@ final class MacKeysTest {
     "AES_CMAC, 2b7e151628aed2a6abf7158809cf4f3c, 6bc1bee22e409f96e93d7e117393172a, 070A16B46B4D4144",
     "HMAC_SHA256, 0b0b0b0b0b0b0b0b0b0b0b0b0b0b0b0b0b0b0b0b00000000, 4869205468657265, B0344C61D8DB3853"
   })
-  void computesThePublishedMac(MacAlgorithm algorithm, String key, String content, String expected) {
+  void computesThePublishedMac(
+      MacAlgorithm algorithm, String key, String content, String expected) {
     MacKeys keys = new MacKeys(algorithm, HEX.parseHex(key), null);
 
     assertThat(keys.computeMac(HEX.parseHex(content), 16)).isEqualTo(expected);
@@ -29,15 +30,20 @@ final class MacKeysTest {
   void acceptsThePreviousKeyAfterAChangeAndKeepsItsKeyAfterAWrongOne() {
     MacKeys keys =
         new MacKeys(
-            MacAlgorithm.AES_CMAC, new byte[16], KeyCipher.AES_KEY_WRAP.createDecryptor(HEX.parseHex("000102030405060708090A0B0C0D0E0F")));
-    MacKeys expectedKeys = new MacKeys(MacAlgorithm.AES_CMAC, HEX.parseHex("00112233445566778899AABBCCDDEEFF"), null);
+            MacAlgorithm.AES_CMAC,
+            new byte[16],
+            KeyCipher.AES_KEY_WRAP.createDecryptor(
+                HEX.parseHex("000102030405060708090A0B0C0D0E0F")));
+    MacKeys expectedKeys =
+        new MacKeys(MacAlgorithm.AES_CMAC, HEX.parseHex("00112233445566778899AABBCCDDEEFF"), null);
     String wrappedKey = "1FA68B0A8112B447AEF34BD8FB5A7B829D3E862371D2CFE5";
     String checkValue = expectedKeys.computeMac(new byte[16], 6);
     String previousMac = keys.computeMac(CONTENT, 16);
 
     assertThatIllegalArgumentException().isThrownBy(() -> keys.changeKey(wrappedKey, "000000"));
     assertThatIllegalArgumentException().isThrownBy(() -> keys.changeKey(wrappedKey, ""));
-    assertThatIllegalArgumentException().isThrownBy(() -> keys.changeKey("00".repeat(24), checkValue));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> keys.changeKey("00".repeat(24), checkValue));
     assertThat(keys.computeMac(CONTENT, 16)).isEqualTo(previousMac);
     keys.changeKey(wrappedKey, checkValue);
 
