@@ -110,6 +110,8 @@ final class IndependentHostIT {
                   "%-15s".formatted(MERCHANT_IDS.get(1)),
                   "%-38s  ".formatted("VET")));
       assertThat(host.getViolations()).isEmpty();
+      assertThat(cluster.runCommand("ledger", "export"))
+          .contains("\"" + live.getLast().id() + "\"");
       cluster.runCommand("ledger", "check");
     }
   }

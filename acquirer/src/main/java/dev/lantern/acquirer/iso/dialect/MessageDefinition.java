@@ -22,8 +22,8 @@ public final class MessageDefinition {
   private record Field(int number, List<Template> parts, YamlNode position) {
     String render(CallValues values) {
       String value = "";
-      for (Template part : parts) {
-        value = Template.joinTexts(value, part.render(values));
+      for (int index = 0; index < parts.size(); index++) {
+        value = Template.joinTexts(value, parts.get(index).render(values));
       }
       return value;
     }

@@ -75,9 +75,13 @@ final class Placeholder {
     return table.isEmpty() ? value : Objects.requireNonNull(table.get(value));
   }
 
+  boolean isUnformatted() {
+    return width == 0 && prefixDigitCount == 0;
+  }
+
   /** Returns {@code value} with its padding or prefix. */
   String formatValue(String value) {
-    if (width == 0 && prefixDigitCount == 0) {
+    if (isUnformatted()) {
       return value;
     }
     if (value.length() > maxLength) {

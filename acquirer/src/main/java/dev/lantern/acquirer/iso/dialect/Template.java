@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Text with placeholders, such as {@code 92{cvc:LL}}. It yields nothing if a placeholder without a
@@ -19,6 +20,9 @@ final class Template {
 
   private final List<Placeholder> placeholders = new ArrayList<>();
 
+  /** Present if the template is one value as it is, as most are. */
+  private final @Nullable Placeholder solePlaceholder;
+
   /** Parses {@code node}, for a field of {@code fieldLength} characters. */
   Template(YamlNode node, TemplateScope scope, int fieldLength) {
     String text = node.getText();
@@ -31,6 +35,9 @@ final class Template {
     }
     literals.add(text.substring(offset));
     node.require(String.join("", literals).matches("[^{}]*"), "a brace has no counterpart");
+    boolean isOneValue = placeholders.size() == 1 && String.join("", literals).isEmpty();
+    solePlaceholder =
+        isOneValue && placeholders.getFirst().isUnformatted() ? placeholders.getFirst() : null;
   }
 
   List<Variable> getVariables() {
@@ -46,6 +53,9 @@ final class Template {
   }
 
   String render(CallValues values) {
+    if (solePlaceholder != null) {
+      return solePlaceholder.getValue(values);
+    }
     String text = literals.getFirst();
     boolean hasValue = placeholders.isEmpty();
     for (int index = 0; index < placeholders.size(); index++) {

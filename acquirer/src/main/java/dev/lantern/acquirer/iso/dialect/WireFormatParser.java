@@ -8,7 +8,6 @@ import dev.lantern.acquirer.iso.wire.Framing;
 import dev.lantern.acquirer.iso.wire.IsoMessage;
 import dev.lantern.acquirer.iso.wire.WireFormat;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -99,14 +98,6 @@ final class WireFormatParser {
   }
 
   private static Encoding parseEncoding(YamlNode node, Encoding... permitted) {
-    Encoding encoding = node.getConstant(Encoding.class);
-    node.require(
-        Arrays.asList(permitted).contains(encoding),
-        "expected one of "
-            + Arrays.stream(permitted).map(YamlNode::formatConstant).toList()
-            + ", got '"
-            + node.text()
-            + "'");
-    return encoding;
+    return node.parseConstant(node.getText(), List.of(permitted));
   }
 }

@@ -180,7 +180,10 @@ record YamlNode(
 
   /** Parses {@code name}, in which hyphens can stand for underscores. */
   <E extends Enum<E>> E parseConstant(String name, Class<E> type) {
-    List<E> constants = Arrays.asList(type.getEnumConstants());
+    return parseConstant(name, Arrays.asList(type.getEnumConstants()));
+  }
+
+  <E extends Enum<E>> E parseConstant(String name, List<E> constants) {
     return constants.stream()
         .filter(constant -> constant.name().equalsIgnoreCase(name.replace('-', '_')))
         .findFirst()

@@ -38,14 +38,11 @@ public enum Encoding {
     return (int) Math.min(Math.powExact((long) getRadix(), byteCount) - 1, Integer.MAX_VALUE);
   }
 
+  @SuppressWarnings("deprecation") // It copies Latin-1 characters without an array of its own.
   void writeString(ByteBuffer buffer, String value) {
     if (this == ASCII) {
-      byte[] bytes = buffer.array();
-      int start = buffer.position();
-      for (int index = 0; index < value.length(); index++) {
-        bytes[start + index] = (byte) value.charAt(index);
-      }
-      buffer.position(start + value.length());
+      value.getBytes(0, value.length(), buffer.array(), buffer.position());
+      buffer.position(buffer.position() + value.length());
     } else if (this == EBCDIC) {
       buffer.put(value.getBytes(CODE_PAGE));
     } else if (value.length() % 2 == 0) {

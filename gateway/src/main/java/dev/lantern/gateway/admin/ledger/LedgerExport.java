@@ -10,6 +10,7 @@ import dev.lantern.gateway.proto.CardUsage;
 import dev.lantern.gateway.proto.FutureUsage;
 import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.payments.acquirer.AcquirerReferences;
+import dev.lantern.payments.acquirer.TransactionIds;
 import dev.lantern.payments.merchants.MerchantIds;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.KeyEncodings;
@@ -77,7 +78,7 @@ public final class LedgerExport {
   static @Nullable String formatTransactionId(Operation operation) {
     long transactionId = operation.getDecision().getTransactionId();
     return operation.getOutcome() == Outcome.APPROVED && transactionId != 0
-        ? Long.toUnsignedString(transactionId)
+        ? TransactionIds.formatId(transactionId, operation.getDecision().getTransactionText())
         : null;
   }
 
@@ -160,7 +161,10 @@ public final class LedgerExport {
       if (followUp.getKind() == OperationKind.CAPTURE
           && transactionId != payment.getDecision().getTransactionId()) {
         return payment.toBuilder()
-            .setDecision(payment.getDecision().toBuilder().setTransactionId(transactionId))
+            .setDecision(
+                payment.getDecision().toBuilder()
+                    .setTransactionId(transactionId)
+                    .setTransactionText(followUp.getOriginalTransactionText()))
             .build();
       }
     }

@@ -3,6 +3,7 @@ package dev.lantern.gateway.admin.ledger;
 import dev.lantern.common.money.Currencies;
 import dev.lantern.gateway.admin.ledger.LedgerAdminApi.TimelineEntry;
 import dev.lantern.payments.acquirer.AcquirerReferences;
+import dev.lantern.payments.acquirer.TransactionIds;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.DeclineReason;
 import dev.lantern.payments.operation.Attempts;
@@ -144,7 +145,7 @@ final class TimelineEntries {
         formatAmount(transaction.getAmount(), transaction.getCurrency()),
         exception.getBatchId() == 0 ? null : exception.getBatchId(),
         false,
-        Long.toUnsignedString(transaction.getTransactionId()),
+        TransactionIds.formatId(transaction.getTransactionId(), transaction.getTransactionText()),
         null,
         null,
         null,
