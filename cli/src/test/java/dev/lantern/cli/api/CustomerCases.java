@@ -288,6 +288,29 @@ abstract class CustomerCases {
   }
 
   @Test
+  void aBrowserConfirmsASetupIntentOnlyWithItsClientSecret() {
+    MerchantClient merchant = getMerchant();
+    MerchantClient browser =
+        merchant.withApiKey(merchant.get("/v1/account").getText("/publishable_key"));
+    String customer = merchant.post(CUSTOMERS, "").getId();
+    Response setup = merchant.post(SETUPS, "customer=" + customer);
+    String path = SETUPS + "/" + setup.getId() + "/confirm";
+    String card =
+        browser
+            .post(
+                METHODS, "card[exp_month]=1&card[exp_year]=2049&card[cvc]=123&card[number]=" + VISA)
+            .getId();
+    String form = "payment_method=" + card + "&client_secret=" + setup.getText("/client_secret");
+
+    assertThat(browser.post(path, form + "0").describeError()).isEqualTo("404 resource_missing id");
+    assertThat(browser.post(path, form).requireSuccess().http().body())
+        .contains("succeeded")
+        .doesNotContain(customer);
+    assertThat(merchant.get(METHODS + "?customer=" + customer).listTexts("/id"))
+        .containsExactly(card);
+  }
+
+  @Test
   void refusesAnAuthenticationResultThatCannotBePassedOn() {
     String name = "payment_method_options[card][three_d_secure]";
     Map.of(
