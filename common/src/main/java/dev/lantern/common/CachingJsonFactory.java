@@ -59,6 +59,15 @@ final class CachingJsonFactory extends JsonFactory {
    * Returns whether every encoder writes {@code name} unchanged, and it cannot be a card number.
    */
   private static boolean isPlainName(String name) {
-    return name.chars().allMatch(value -> value == '_' || (value >= 'a' && value <= 'z'));
+    int digitCount = 0;
+    for (int index = 0; index < name.length(); index++) {
+      char value = name.charAt(index);
+      if (value >= '0' && value <= '9') {
+        digitCount++;
+      } else if (value != '_' && (value < 'a' || value > 'z')) {
+        return false;
+      }
+    }
+    return digitCount <= 1;
   }
 }
