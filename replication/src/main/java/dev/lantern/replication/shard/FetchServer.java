@@ -64,6 +64,11 @@ final class FetchServer {
       sendResult(requesterNode, range);
       return;
     }
+    Optional<Delta> delta =
+        fetch.getMaySkip() ? deltaFinder.apply(previousIndex + 1) : Optional.empty();
+    if (delta.isPresent()) {
+      toIndex = Math.clamp(delta.get().getStart().getIndex(), previousIndex + 1, toIndex);
+    }
     log.readEntries(
         previousIndex + 1,
         toIndex,

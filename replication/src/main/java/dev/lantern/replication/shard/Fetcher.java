@@ -10,6 +10,7 @@ import dev.lantern.replication.proto.ShardMessage;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ final class Fetcher {
 
   private @Nullable Consumer<Outcome> onOutcome;
   private BiConsumer<String, Optional<Delta>> deltaListener = (_, _) -> {};
+  private BooleanSupplier maySkip = () -> false;
   private boolean isPaused;
 
   Fetcher(ShardContext context) {
@@ -65,7 +67,8 @@ final class Fetcher {
   }
 
   /** {@code listener} learns of each accepted result: its source, and the delta that it names. */
-  void setDeltaListener(BiConsumer<String, Optional<Delta>> listener) {
+  void setDeltaListener(BiConsumer<String, Optional<Delta>> listener, BooleanSupplier maySkip) {
+    this.maySkip = maySkip;
     deltaListener = listener;
   }
 
@@ -190,7 +193,11 @@ final class Fetcher {
 
   private void startAttempt(Fetch.Builder fetch) {
     attemptTicks = 0;
-    sendRequest(fetch.setAttempt(fetch.getAttempt() + 1).setIsProbe(false));
+    sendRequest(
+        fetch
+            .setAttempt(fetch.getAttempt() + 1)
+            .setIsProbe(false)
+            .setMaySkip(maySkip.getAsBoolean()));
   }
 
   private void sendRequest(Fetch.Builder fetch) {

@@ -34,9 +34,11 @@ final class StoreHistoryTransfers implements HistoryTransfers {
       case SEGMENT_REQUEST ->
           HistoryTransfers.answerSegmentRequest(
               context, senderNode, message.getSegmentRequest(), this::findFileSize);
-      case SEGMENT_RESPONSE ->
-          findSegmentFetcher()
-              .ifPresent(it -> it.handleSegmentList(senderNode, message.getSegmentResponse()));
+      case SEGMENT_RESPONSE -> {
+        skipper.recordResponse(senderNode);
+        findSegmentFetcher()
+            .ifPresent(it -> it.handleSegmentList(senderNode, message.getSegmentResponse()));
+      }
       case RANGE_REQUEST -> {
         RangeRequest range = message.getRangeRequest();
         FileDownload.serveRange(
@@ -66,7 +68,11 @@ final class StoreHistoryTransfers implements HistoryTransfers {
   public void handleTick() {
     Leader leader = publishingLeader;
     boolean shouldPublish =
-        leader != null && leader.isServing() && leader.hasTail() && context.canRetainForCatchUp();
+        leader != null
+            && leader.isServing()
+            && leader.hasTail()
+            && context.canRetainForCatchUp()
+            && isSiteInSync();
     applier.findHistory().ifPresent(history -> publisher.handleTick(history, shouldPublish));
     skipper.handleTick();
     findSegmentFetcher().ifPresent(fetcher -> fetcher.handleTick(isSiteInSync()));
@@ -95,6 +101,7 @@ final class StoreHistoryTransfers implements HistoryTransfers {
     return Optional.ofNullable(segmentFetcher);
   }
 
+  /** Until then, a takeover may need all that the log replicas' disks can deliver. */
   private boolean isSiteInSync() {
     Location site = context.getLocation(context.getSelf().getNode());
     return lastView.getShardsList().stream()

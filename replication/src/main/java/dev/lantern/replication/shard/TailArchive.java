@@ -119,7 +119,7 @@ final class TailArchive {
             .clearTableFiles()
             .clearRecordFiles();
     delta.getRecordFilesList().stream()
-        .filter(file -> file.getLastSequence() >= next.getSealedEndSequence())
+        .filter(file -> file.getLastSequence() >= Math.max(1, next.getSealedEndSequence()))
         .forEach(extended::addRecordFiles);
     List<DeltaFile> tableFiles = new ArrayList<>(delta.getTableFilesList());
     tableFiles.addAll(next.getTableFilesList());

@@ -50,6 +50,10 @@ final class TailCopier {
             .filter(node -> !exhaustedNodes.contains(node))
             .sorted(Comparator.comparing(node -> !context.isLogReplica(node)))
             .toList();
+    if (!isLogReplica && context.shard() % 2 == 0) {
+      // A site's shards share the load among the log replicas.
+      sourceNodes = sourceNodes.reversed();
+    }
     if (!fetcher.isBusy() && --idleTicks <= 0) {
       fetchEntries();
     }

@@ -2,7 +2,9 @@ package dev.lantern.replication.shard;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.replication.proto.Delta;
+import dev.lantern.replication.proto.HistoryMessage;
 import dev.lantern.replication.proto.RangeResponse;
+import dev.lantern.replication.proto.SegmentList;
 import dev.lantern.replication.shard.History.DeltaContent;
 import java.util.HashSet;
 import java.util.Map;
@@ -23,6 +25,10 @@ final class TailSkipper {
   /** After this the fetcher continues, and may find another source. The download goes on too. */
   private static final int SILENCE_TICKS = 16;
 
+  /** The same for a source that answers probes from memory, while its disk delivers nothing. */
+  private static final int DISK_STALL_TICKS = 200;
+
+  private static final int PROBE_TICKS = 5;
   private static final int TIMEOUT_TICKS = 1200;
 
   private final ShardContext context;
@@ -35,15 +41,17 @@ final class TailSkipper {
   private Delta delta = Delta.getDefaultInstance();
   private @Nullable FileDownload download;
   private @Nullable DeltaContent content;
+  private int unansweredTicks;
   private boolean isInstalling;
   private boolean hasDeltaAhead;
   private boolean isAllowed;
+  private boolean hasFailed;
 
   TailSkipper(ShardContext context, Applier applier, Fetcher fetcher) {
     this.context = context;
     this.applier = applier;
     this.fetcher = fetcher;
-    fetcher.setDeltaListener(this::handleDelta);
+    fetcher.setDeltaListener(this::handleDelta, this::maySkip);
   }
 
   /** Returns whether the last fetch named a delta, so that the remaining copy is cheap. */
@@ -66,11 +74,24 @@ final class TailSkipper {
     }
     if (download != null) {
       download.handleTick();
+      if (++unansweredTicks % PROBE_TICKS == 0) {
+        SegmentList.Builder probe =
+            SegmentList.newBuilder().addFiles(delta.getTableFiles(0).getFile());
+        context.sendHistoryMessage(
+            download.getSource(), HistoryMessage.newBuilder().setSegmentRequest(probe));
+      }
     }
     installIfReady();
   }
 
+  void recordResponse(String senderNode) {
+    if (download != null && download.getSource().equals(senderNode)) {
+      unansweredTicks = 0;
+    }
+  }
+
   void handleRange(String senderNode, RangeResponse response) {
+    recordResponse(senderNode);
     if (download != null) {
       download.handleResponse(senderNode, response);
     }
@@ -91,9 +112,8 @@ final class TailSkipper {
     boolean isBusy =
         isInstalling
             || content != null
-            || (download != null
-                && (download.getSource().equals(source)
-                    || download.getSilentTicks() < SILENCE_TICKS));
+            || isSourceWorking()
+            || (download != null && download.getSource().equals(source));
     if (offered.isPresent()
         && isAllowed
         && !isBusy
@@ -101,6 +121,7 @@ final class TailSkipper {
         && applier.findHistory().isPresent()) {
       discardDelta();
       delta = offered.get();
+      unansweredTicks = 0;
       download =
           new FileDownload(
               context,
@@ -114,7 +135,8 @@ final class TailSkipper {
 
   private void finishDownload(String source, Optional<Map<String, ByteString>> files) {
     download = null;
-    if (files.isPresent() && files.get().values().stream().allMatch(DeltaFormat::isIntact)) {
+    hasFailed = files.isEmpty() || !files.get().values().stream().allMatch(DeltaFormat::isIntact);
+    if (!hasFailed) {
       content = new DeltaContent(delta, files.get());
     } else if (files.isPresent()) {
       LOG.warn("A delta is damaged: shard={} source={}", context.shard(), source);
@@ -153,10 +175,23 @@ final class TailSkipper {
     updateFetcher();
   }
 
+  /** After a failure or a stall the fetcher must be able to copy at its full pace. */
+  private boolean maySkip() {
+    return isAllowed
+        && !hasFailed
+        && sourcesWithDamage.isEmpty()
+        && (download == null || isSourceWorking());
+  }
+
+  private boolean isSourceWorking() {
+    return download != null
+        && unansweredTicks < SILENCE_TICKS
+        && download.getSilentTicks() < DISK_STALL_TICKS;
+  }
+
   /** Entries within the delta would only compete with it for the link and the loop. */
   private void updateFetcher() {
-    boolean isArriving =
-        content != null || (download != null && download.getSilentTicks() < SILENCE_TICKS);
+    boolean isArriving = content != null || isSourceWorking();
     fetcher.setPaused(
         isInstalling
             || (isArriving

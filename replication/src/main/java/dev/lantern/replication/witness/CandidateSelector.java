@@ -125,6 +125,15 @@ final class CandidateSelector {
                 && member.equals(getProcess(member.getNode())));
   }
 
+  /** Returns whether the log replicas stand in for {@code site} in every shard (R4). */
+  boolean isSiteAbsent(ClusterView view, Location site) {
+    return view.getShardsList().stream()
+        .allMatch(shard ->
+            shard.hasBase()
+                && shard.getInSyncList().stream()
+                    .noneMatch(member -> topology.getNode(member.getNode()).location() == site));
+  }
+
   boolean hasLiveLogReplica() {
     for (Topology.Node node : topology.getNodes(Role.LOG_REPLICA)) {
       if (health.getProcessCondition(node.name()) != NodeCondition.FAILED) {

@@ -13,7 +13,8 @@ import java.util.Optional;
  * Decides when the standby site is better off than the active one (E3). The active site must stay
  * failed for the confirmation time, and the standby is credited only with what it could do
  * throughout the last few seconds. Sites that recover from a common fault a moment apart, and links
- * that flap, therefore cause no takeover.
+ * that flap, therefore cause no takeover. A standby that returns from an absence while the active
+ * site is lost waits only for the confirmation time.
  */
 final class TakeoverDetector {
   private static final long SAMPLE_PERIOD_MILLIS = 100;
@@ -80,11 +81,16 @@ final class TakeoverDetector {
     while (nowMillis - standbySamples.getFirst().timeMillis() >= STANDBY_STABILITY_MILLIS) {
       standbySamples.removeFirst();
     }
+    // A common fault leaves the standby in the in-sync sets, so this is not the recovery from one.
+    boolean skipsStability =
+        health.isSiteLost(activeSite) && selector.isSiteAbsent(view, activeSite.getOtherSite());
     SiteAssessment standby =
-        standbySamples.stream()
-            .map(Sample::assessment)
-            .reduce(SiteAssessment::intersectWith)
-            .orElseThrow();
+        skipsStability
+            ? latest
+            : standbySamples.stream()
+                .map(Sample::assessment)
+                .reduce(SiteAssessment::intersectWith)
+                .orElseThrow();
     hasActiveSiteStarted =
         hasActiveSiteStarted
             || nowMillis >= STARTUP_GRACE_MILLIS

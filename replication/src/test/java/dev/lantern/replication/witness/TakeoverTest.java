@@ -237,6 +237,16 @@ class TakeoverTest {
   }
 
   @Test
+  void takesOverAtOnceWhenAnAbsentStandbyReturnsAsTheActiveSiteIsLost() {
+    cluster.cutBothWays("b-store", "");
+    assertNoTakeoverFor(10_000);
+
+    cluster.killNodes("a-");
+    cluster.cuts.clear();
+    assertTakeover(2000, "no gateway");
+  }
+
+  @Test
   void takesOverASecondTime() {
     cluster.cutBothWays("a-store", "");
     cluster.waitUntilServing("b", 2000);
