@@ -1,6 +1,6 @@
 # 5.1: a stale standby refuses payments for over 30 s
 
-**Open.** A fourth attempt failed. [tail-reads.md](../tail-reads.md) has the first three.
+**Fixed** by [sealed segments](../sealed-segments.md). The fourth attempt, below, had failed. [tail-reads.md](../tail-reads.md) has the first three.
 
 **Found by.** A model-run measurement on separate machines: 48 to 70 s, and later about 31 s on one machine.
 
@@ -26,4 +26,4 @@ It brought one of 13 cases from above 30 s to below. Counting the system shard t
 **What a fix needs.** No division of the work bounds the time. With the active site destroyed, only the log replicas have the tail, and a full one takes 275 s over 2 Gbit/s.
 Serving within 30 s needs an index of keys at the third location, so that new payments can start before the copy ends. That is a new design, and was not tried.
 
-**Test.** `StaleSiteTakeoverTest.takesOverWithin30SecondsWhateverTheLengthOfTheTail`, an expected failure.
+**Test.** `StaleSiteTakeoverTest.takesOverWithin30SecondsWhateverTheLengthOfTheTail`. It was an expected failure until then.

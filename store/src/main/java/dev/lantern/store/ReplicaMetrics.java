@@ -45,6 +45,10 @@ final class ReplicaMetrics {
         "lantern_shard_journal_bytes",
         "Journal retained for the shard",
         report -> (double) report.getJournalBytes());
+    metrics.addShardGauge(
+        "lantern_shard_history_incomplete",
+        "1 while this replica lacks sealed segments",
+        report -> report.getHasMissingSegments() ? 1 : 0);
   }
 
   private void addNodeGauge(String name, String help, DoubleSupplier value) {

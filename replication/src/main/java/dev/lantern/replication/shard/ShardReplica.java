@@ -141,6 +141,7 @@ final class ShardReplica {
                 || (role instanceof Election election && election.isWaitingForLogReplica()))
         .setJournalBytes(log.getByteCount())
         .setNeedsSnapshot(applier != null && applier.needsSnapshot())
+        .setHasMissingSegments(applier != null && applier.hasMissingSegments())
         .build();
   }
 

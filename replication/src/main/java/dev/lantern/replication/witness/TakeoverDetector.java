@@ -81,16 +81,7 @@ final class TakeoverDetector {
     while (nowMillis - standbySamples.getFirst().timeMillis() >= STANDBY_STABILITY_MILLIS) {
       standbySamples.removeFirst();
     }
-    // A common fault leaves the standby in the in-sync sets, so this is not the recovery from one.
-    boolean skipsStability =
-        health.isSiteLost(activeSite) && selector.isSiteAbsent(view, activeSite.getOtherSite());
-    SiteAssessment standby =
-        skipsStability
-            ? latest
-            : standbySamples.stream()
-                .map(Sample::assessment)
-                .reduce(SiteAssessment::intersectWith)
-                .orElseThrow();
+    SiteAssessment standby = creditStandby(view, activeSite);
     hasActiveSiteStarted =
         hasActiveSiteStarted
             || nowMillis >= STARTUP_GRACE_MILLIS
@@ -148,6 +139,17 @@ final class TakeoverDetector {
         health.isIngressReachable(site),
         health.countReachableAcquirers(site, view.getIsolatedGatewaysList()),
         servableShards);
+  }
+
+  private SiteAssessment creditStandby(ClusterView view, Location activeSite) {
+    // A common fault leaves the standby in the in-sync sets, so this is not the recovery from one.
+    if (health.isSiteLost(activeSite) && selector.isSiteAbsent(view, activeSite.getOtherSite())) {
+      return standbySamples.getLast().assessment();
+    }
+    return standbySamples.stream()
+        .map(Sample::assessment)
+        .reduce(SiteAssessment::intersectWith)
+        .orElseThrow();
   }
 
   /** Returns whether merchants reach {@code site}, and it reaches an acquirer. */
