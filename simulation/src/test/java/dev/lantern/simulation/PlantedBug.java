@@ -112,10 +112,12 @@ enum PlantedBug {
       "customers",
       "a saved card (is listed|pays)",
       new Edit("gateway.api.SavedCards", "if (saves.isEmpty()) {", "if (true) {")),
-  ADMIT_CONCURRENT_CONFIRMATIONS(
+  CONFIRM_BESIDE_A_PENDING_ATTEMPT(
       "a PaymentIntent is paid or canceled once",
       new Edit(
-          "payments.shard.IntentService", "waitersByProposedSlot.put(revisionSlot, waiters);", "")),
+          "payments.shard.RevisionAdmission",
+          "if (Revisions.isUnpaid(latest))",
+          "if (Revisions.isUnpaid(latest) || latest.getOutcome() == Outcome.PENDING)")),
 
   CONFIRM_AGAIN_AFTER_A_RESTORE(
       "restore",
