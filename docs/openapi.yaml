@@ -1587,7 +1587,6 @@ components:
         type:
           enum:
             - payment_intent.created
-            - payment_intent.processing
             - payment_intent.succeeded
             - payment_intent.amount_capturable_updated
             - payment_intent.payment_failed

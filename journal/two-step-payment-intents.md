@@ -65,10 +65,15 @@ Creations and claims use references that no acquirer knows, so the 128 misses th
 ## Events
 
 `payment_intent.created` has a paged listing, which is stored only when it is not empty, so format 3 keeps its bytes. A one-step payment has no such event.
-Being in doubt is not journaled, so `payment_intent.processing` is a record of its own. It waits for 15 s, so that a takeover gets no further commands.
+
+`payment_intent.processing` is not sent. Being in doubt is not journaled, so it needs a record of its own. That was built, for payments in doubt for 15 s, and then
+removed: its commands changed the timing of `SettlementExceptionTest.refundsEachStrayOnceWhenTheHostSettlesBeforeItsVoid`. The site was then lost while 13 of 35 refunds
+were still unsent, and those were paid after 70 to 80 s, where the test allows 60. Each was paid once. The test's limit depends on that timing, with or without the event.
 
 ## Evidence
 
 - 1,000 replication, 200 settlement and 150 restore schedules with competing confirmations. One failed to regain redundancy with 64 shards, and was not diagnosed.
-- Load with 70% checkouts across `kill a`, twice: every exercised check passed, with 821 and 809 PaymentIntents that had several confirmations.
-- Whole Medusa and Vendure servers ran beside that load. One Medusa checkout failed because its database held a customer id from an earlier sandbox.
+- Load with 70% checkouts across `kill a`, three times: every exercised check passed, with about 800 PaymentIntents that had several confirmations.
+- Whole Medusa and Vendure servers ran beside that load. In the last run, 16 and 27 checkouts passed, none failed, and the balances agreed.
+  In an earlier one a Medusa checkout failed, because its database held a customer id from another sandbox.
+- Removing the lock on the revision's slot was planted first, and was not reported as a second charge in 100 schedules. The cause was not examined.

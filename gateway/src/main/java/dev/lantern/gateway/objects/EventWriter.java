@@ -3,7 +3,6 @@ package dev.lantern.gateway.objects;
 import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.payments.operation.CustomerChanges;
 import dev.lantern.payments.operation.Event;
-import dev.lantern.payments.operation.EventType;
 import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.Operation;
@@ -35,14 +34,12 @@ public final class EventWriter {
         .writeNumberProperty("pending_webhooks", 0)
         .writeObjectPropertyStart("request")
         .writeNullProperty("id");
-    Operation request =
-        event.type() == EventType.PAYMENT_PROCESSING ? event.view().getPayment() : operation;
     ObjectFields.writeNullableString(
         json,
         "idempotency_key",
         CustomerChanges.hasStepKey(operation)
             ? ""
-            : KeyEncodings.decodeKey(request.getIdempotencyKey()));
+            : KeyEncodings.decodeKey(operation.getIdempotencyKey()));
     json.writeEndObject().writeObjectPropertyStart("data").writeName("object");
     writeObject(json, event, Expansions.includesLists(apiVersion));
     json.writeEndObject().writeEndObject();
@@ -52,7 +49,6 @@ public final class EventWriter {
     OperationView view = event.view();
     switch (event.type()) {
       case PAYMENT_CREATED,
-          PAYMENT_PROCESSING,
           PAYMENT_SUCCEEDED,
           PAYMENT_AUTHORIZED,
           PAYMENT_FAILED,

@@ -22,6 +22,7 @@ public final class StripeEventTypes {
           "charge.pending",
           "charge.updated",
           "payment_intent.partially_funded",
+          "payment_intent.processing",
           "payment_intent.requires_action");
 
   private static final Set<String> OTHER_RESOURCES =

@@ -27,7 +27,6 @@ public final class SubsetListings {
   static boolean isSubset(Listing listing) {
     return listing == Listing.CHARGE_CAPTURED
         || listing == Listing.CHARGE_EXPIRED
-        || listing == Listing.PAYMENT_PROCESSING
         || listing == Listing.CUSTOMER_EVENTS;
   }
 

@@ -13,7 +13,6 @@ import java.util.stream.Stream;
  */
 public enum EventType {
   PAYMENT_CREATED("payment_intent.created", 0),
-  PAYMENT_PROCESSING("payment_intent.processing", 0),
   PAYMENT_SUCCEEDED("payment_intent.succeeded", 0),
   PAYMENT_AUTHORIZED("payment_intent.amount_capturable_updated", 0),
   PAYMENT_FAILED("payment_intent.payment_failed", 0),
@@ -76,7 +75,6 @@ public enum EventType {
     return switch (this) {
       case PAYMENT_SUCCEEDED, CHARGE_CAPTURED -> List.of(Listing.PAYMENT_SUCCEEDED);
       case PAYMENT_CREATED -> List.of(Listing.PAYMENT_CREATED);
-      case PAYMENT_PROCESSING -> List.of(Listing.PAYMENT_PROCESSING);
       case PAYMENT_AUTHORIZED -> List.of(Listing.PAYMENT_AUTHORIZED);
       case PAYMENT_FAILED, CHARGE_FAILED -> List.of(Listing.PAYMENT_FAILED);
       case PAYMENT_CANCELED, CHARGE_EXPIRED -> List.of(Listing.PAYMENT_CANCELED);

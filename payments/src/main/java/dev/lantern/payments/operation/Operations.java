@@ -139,7 +139,6 @@ public final class Operations {
       case CHECKOUT, CHECKOUT_UPDATE -> view.setState(state);
       case REFUND,
           CUSTOMER_CHANGE,
-          PROCESSING_NOTICE,
           PAYMENT_METHOD,
           KEY_CLAIM,
           STRAY_REFUND,
@@ -165,7 +164,6 @@ public final class Operations {
       case CANCEL -> Listing.PAYMENT_CANCELED;
       case REFUND -> isApproved ? Listing.REFUND_SUCCEEDED : Listing.REFUND_FAILED;
       case CHECKOUT -> Listing.PAYMENT_CREATED;
-      case PROCESSING_NOTICE -> Listing.PAYMENT_PROCESSING;
       case CUSTOMER_CHANGE ->
           CustomerChanges.findEventType(operation) == null ? null : Listing.CUSTOMER_EVENTS;
       case CHECKOUT_UPDATE, PAYMENT_METHOD, KEY_CLAIM, STRAY_REFUND, TOMBSTONE, UNRECOGNIZED ->
@@ -240,7 +238,6 @@ public final class Operations {
       case CANCEL,
           CHECKOUT,
           CHECKOUT_UPDATE,
-          PROCESSING_NOTICE,
           CUSTOMER_CHANGE,
           PAYMENT_METHOD,
           KEY_CLAIM,

@@ -76,10 +76,6 @@ final class PaymentLifecycle {
     if (request.getKind() == OperationKind.CUSTOMER_CHANGE && !customers.permitsChange(request)) {
       return new Admission.Rejected(Rejection.STALE_CHANGE);
     }
-    if (request.getKind() == OperationKind.PROCESSING_NOTICE
-        && operations.findOpenOperation(request.getPaymentReference()) == null) {
-      return new Admission.Rejected(Rejection.UNEXPECTED_STATE);
-    }
     if (!Operations.isFollowUp(request.getKind()) || request.hasRevision()) {
       return new Admission.Admitted(request);
     }
@@ -308,7 +304,6 @@ final class PaymentLifecycle {
       case SALE,
           CHECKOUT,
           CHECKOUT_UPDATE,
-          PROCESSING_NOTICE,
           PAYMENT_METHOD,
           KEY_CLAIM,
           STRAY_REFUND,
@@ -344,13 +339,6 @@ final class PaymentLifecycle {
   /** Returns the view that depends only on immutable records, as a replay needs. */
   OperationView createResultView(Operation operation) {
     OperationView view = Operations.createView(operation);
-    if (operation.getKind() == OperationKind.PROCESSING_NOTICE) {
-      Operation.Builder payment =
-          operations.getOperation(operation.getPaymentReference()).toBuilder();
-      return view.toBuilder()
-          .setPayment(payment.clearAttemptId().clearOutcome().clearDecision())
-          .build();
-    }
     if (!Operations.isFollowUp(operation.getKind())) {
       return view;
     }

@@ -54,7 +54,6 @@ final class PaymentShardLeader implements ShardLeader {
   private final IntentService intents;
   private final OutcomeService outcomes;
   private final DecisionWatchers watchers;
-  private final ProcessingNotices notices;
   private final AuthorizationExpirer expirer;
   private final LostCancellationSearch cancellationSearch;
   private final AcquirerUsageTracker usageTracker;
@@ -92,7 +91,6 @@ final class PaymentShardLeader implements ShardLeader {
     this.outcomes =
         new OutcomeService(
             state.getOperations(), leadership, proposer, inDoubtTracker, intents, settlement);
-    this.notices = new ProcessingNotices(leadership, intents);
     this.watchers = new DecisionWatchers(state.getOperations());
     this.expirer = new AuthorizationExpirer(scheduler, state, leadership, proposer);
     this.cancellationSearch =
@@ -170,7 +168,6 @@ final class PaymentShardLeader implements ShardLeader {
 
   /** A capture must not be resubmitted while a report that may decline it awaits its commit. */
   private void resolveOperation(OpenOperation open) {
-    notices.addInDoubt(open);
     if (!outcomes.hasProposedReport(open.getIntent().getReference())) {
       settlement.resolveOperation(open);
     }
@@ -255,7 +252,6 @@ final class PaymentShardLeader implements ShardLeader {
     sweepTimer = scheduler.schedule(SWEEP_PERIOD_NANOS, this::sweepOperations);
     gapRecorder.proposeGapIfDue(proposer);
     inDoubtTracker.sweepOperations(scheduler.getMonotonicNanos());
-    notices.proposeDueNotices(scheduler.getMonotonicNanos());
     watchers.sweepWatchers();
     intents.handleSweep();
     IncompleteLeadership.runUnlessMissing(

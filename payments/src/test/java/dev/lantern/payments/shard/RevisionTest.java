@@ -17,8 +17,6 @@ import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.client.SubmissionResult.Reason;
-import dev.lantern.payments.operation.Event;
-import dev.lantern.payments.operation.EventType;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.PaymentStatus;
 import dev.lantern.payments.operation.References;
@@ -215,30 +213,6 @@ final class RevisionTest {
           .map(AuditReport::getDigest)
           .satisfies(digests -> assertThat(Set.copyOf(digests)).hasSize(1));
     }
-  }
-
-  @Test
-  void anAttemptThatStaysInDoubtHasOneProcessingEventThatNeverChanges() {
-    cluster.acquirers.nextStatus = () -> Status.UNKNOWN;
-    cluster.submitOperation(createRevision(SALE, "confirm", checkout));
-    cluster.runForSeconds(10);
-    assertThat(listViews(Listing.PAYMENT_PROCESSING)).isEmpty();
-    cluster.runForSeconds(10);
-    List<OperationView> events = listViews(Listing.PAYMENT_PROCESSING);
-    long reference = findLatest(checkout).getOperation().getReference();
-
-    cluster.takeOver("b-store", /* keepsProposals= */ false);
-    cluster.runForSeconds(20);
-    cluster.getShardOf(reference).getSettlement().proposeVoid(reference);
-    cluster.runForSeconds(1);
-
-    assertThat(listViews(Listing.PAYMENT_PROCESSING))
-        .isEqualTo(events)
-        .map(view -> view.getPayment().getReference())
-        .containsExactly(reference);
-    assertThat(Event.listEvents(events.getFirst()))
-        .map(Event::type)
-        .containsExactly(EventType.PAYMENT_PROCESSING);
   }
 
   private Operation complete(Operation request) {
