@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +37,15 @@ public final class WitnessGroup {
   // For each peer that should lead in preference, so that its election usually ends first.
   private static final int PRECEDENCE_TICKS = 4;
 
+  /** Where the members run. Safety does not depend on it. */
+  public interface Placement {
+    /** Returns whether {@code peer} gets its turn in an election before this witness. */
+    boolean hasPrecedence(Address peer);
+
+    /** Returns whether the members are at several locations, so that a round trip is long. */
+    boolean isDistributed();
+  }
+
   private enum Phase {
     FOLLOWER,
     PRE_CANDIDATE,
@@ -48,7 +56,7 @@ public final class WitnessGroup {
   private final Scheduler scheduler;
   private final Network network;
   private final GroupMembership membership;
-  private final Predicate<Address> hasPrecedence;
+  private final Placement placement;
   private final Consumer<WitnessState> onCommit;
   private final Acceptor acceptor;
   private final GroupRecovery recovery;
@@ -62,24 +70,22 @@ public final class WitnessGroup {
   private int silentTickCount;
   private int electionTickCount;
   private long committedRevisionInTerm;
+  private long leaderDurableRevision;
   private long deliveredRevision;
   private long deliveredTerm;
 
-  /**
-   * {@code onCommit} receives committed states in increasing revision order, with gaps. A peer that
-   * {@code hasPrecedence} gets the first turn in an election.
-   */
+  /** {@code onCommit} receives committed states in increasing revision order, with gaps. */
   public WitnessGroup(
       Scheduler scheduler,
       Network network,
       GroupMembership membership,
-      Predicate<Address> hasPrecedence,
+      Placement placement,
       WitnessDisk disk,
       Consumer<WitnessState> onCommit) {
     this.scheduler = scheduler;
     this.network = network;
     this.membership = membership;
-    this.hasPrecedence = hasPrecedence;
+    this.placement = placement;
     this.onCommit = onCommit;
     this.acceptor = new Acceptor(disk, this::handleDurableWrite);
     this.recovery =
@@ -172,7 +178,7 @@ public final class WitnessGroup {
     long precedingCount =
         membership.listPeers().stream()
             .filter(peer -> !peer.equals(leader))
-            .filter(hasPrecedence)
+            .filter(placement::hasPrecedence)
             .count();
     return electionTickCount + PRECEDENCE_TICKS * precedingCount;
   }
@@ -248,7 +254,8 @@ public final class WitnessGroup {
   private GroupAppend.Builder createHeartbeat() {
     return GroupAppend.newBuilder()
         .setTerm(acceptor.getTerm())
-        .setCommittedRevision(committedRevisionInTerm);
+        .setCommittedRevision(committedRevisionInTerm)
+        .setDurableRevision(placement.isDistributed() ? acceptor.getDurableRevision() : 0);
   }
 
   private void handleAppend(Address source, GroupAppend append) {
@@ -262,6 +269,8 @@ public final class WitnessGroup {
             Proposal.newBuilder().setTerm(append.getTerm()).setState(append.getState()).build());
         deliverState(append.getCommittedRevision());
       }
+      leaderDurableRevision = append.getDurableRevision();
+      deliverIfDurableAtLeader();
       if (append.getIsHandover()) {
         startElection();
       }
@@ -299,8 +308,19 @@ public final class WitnessGroup {
       send.run();
     } else if (isLeader()) {
       advanceCommit();
+      if (placement.isDistributed() && !canPropose()) {
+        sendAppends();
+      }
     } else if (leader != null) {
       sendAppendResponse(leader);
+      deliverIfDurableAtLeader();
+    }
+  }
+
+  /** The leader and this follower are a majority. */
+  private void deliverIfDurableAtLeader() {
+    if (leaderDurableRevision == acceptor.getDurableRevision()) {
+      deliverState(leaderDurableRevision);
     }
   }
 
@@ -337,6 +357,7 @@ public final class WitnessGroup {
     leader = null;
     deferredSend = null;
     committedRevisionInTerm = 0;
+    leaderDurableRevision = 0;
     responsesByPeer.clear();
     resetElectionTimer();
   }

@@ -1,6 +1,7 @@
 package dev.lantern.replication.witness;
 
 import dev.lantern.common.runtime.Address;
+import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Network;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Scheduler;
@@ -14,8 +15,9 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Sends committed views to the nodes, as differences. The leader pushes each one at once, and any
- * witness repairs a node whose report shows that it missed a push.
+ * Sends committed views to the nodes, as differences. The leader pushes each one at once, as does a
+ * site's witness within its site, where it learns of a commit first. Any witness repairs a node
+ * whose report shows that it missed a push.
  */
 final class ViewPublisher {
   /** A report sent within this time of a commit may simply have crossed the push. */
@@ -41,10 +43,13 @@ final class ViewPublisher {
     view = nextView;
     advanceOverdueRevision();
     recentCommits.add(new Commit(view.getRevision(), scheduler.getMonotonicNanos()));
-    if (isLeader) {
+    Location location = topology.getNode(network.getLocalAddress().node()).location();
+    if (isLeader || location != Location.THIRD) {
       ViewUpdate update = createUpdate(previousView.getRevision());
       for (Topology.Node node : topology.getNodes()) {
-        if (node.role() != Role.WITNESS && node.role() != Role.EDGE) {
+        if (node.role() != Role.WITNESS
+            && node.role() != Role.EDGE
+            && (isLeader || node.location() == location)) {
           network.send(Address.ofControlLoop(node.name()), update);
         }
       }

@@ -1,7 +1,9 @@
 package dev.lantern.replication.witness;
 
+import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.replication.consensus.WitnessGroup;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EpochPhase;
 import dev.lantern.replication.proto.WitnessObservation;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * Chooses which witness should lead a group that has members in the sites (W2). Safety does not
@@ -19,7 +22,7 @@ import java.util.TreeMap;
  * they grant lease shares. Among equals it should be outside the sites, or else at the standby, so
  * that it neither fails nor stalls together with the site that it judges.
  */
-final class WitnessLeaderPlacement {
+final class WitnessLeaderPlacement implements WitnessGroup.Placement {
   /** The shortest election timeout. A witness that stalls for longer would not stay the leader. */
   private static final long MAX_GAP_MILLIS = 250;
 
@@ -36,15 +39,21 @@ final class WitnessLeaderPlacement {
   private final Topology topology;
   private final ClusterHealth health;
   private final String witness;
+  private final Supplier<ClusterView> committedView;
   private final Map<String, Contact> contactsByPeer = new TreeMap<>();
   private Optional<String> successor = Optional.empty();
   private long successorStartMillis;
   private long nextHandoverMillis;
 
-  WitnessLeaderPlacement(Topology topology, ClusterHealth health, String witness) {
+  WitnessLeaderPlacement(
+      Topology topology,
+      ClusterHealth health,
+      String witness,
+      Supplier<ClusterView> committedView) {
     this.topology = topology;
     this.health = health;
     this.witness = witness;
+    this.committedView = committedView;
   }
 
   void recordObservation(String peer, WitnessObservation observation) {
@@ -59,17 +68,18 @@ final class WitnessLeaderPlacement {
     observation.addAllSteadyWitnesses(listSteadyPeers()).setSteadyLinkCount(getLinkCount(witness));
   }
 
-  /** Returns whether {@code peer} should lead in preference to this witness, by their locations. */
-  boolean hasPrecedence(String peer, ClusterView view) {
-    return getLocationRank(peer, view) > getLocationRank(witness, view);
+  @Override
+  public boolean hasPrecedence(Address peer) {
+    return getLocationRank(peer.node()) > getLocationRank(witness);
   }
 
   /** Returns the witness that should take over from this one now. Called once a tick. */
-  Optional<String> updateSuccessor(ClusterView view, boolean isLeader) {
+  Optional<String> updateSuccessor(boolean isLeader) {
+    ClusterView view = committedView.get();
     boolean isEpochStable =
         view.getPhase() == EpochPhase.EPOCH_PHASE_ACTIVE && !view.getIsTakeoverPending();
     Optional<String> betterPeer =
-        isLeader && isEpochStable && hasWitnessInSite() ? findBetterPeer(view) : Optional.empty();
+        isLeader && isEpochStable && isDistributed() ? findBetterPeer() : Optional.empty();
     long nowMillis = health.getNowMillis();
     if (!betterPeer.equals(successor)) {
       successor = betterPeer;
@@ -83,15 +93,15 @@ final class WitnessLeaderPlacement {
     nextHandoverMillis = health.getNowMillis() + HANDOVER_INTERVAL_MILLIS;
   }
 
-  private boolean hasWitnessInSite() {
+  @Override
+  public boolean isDistributed() {
     return topology.getWitnessNames().stream()
         .anyMatch(name -> topology.getNode(name).location() != Location.THIRD);
   }
 
-  private Optional<String> findBetterPeer(ClusterView view) {
+  private Optional<String> findBetterPeer() {
     Comparator<String> order =
-        Comparator.comparingInt(this::getLinkCount)
-            .thenComparingInt(name -> getLocationRank(name, view));
+        Comparator.comparingInt(this::getLinkCount).thenComparingInt(this::getLocationRank);
     return listSteadyPeers().stream()
         .filter(peer -> health.findWitnessFault(peer).isEmpty())
         .max(order)
@@ -109,12 +119,12 @@ final class WitnessLeaderPlacement {
             .count();
   }
 
-  private int getLocationRank(String name, ClusterView view) {
+  private int getLocationRank(String name) {
     Location location = topology.getNode(name).location();
     if (location == Location.THIRD) {
       return 2;
     }
-    return location.getLabel().equals(view.getActiveSite()) ? 0 : 1;
+    return location.getLabel().equals(committedView.get().getActiveSite()) ? 0 : 1;
   }
 
   private WitnessObservation getObservation(String peer) {

@@ -94,10 +94,11 @@ public final class WitnessNode {
     this.clocks = new ClockQuorum(scheduler, topology, network.getLocalAddress().node());
     this.settings = new SettingsPolicy(topology, health);
     this.publisher = new ViewPublisher(scheduler, network, topology);
-    this.placement = new WitnessLeaderPlacement(topology, health, network.getLocalAddress().node());
+    this.placement =
+        new WitnessLeaderPlacement(
+            topology, health, network.getLocalAddress().node(), this::getView);
     this.group =
-        new WitnessGroup(
-            scheduler, network, membership, this::hasPrecedence, disk, this::handleCommit);
+        new WitnessGroup(scheduler, network, membership, placement, disk, this::handleCommit);
     this.lastTickNanos = scheduler.getMonotonicNanos();
     network.register(NodeReport.getDefaultInstance(), this::handleReport);
     network.register(EdgeReport.getDefaultInstance(), this::handleEdgeReport);
@@ -161,10 +162,6 @@ public final class WitnessNode {
     }
   }
 
-  private boolean hasPrecedence(Address peer) {
-    return placement.hasPrecedence(peer.node(), state.getView());
-  }
-
   private void runTick() {
     long elapsedMillis =
         TimeUnit.NANOSECONDS.toMillis(scheduler.getMonotonicNanos() - lastTickNanos);
@@ -182,7 +179,7 @@ public final class WitnessNode {
               && health.getNowMillis() < FIRST_REPORT_TIMEOUT_MILLIS
               && !topology.getNodes().stream().allMatch(this::isHealthy);
       proposeDecisions(health.getNowMillis() >= warmUpEndMillis);
-      placement.updateSuccessor(state.getView(), group.isLeader()).ifPresent(this::handOverTo);
+      placement.updateSuccessor(group.isLeader()).ifPresent(this::handOverTo);
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lantern.common.config.WitnessLayout;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.replication.proto.OperatorAction;
+import dev.lantern.replication.proto.OperatorCommand;
 import dev.lantern.testkit.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
@@ -99,6 +100,18 @@ class SpreadLayoutTest {
     cluster.killNodes("a-");
 
     cluster.waitUntilServing("b", 2000);
+  }
+
+  @Test
+  void tellsASiteOfACommitAfterOneTripFromTheLeader() {
+    WitnessNode leader = cluster.getWitness(THIRD_WITNESS);
+    leader.submitCommand(
+        OperatorCommand.newBuilder().setAction(OperatorAction.OPERATOR_ACTION_SET_HOLD).build(),
+        _ -> {});
+
+    cluster.waitUntil(() -> cluster.getGateway("a-gateway-1").view.getRecoveryHold(), 100);
+
+    assertThat(leader.getView().getRecoveryHold()).isFalse();
   }
 
   @Test
