@@ -14,7 +14,9 @@ The machine was saturated by other work, so only their ratios mean much.
 | j8583 2.0.0 | 5.5 µs | 8.0 KB | With constant strings for the time and currency, and no result built |
 | Templates, on Netty's buffers | 2.6 µs | 2.8 KB | Beside 2.0 µs for 0.3.0 |
 | Templates, on an array of the exact size | 2.7 µs | 3.0 KB | Beside 2.2 and 2.3 µs. The guess that Netty's bounds checks were the cost was wrong: the profile is flat |
-FINAL
+| The same, with a shortcut for a field that is one value | 2.8 µs | 3.0 KB | Beside 2.5 and 2.6 µs. This is the product |
+
+So an ISO call's encoding still costs about a tenth more than with fixed fields, which is 0.3 µs on that machine. The table of open calls, which matching by any fields needs, comes on top and was not measured.
 
 j8583 also cannot express what 0.3.0 already sends, a length prefix of seven digits, and it is under the LGPL. jPOS is under the AGPL, and moov-io's library is in Go.
 So the product has its own wire code, and the test's host uses j8583. The MACs come from Bouncy Castle, which was already a dependency. The host computes its MAC from the JDK's DES.

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -96,7 +96,7 @@ final class CsvTable {
   private final CSVRecord header;
   private final char separator;
   private final boolean hasSpacedSeparators;
-  private final Map<Column, Integer> indexesByColumn = new IdentityHashMap<>();
+  private final Map<Column, Integer> indexesByColumn = new HashMap<>();
 
   private CsvTable(CSVRecord header, char separator, String text, List<Column> columns) {
     this.hasSpacedSeparators = QUOTED_TEXT.matcher(text).replaceAll("x").contains(separator + " ");

@@ -7,6 +7,7 @@ import java.nio.charset.Charset;
 import java.util.HexFormat;
 
 /** How characters and numbers become bytes. Malformed input throws IllegalArgumentException. */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer is a whole array of this package.
 public enum Encoding {
   ASCII,
   /** Code page 037. */

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A MAC is the last field, 64 or 128. It covers everything from the type up to itself.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer is a whole array of this package.
 public final class WireFormat {
   private static final int TYPE_DIGIT_COUNT = 4;
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
