@@ -100,7 +100,8 @@ enum PlantedBug {
           var call = AcquirerCall.newBuilder();
           call.setAcquirer(operation.getAcquirer()).getReverseBuilder()
               .setOperation(Operations.toAcquirerOperation(operation))
-              .setTransactionId(transactionId);
+              .setTransactionId(transactionId)
+              .setTransactionText(acquirerResult.getTransactionText());
           client.acquirerPort.send(call.build(), () -> transactionId != 0, _ -> {});
           """)),
 
