@@ -336,7 +336,7 @@ class SurvivorAdoptionTest {
       case NodeReport report when report.getNode().equals("a-store-1") ->
           report.toBuilder().setFormatVersion(FormatVersions.FORMAT_2).build();
       case ShardMessage sent when sent.getSender().getNode().equals("a-store-1") ->
-          sent.toBuilder().setShard(99).build();
+          sent.toBuilder().setShard(99).clearBody().build();
       default -> message;
     };
   }
