@@ -19,6 +19,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +40,32 @@ public final class LedgerCommand {
 
   private long reportedPaymentCount;
 
-  @Command(name = "export", description = "Print every payment as JSON Lines.")
-  void exportLedger(@Mixin ClusterOptions cluster) throws IOException {
+  @Command(
+      name = "export",
+      description = "Print every payment, or those of a period, as JSON Lines.")
+  void exportLedger(
+      @Mixin ClusterOptions cluster,
+      @Option(
+              names = "--from",
+              paramLabel = "TIME",
+              description = "Only payments created at or after this UTC date or ISO 8601 time.")
+          @Nullable String from,
+      @Option(
+              names = "--to",
+              paramLabel = "TIME",
+              description = "Only payments created before this UTC date or ISO 8601 time.")
+          @Nullable String to)
+      throws IOException {
+    long fromMs = parseTimeMs("--from", from);
+    long toMs = parseTimeMs("--to", to);
+    if (to != null && toMs <= fromMs) {
+      throw new OperationException("--to=" + to + " must be later than --from=" + from);
+    }
     // System.out would hide a full disk or a closed pipe.
     OutputStream output =
         new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
     try (AdminClient client = cluster.createAdminClient(Role.GATEWAY)) {
-      LedgerExport.writePayments(client, output, this::reportProgress);
+      LedgerExport.writePayments(client, fromMs, toMs, output, this::reportProgress);
     }
     output.flush();
   }
@@ -100,6 +121,26 @@ public final class LedgerCommand {
     try (AdminClient client = cluster.createAdminClient(Role.GATEWAY)) {
       Timeline timeline = client.get(LedgerAdminApi.TIMELINE_PATH + query, Timeline.class);
       System.out.println(Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(timeline));
+    }
+  }
+
+  /** Returns 0 for an absent option, and at least 1 otherwise. */
+  private static long parseTimeMs(String option, @Nullable String text) {
+    if (text == null) {
+      return 0;
+    }
+    try {
+      return Math.max(
+          1,
+          OffsetDateTime.parse(text.contains("T") ? text : text + "T00:00Z")
+              .toInstant()
+              .toEpochMilli());
+    } catch (DateTimeParseException | ArithmeticException _) {
+      throw new OperationException(
+          option
+              + "="
+              + text
+              + " must be a date such as 2027-01-31, or a time such as 2027-01-31T18:00Z");
     }
   }
 

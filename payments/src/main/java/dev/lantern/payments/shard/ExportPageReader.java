@@ -30,9 +30,16 @@ final class ExportPageReader {
 
   private ExportPageReader(AppliedState state, ExportOperations request) {
     this.state = state;
-    this.firstSequence = Math.max(1, request.getFirstSequence());
+    CreationTimeSearch search = new CreationTimeSearch(state);
+    this.firstSequence =
+        request.getFromTimeMs() > 0
+            ? search.findFirstSequence(request.getFromTimeMs())
+            : Math.max(1, request.getFirstSequence());
     long endSequence =
         request.getEndSequence() == 0 ? state.getNextSequence() : request.getEndSequence();
+    if (request.getToTimeMs() > 0) {
+      endSequence = Math.max(firstSequence, search.findFirstSequence(request.getToTimeMs()));
+    }
     page.setEndSequence(endSequence).setNextSequence(endSequence);
   }
 

@@ -50,14 +50,21 @@ public final class LedgerExport {
    * number. Leaves {@code output} open.
    *
    * @param gateways a client for the gateways' admin ports
+   * @param fromMs the earliest creation time, or 0
+   * @param toMs the exclusive end of the creation times, or 0 for none
    * @param onProgress receives the number of payments so far
    */
   public static long writePayments(
-      AdminClient gateways, OutputStream output, LongConsumer onProgress) throws IOException {
+      AdminClient gateways, long fromMs, long toMs, OutputStream output, LongConsumer onProgress)
+      throws IOException {
     long paymentCount = 0;
     try (InputStream pages =
             new BufferedInputStream(
-                gateways.openStream("GET", LedgerAdminApi.EXPORT_PATH, null), BUFFER_BYTES);
+                gateways.openStream(
+                    "GET",
+                    LedgerAdminApi.EXPORT_PATH + "?from_ms=" + fromMs + "&to_ms=" + toMs,
+                    null),
+                BUFFER_BYTES);
         JsonGenerator json =
             Json.MAPPER
                 .writer()

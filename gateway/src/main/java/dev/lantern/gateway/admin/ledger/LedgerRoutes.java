@@ -1,5 +1,9 @@
 package dev.lantern.gateway.admin.ledger;
 
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
+
+import dev.lantern.common.admin.AdminException;
+import dev.lantern.common.admin.AdminRequest;
 import dev.lantern.common.admin.AdminServer;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.runtime.Topology;
@@ -45,7 +49,7 @@ public final class LedgerRoutes {
         "GET",
         LedgerAdminApi.EXPORT_PATH,
         "application/octet-stream",
-        (request, body) -> writeExportPages(body));
+        (request, body) -> writeExportPages(createFirstRequest(request), body));
     server.addRoute("GET", LedgerAdminApi.STATISTICS_PATH, request -> readStatistics());
     server.addRoute(
         "POST", LedgerAdminApi.CHECK_PATH, request -> new LedgerChecker(calls).checkLedger());
@@ -53,27 +57,45 @@ public final class LedgerRoutes {
   }
 
   /** Keeps one page of each shard in flight, so a slow reader slows the export and nothing else. */
-  private void writeExportPages(OutputStream body) throws IOException {
+  private void writeExportPages(ExportOperations firstRequest, OutputStream body)
+      throws IOException {
     Queue<ShardCall<ExportPage>> openCalls = new ArrayDeque<>();
     for (int shard : calls.getShards()) {
-      openCalls.add(requestPage(shard, ExportPage.getDefaultInstance()));
+      openCalls.add(requestPage(shard, firstRequest));
     }
     while (!openCalls.isEmpty()) {
       ShardCall<ExportPage> call = openCalls.remove();
       ExportPage page = ShardCalls.requireResponse(call.shard(), call.result());
       if (page.getNextSequence() < page.getEndSequence()) {
-        openCalls.add(requestPage(call.shard(), page));
+        openCalls.add(
+            requestPage(
+                call.shard(),
+                ExportOperations.newBuilder()
+                    .setFirstSequence(page.getNextSequence())
+                    .setEndSequence(page.getEndSequence())
+                    .build()));
       }
       page.writeDelimitedTo(body);
     }
   }
 
-  private ShardCall<ExportPage> requestPage(int shard, ExportPage previousPage) {
-    ExportOperations request =
-        ExportOperations.newBuilder()
-            .setFirstSequence(previousPage.getNextSequence())
-            .setEndSequence(previousPage.getEndSequence())
-            .build();
+  private static ExportOperations createFirstRequest(AdminRequest request) {
+    return ExportOperations.newBuilder()
+        .setFromTimeMs(parseTimeMs(request, "from_ms"))
+        .setToTimeMs(parseTimeMs(request, "to_ms"))
+        .build();
+  }
+
+  private static long parseTimeMs(AdminRequest request, String name) {
+    String value = request.findQueryParameter(name).orElse("0");
+    if (!value.matches("\\d{1,18}")) {
+      throw new AdminException(
+          HTTP_BAD_REQUEST, "Query parameter " + name + " must be a Unix time in milliseconds");
+    }
+    return Long.parseLong(value);
+  }
+
+  private ShardCall<ExportPage> requestPage(int shard, ExportOperations request) {
     return new ShardCall<>(
         shard,
         calls.callLeader(
