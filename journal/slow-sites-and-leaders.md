@@ -92,6 +92,24 @@ None of these runs had another move for slowness. With two-path commits, a store
 | `slow-follower` | Now 0 | 146 ms | None |
 | `heavy-merchant`, which left 3% of the machine idle | Now 3.4 | 10.2 s | None, as overload requires |
 
+## An old verdict on the only successor
+
+A store that had granted intents late got no shard for up to 16 minutes, even from a leader that stalled. It now succeeds a stalling leader at once, after any prompt store. It succeeds a late leader
+if it was last measured slow over 30 s ago, so two late stores exchange a shard at most that often. Both cases in `SlowComponentTest` failed before.
+
+## A site that barely runs
+
+Not fixed. One run each at 1,500 payments/s, with small JVMs on a shared machine:
+
+| Site a | Stolen time | Failed checkouts, in seconds | Observation |
+| --- | --- | --- | --- |
+| Stalls for 480 ms in 500 | 18% | 0.02 | |
+| Stalls for 97 ms in 100 | 15% | 1.7 | Checkouts failed before the fault too. The drain began after 1.1 s, the revocation after 1.6 s and the next epoch after 2.7 s |
+| Shares one core with 8, or 24, busy loops | 3%, 5% | 0 | **Nothing moved in 10 s**, at an added p99 of 1.2 s, or 1.8 s. The scheduler probably runs the control loop promptly, since it mostly sleeps |
+
+Ending the leases during the drain would save at most 0.4 s of holding, and held requests were not what failed. The payments that the site accepts during the 1.1 s of detection are the likely cost,
+so the edges would have to hold earlier. Starved workers beside a prompt control loop need other evidence, such as their run-queue wait while the process uses few of its cores.
+
 ## Limits
 
 - A site that barely runs costs more than a dead one. The acquirers' answers wait in its sockets as they do in a dead site's, and it accepts payments for longer.

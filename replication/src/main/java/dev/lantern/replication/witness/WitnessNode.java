@@ -377,7 +377,8 @@ public final class WitnessNode {
   /** Ends the replacement of a witness, so that the next one can start (W4). */
   private void recordWitnesses(WitnessState.Builder next) {
     List<String> witnesses = membership.listConfiguredNames();
-    if (!witnesses.equals(next.getWitnessesList())
+    if (ClusterFormat.hasFormat4(next.getView())
+        && !witnesses.equals(next.getWitnessesList())
         && witnesses.stream().allMatch(health::isWitnessVoting)) {
       next.clearWitnesses().addAllWitnesses(witnesses);
       eventLog.accept("The witnesses have changed: witnesses=" + witnesses);
