@@ -1,6 +1,7 @@
 # 5.1: a stale standby refuses payments for over 30 s
 
-**Fixed** by [sealed segments](../sealed-segments.md). The fourth attempt, below, had failed. [tail-reads.md](../tail-reads.md) has the first three.
+**Much shorter, but still unbounded.** With [sealed segments](../sealed-segments.md) a takeover copies about an eighth of the tail, and applies almost none of it.
+The fourth attempt, below, had failed. [tail-reads.md](../tail-reads.md) has the first three.
 
 **Found by.** A model-run measurement on separate machines: 48 to 70 s, and later about 31 s on one machine.
 
