@@ -71,10 +71,7 @@ public final class LeaderWarmUp implements WarmUpRunner.Workload {
   /** Returns the responses to the retries that follow the takeover. */
   List<BeginIntentResponse> servePayments() {
     CompletableFuture<List<BeginIntentResponse>> result = new CompletableFuture<>();
-    loop.execute(() -> {
-      cluster.startTakeover();
-      payments.startRound(result::complete);
-    });
+    loop.execute(() -> cluster.startTakeover(() -> payments.startRound(result::complete)));
     return result.orTimeout(ROUND_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
   }
 

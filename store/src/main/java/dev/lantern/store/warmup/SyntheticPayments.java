@@ -38,7 +38,7 @@ final class SyntheticPayments {
 
   private static final int MAX_AMOUNT = 100_000;
   private static final int MERCHANT_COUNT = 2_000;
-  private static final long START_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(120);
+  private static final long START_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
   private static final long RETRANSMISSION_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final ByteString FILLER = ByteString.copyFrom(new byte[200]);
 

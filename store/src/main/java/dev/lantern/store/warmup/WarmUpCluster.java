@@ -61,6 +61,7 @@ final class WarmUpCluster {
       ClusterView.newBuilder().setFormatVersion(ClusterFormat.CURRENT);
   private final ShardConfiguration.Builder shard =
       ShardConfiguration.newBuilder().setShard(SHARD).addAllReplicas(STORES);
+  private Runnable installationListener = () -> {};
 
   WarmUpCluster(
       NodeLoop loop, Path directory, StorageEngine storageEngine, List<AcquirerProfile> acquirers)
@@ -91,8 +92,12 @@ final class WarmUpCluster {
     return topology.getShardAddress(shard.getLeader().getNode(), SHARD);
   }
 
-  /** Starts an epoch at the other site. In every other takeover by site b, site a is lost. */
-  void startTakeover() {
+  /**
+   * Starts an epoch at the other site, and runs {@code onInstalled} when its leader has an in-sync
+   * set. In every other takeover by site b, site a is lost.
+   */
+  void startTakeover(Runnable onInstalled) {
+    installationListener = onInstalled;
     long epoch = view.getEpoch() + 1;
     String leader = STORES.get((int) (epoch % 2));
     network.setCutNode(epoch % 4 == 3 ? STORES.getFirst() : null);
@@ -145,6 +150,9 @@ final class WarmUpCluster {
   private void installMembers(MembershipChange change) {
     if (change.getExpectedVersion() != shard.getVersion()) {
       return;
+    }
+    if (shard.getInstalledTerm() != shard.getTerm()) {
+      loop.execute(installationListener);
     }
     shard.clearInSync().addAllInSync(change.getInSyncList()).setInstalledTerm(shard.getTerm());
     shard.clearInstalledSite().clearInitialBase().clearBase();
