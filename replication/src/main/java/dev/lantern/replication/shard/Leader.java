@@ -1,5 +1,6 @@
 package dev.lantern.replication.shard;
 
+import java.util.concurrent.TimeUnit;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.rpc.RequestHandler;
@@ -139,7 +140,7 @@ final class Leader implements ShardRole, Leadership {
     roundTimer.handleTick();
     followers.handleTick();
     followers.reviewMembership();
-    if (++ticksSinceRound >= ReplicationSettings.HEARTBEAT_TICKS) {
+    if (++ticksSinceRound >= ReplicationSettings.HEARTBEAT_TICKS || isSharedHeartbeatTick()) {
       ticksSinceRound = 0;
       followers.startHeartbeatRound();
     }
@@ -232,6 +233,12 @@ final class Leader implements ShardRole, Leadership {
       handlerRegistrations.add(
           context.loop().rpc().registerHandler(context.shard(), prototype, handler));
     }
+  }
+
+  /** The leaders of a loop use the same ticks, so that their heartbeats share a socket write. */
+  private boolean isSharedHeartbeatTick() {
+    long nowMillis = TimeUnit.NANOSECONDS.toMillis(context.loop().scheduler().getMonotonicNanos());
+    return Math.floorDiv(nowMillis, ReplicationSettings.TICK_MILLIS) % ReplicationSettings.HEARTBEAT_TICKS == 0;
   }
 
   private void flushRemotely() {
