@@ -1,6 +1,5 @@
 package dev.lantern.replication.shard;
 
-import java.util.concurrent.TimeUnit;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.rpc.RequestHandler;
@@ -15,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -238,7 +238,9 @@ final class Leader implements ShardRole, Leadership {
   /** The leaders of a loop use the same ticks, so that their heartbeats share a socket write. */
   private boolean isSharedHeartbeatTick() {
     long nowMillis = TimeUnit.NANOSECONDS.toMillis(context.loop().scheduler().getMonotonicNanos());
-    return Math.floorDiv(nowMillis, ReplicationSettings.TICK_MILLIS) % ReplicationSettings.HEARTBEAT_TICKS == 0;
+    return Math.floorDiv(nowMillis, ReplicationSettings.TICK_MILLIS)
+            % ReplicationSettings.HEARTBEAT_TICKS
+        == 0;
   }
 
   private void flushRemotely() {

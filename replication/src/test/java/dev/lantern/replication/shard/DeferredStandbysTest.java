@@ -84,7 +84,7 @@ final class DeferredStandbysTest {
 
   @Test
   void defersNothingInAQuietShard() {
-    runCommands(1_000, 25);
+    runCommands(1_200, 13);
 
     assertThat(messageCounts.get("b-2")).isEqualTo(messageCounts.get("b-1"));
   }
