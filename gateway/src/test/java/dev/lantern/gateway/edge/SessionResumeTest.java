@@ -3,7 +3,9 @@ package dev.lantern.gateway.edge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.gateway.proto.EdgeMessage;
+import dev.lantern.gateway.proto.GatewayMessage;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +34,33 @@ final class SessionResumeTest {
     sendRequestsAroundPause(ingress, 1_500);
 
     assertThat(countReplays(ingress)).isPositive();
+  }
+
+  @Test
+  void repeatsADeadGatewaysRequestsAtOnceAlthoughItsPeerIsSlow() {
+    ModelIngress ingress = new ModelIngress();
+    ingress.offerTraffic(100);
+    ingress.world.setLinkModel((_, _, _) -> new long[] {TimeUnit.MILLISECONDS.toNanos(140)});
+    ingress.world.findProcess("a1").orElseThrow().kill();
+    // The detection takes 0.6 s, and the round trip 0.28 s.
+    ingress.runFor(1_100 + ModelGateway.LATENCY_MILLIS);
+
+    assertThat(countReplays(ingress)).isEqualTo(50);
+    assertThat(ingress.openCount).isZero();
+  }
+
+  @Test
+  void servesAndReleasesThroughAGatewayThatGrantsNoCredits() {
+    ModelIngress ingress =
+        new ModelIngress(message ->
+            message instanceof GatewayMessage sent
+                ? sent.toBuilder().clearCreditCount().build()
+                : message);
+    ingress.world.findProcess("a1").orElseThrow().kill();
+    ingress.offerTraffic(2_000);
+    ingress.runFor(ModelGateway.LATENCY_MILLIS + 100);
+
+    assertThat(ingress.openCount).isZero();
   }
 
   private static void sendRequestsAroundPause(ModelIngress ingress, int pauseMillis) {
