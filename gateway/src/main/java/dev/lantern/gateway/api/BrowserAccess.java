@@ -68,9 +68,13 @@ final class BrowserAccess {
 
   /** Returns the responder of an admitted request, or answers {@code responder} with 429. */
   @Nullable Consumer<MerchantResponse> tryAdmit(
-      Merchant merchant, Router.Match route, Consumer<MerchantResponse> responder) {
+      Merchant merchant, Router.Match route, int sizeBytes, Consumer<MerchantResponse> responder) {
     boolean isAttempt = route.isOperation() && !route.pathId().isEmpty();
-    Consumer<BrowserThrottle.Result> onResult = throttle.tryAdmit(merchant.number(), isAttempt);
+    boolean storesCard = route.isOperation() && !isAttempt;
+    Consumer<BrowserThrottle.Result> onResult =
+        storesCard && !throttle.tryAdmitCard(merchant.number(), sizeBytes)
+            ? null
+            : throttle.tryAdmit(merchant.number(), isAttempt);
     if (onResult == null) {
       responder.accept(
           new ApiException(

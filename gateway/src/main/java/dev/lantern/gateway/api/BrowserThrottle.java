@@ -27,11 +27,17 @@ final class BrowserThrottle {
   /** What an attempt holds until its result, which bounds a burst that precedes every decline. */
   private static final double RESERVED_CREDIT = 0.25;
 
+  // A stored card needs no client_secret and is kept for good, so its size has a budget.
+  private static final double MAX_CARD_BYTES = 10 << 20;
+  private static final double CARD_BYTES_PER_SECOND = 50 << 10;
+  private static final int MIN_BYTES_PER_CARD = 1 << 10;
+
   private static final int MAX_MERCHANT_COUNT = 50_000;
 
   private static final class Budget {
     private double requestCount = REQUESTS_PER_SECOND;
     private double credit = BASE_CREDIT;
+    private double cardBytes = MAX_CARD_BYTES;
     private int openAttemptCount;
     private long updatedNanos;
   }
@@ -68,6 +74,17 @@ final class BrowserThrottle {
     };
   }
 
+  /** Returns whether a request of {@code sizeBytes} may store a card, and counts it if so. */
+  boolean tryAdmitCard(int merchant, int sizeBytes) {
+    Budget budget = refillBudget(merchant);
+    int costBytes = Math.max(MIN_BYTES_PER_CARD, sizeBytes);
+    if (budget.cardBytes < costBytes) {
+      return false;
+    }
+    budget.cardBytes -= costBytes;
+    return true;
+  }
+
   private Budget refillBudget(int merchant) {
     long nowNanos = monotonicNanos.getAsLong();
     Budget budget = budgetsByMerchant.get(merchant);
@@ -81,6 +98,8 @@ final class BrowserThrottle {
       double seconds = (nowNanos - budget.updatedNanos) / 1e9;
       budget.requestCount =
           Math.min(REQUESTS_PER_SECOND, budget.requestCount + seconds * REQUESTS_PER_SECOND);
+      budget.cardBytes =
+          Math.min(MAX_CARD_BYTES, budget.cardBytes + seconds * CARD_BYTES_PER_SECOND);
       budget.credit =
           Math.max(
               budget.credit, Math.min(BASE_CREDIT, budget.credit + seconds * CREDIT_PER_SECOND));

@@ -153,7 +153,7 @@ public final class MerchantApi {
     }
     if (!PublishableKeys.hasPrefix(apiKey)) {
       admitRequest(merchant, route, request, responder);
-    } else if (browserAccess.tryAdmit(merchant, route, responder)
+    } else if (browserAccess.tryAdmit(merchant, route, request.getSizeBytes(), responder)
         instanceof Consumer<MerchantResponse> redactingResponder) {
       admitRequest(merchant, route, BrowserAccess.isolateKey(request), redactingResponder);
     }

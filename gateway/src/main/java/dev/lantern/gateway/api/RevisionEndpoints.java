@@ -7,6 +7,7 @@ import dev.lantern.gateway.objects.PaymentIntentIds;
 import dev.lantern.gateway.objects.PaymentWriter;
 import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.proto.CheckoutDetails;
+import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.request.ApiException;
 import dev.lantern.gateway.validation.Expansions;
 import dev.lantern.gateway.validation.PaymentParameters;
@@ -116,19 +117,34 @@ final class RevisionEndpoints {
 
   private void submitRevision(
       OperationRequest submission, Operation latest, boolean isConfirmation) {
-    PaymentParameters payment =
-        PaymentParameters.parseRevision(
-            submission.call().getParameters(),
-            latest,
-            ObjectFields.parseDetails(latest.getDetails()));
+    Parameters parameters = submission.call().getParameters();
+    ObjectDetails latestDetails = ObjectFields.parseDetails(latest.getDetails());
+    PaymentParameters payment = PaymentParameters.parseRevision(parameters, latest, latestDetails);
+    boolean isFromBrowser = parameters.containsKey(PaymentParameters.CLIENT_SECRET);
+    if (parameters.containsKey("shipping")) {
+      recordShippingAuthor(isFromBrowser, latestDetails, payment.details());
+    }
     Revision revision = Revisions.createNextRevision(latest);
     if (isConfirmation) {
-      if (submission.call().getParameters().containsKey(PaymentParameters.CLIENT_SECRET)) {
+      if (isFromBrowser) {
         countBrowserAttempt(payment.details().getCheckoutBuilder());
       }
       payments.submitAttempt(submission, payment, revision);
     } else {
       payments.submitUnconfirmed(submission, payment, revision);
+    }
+  }
+
+  /** The merchant may have priced or screened the address that it set, so a shopper keeps it. */
+  private static void recordShippingAuthor(
+      boolean isFromBrowser, ObjectDetails latest, ObjectDetails.Builder next) {
+    if (!isFromBrowser
+        || !latest.hasShipping()
+        || latest.getCheckout().getIsShippingFromBrowser()) {
+      next.getCheckoutBuilder().setIsShippingFromBrowser(isFromBrowser);
+    } else if (!next.hasShipping() || !next.getShipping().equals(latest.getShipping())) {
+      throw ApiException.ofInvalidParameter(
+          "shipping", "it was set with a secret key, so only a secret key can change it");
     }
   }
 

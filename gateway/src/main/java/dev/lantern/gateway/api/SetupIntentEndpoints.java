@@ -29,7 +29,9 @@ import dev.lantern.payments.proto.ReadCustomer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +43,15 @@ final class SetupIntentEndpoints {
       List.of("abandoned", "duplicate", "requested_by_customer");
 
   /** Bounds the cards that the holder of one client_secret can test. */
-  private static final int MAX_BROWSER_FAILURE_COUNT = 10;
+  private static final int MAX_BROWSER_ATTEMPT_COUNT = 10;
+
+  /** What one confirmation keeps while conflicts repeat its flow. */
+  private static final class Confirmation {
+    /** A second verification would lack the CVC that the first one has used up. */
+    private final Map<Long, CompletableFuture<AcquirerResult>> resultsByCard = new HashMap<>();
+
+    private boolean isCounted;
+  }
 
   private final CustomerServices services;
   private final CustomerCalls calls;
@@ -222,8 +232,12 @@ final class SetupIntentEndpoints {
   private void serveConfirmation(OperationRequest request, CustomerCalls.ChangeFlow setupReader) {
     Merchant merchant = request.call().getMerchant();
     PendingSave save = calls.identifyRequest(request);
+    Confirmation confirmation = new Confirmation();
     CustomerCalls.ChangeFlow flow =
-        () -> setupReader.prepareChange().thenCompose(latest -> verifyCard(request, latest));
+        () ->
+            countBrowserAttempt(request, confirmation, setupReader)
+                .thenCompose(_ -> setupReader.prepareChange())
+                .thenCompose(latest -> verifyCard(request, confirmation, latest));
     calls.respondWithChange(
         request,
         calls
@@ -240,14 +254,40 @@ final class SetupIntentEndpoints {
             }));
   }
 
-  private CompletableFuture<Operation> verifyCard(OperationRequest request, Operation latest) {
-    Merchant merchant = request.call().getMerchant();
+  /** The count commits before the issuer is called, so concurrent requests cannot exceed it. */
+  private CompletableFuture<Void> countBrowserAttempt(
+      OperationRequest request, Confirmation confirmation, CustomerCalls.ChangeFlow setupReader) {
+    if (confirmation.isCounted
+        || !request.call().getParameters().containsKey(SetupParameters.CLIENT_SECRET)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return setupReader
+        .prepareChange()
+        .thenCompose(latest ->
+            store.submitStep(
+                request.call().getMerchant(),
+                createAttemptCount(latest).toBuilder(),
+                calls.createStepName(request, "attempt")))
+        .thenRun(() -> confirmation.isCounted = true);
+  }
+
+  private Operation createAttemptCount(Operation latest) {
     SetupDetails setup = personalData.readSetup(latest);
-    if (setup.getFailureCount() >= MAX_BROWSER_FAILURE_COUNT
-        && request.call().getParameters().containsKey(SetupParameters.CLIENT_SECRET)) {
+    if (setup.getBrowserAttemptCount() >= MAX_BROWSER_ATTEMPT_COUNT) {
       throw ApiException.ofInvalidRequest("This SetupIntent has been tried too often. Start again.")
           .withCode("setup_intent_setup_attempt_expired");
     }
+    return setContent(
+        CustomerStore.createNextChange(latest, CustomerChange.Type.SETUP_UPDATED),
+        setup.toBuilder()
+            .clearDeclinedMethod()
+            .setBrowserAttemptCount(setup.getBrowserAttemptCount() + 1));
+  }
+
+  private CompletableFuture<Operation> verifyCard(
+      OperationRequest request, Confirmation confirmation, Operation latest) {
+    Merchant merchant = request.call().getMerchant();
+    SetupDetails setup = personalData.readSetup(latest);
     long customerReference = latest.getCustomerChange().getCustomerReference();
     String storedId = setup.hasMethod() ? PaymentMethodIds.formatId(setup.getMethod()) : "";
     return resolveCard(request, customerReference, storedId)
@@ -265,8 +305,11 @@ final class SetupIntentEndpoints {
               instanceof ThreeDSecure authentication) {
             call.setThreeDSecure(authentication);
           }
-          return verifier
-              .verifyCard(merchant, card.method().details(), call)
+          PaymentMethodDetails method = card.method().details();
+          return confirmation
+              .resultsByCard
+              .computeIfAbsent(
+                  method.getStoredReference(), _ -> verifier.verifyCard(merchant, method, call))
               .thenCompose(result ->
                   result.getStatus() == AcquirerResult.Status.APPROVED
                       ? prepareSuccess(request, latest, card, result)
@@ -316,13 +359,8 @@ final class SetupIntentEndpoints {
         .getDeclineBuilder()
         .setDeclineReason(decline.getDeclineReason())
         .setNetworkDecline(decline.getNetworkDecline());
-    SetupDetails setup = personalData.readSetup(latest);
     return setContent(
-        change,
-        setup.toBuilder()
-            .clearMethod()
-            .setDeclinedMethod(method)
-            .setFailureCount(setup.getFailureCount() + 1));
+        change, personalData.readSetup(latest).toBuilder().clearMethod().setDeclinedMethod(method));
   }
 
   private CompletableFuture<Operation> readSetup(ApiCall call, ObjectId id) {

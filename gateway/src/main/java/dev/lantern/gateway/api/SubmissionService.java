@@ -5,6 +5,7 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PaymentUnits;
+import dev.lantern.gateway.parameters.Parameters;
 import dev.lantern.gateway.parameters.RequestFingerprinter;
 import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.request.ApiException;
@@ -248,7 +249,36 @@ final class SubmissionService {
 
   ByteString computeFingerprint(ApiCall call, String key) {
     return fingerprinter.computeFingerprint(
-        call.getMerchant().id(), key, call.getHead().getPath(), call.getParameterTree());
+        call.getMerchant().id(), key, describeTarget(call), call.getParameterTree());
+  }
+
+  /**
+   * A fingerprint omits the method and empty values. Where they remove something, they join the
+   * path. No request to those paths was stored before format 4.
+   */
+  private static String describeTarget(ApiCall call) {
+    String path = call.getHead().getPath();
+    String id = call.getPathId();
+    if (id.isEmpty() || !(path.endsWith(id) || path.endsWith("/confirm"))) {
+      return path;
+    }
+    StringBuilder target = new StringBuilder(call.getHead().method()).append(' ').append(path);
+    appendEmptyNames(call.getParameters(), target);
+    return target.toString();
+  }
+
+  private static void appendEmptyNames(Parameters parameters, StringBuilder target) {
+    for (String key : parameters.getKeys()) {
+      // A new card has no field to remove, and a retry may leave its CVC empty.
+      if (key.equals("payment_method_data")) {
+        continue;
+      }
+      if (parameters.isObject(key)) {
+        appendEmptyNames(parameters.requireObject(key), target);
+      } else if (parameters.findText(key) == null) {
+        target.append('&').append(parameters.getName(key));
+      }
+    }
   }
 
   /** Answers a call with the result of its operation, and releases its {@code storedDataBytes}. */

@@ -80,6 +80,12 @@ public record PaymentParameters(
       Parameters parameters, Operation latest, ObjectDetails latestDetails) {
     parameters.requireKnownKeys(REVISION_KEYS);
     CurrencyDefinition latestCurrency = Currencies.getCurrency(latest.getCurrency());
+    if (latestCurrency.isConverted()
+        && !latestDetails.getIsAmountConverted()
+        && !parameters.containsKey("amount")) {
+      throw parameters.createError(
+          "amount", "it is in the units of release 0.1.0, so an update must first replace it");
+    }
     long amount =
         parameters.containsKey("amount")
             ? parameters.requireInteger("amount")

@@ -49,6 +49,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
@@ -79,8 +80,13 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   final Map<Long, FindOperationResponse> responsesByReference = new HashMap<>();
   OperationPage readResponse = OperationPage.getDefaultInstance();
   Rejection followUpRejection = Rejection.NOT_REJECTED;
+  final List<AuthorizeCall> verifications = new ArrayList<>();
+
+  /** If present, it answers every submission at once. */
+  @Nullable Function<Operation, SubmissionResult> submissionHandler;
 
   // The headers of the following requests.
+  String apiKey = API_KEY;
   @Nullable String idempotencyKey = "key";
   @Nullable String apiVersion;
   @Nullable UUID callId;
@@ -181,7 +187,7 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
   void sendRequest(String method, String path, String form) {
     MerchantRequest.Head head =
         new MerchantRequest.Head(
-            method, path, "Bearer " + API_KEY, idempotencyKey, null, apiVersion, null, callId);
+            method, path, "Bearer " + apiKey, idempotencyKey, null, apiVersion, null, callId);
     MerchantRequest request = new MerchantRequest(head, form.getBytes(UTF_8));
     if (isConnectionRetired) {
       dispatcher.handleLastRequest(request, responses::add);
@@ -207,6 +213,10 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
     submissions.add(request);
     submittedCard = card;
     submittedCondition = condition;
+    if (submissionHandler != null) {
+      onAnswer.accept(submissionHandler.apply(request));
+      return;
+    }
     if (followUpRejection != Rejection.NOT_REJECTED && Revisions.hasTarget(request)) {
       onAnswer.accept(new SubmissionResult.Rejected(followUpRejection));
       return;
@@ -230,7 +240,10 @@ final class SimulatedGateway implements RequestDispatcher.Host, OperationSubmitt
 
   @Override
   public void verifyCard(int merchant, AuthorizeCall card, Consumer<AcquirerResult> onResult) {
-    throw new UnsupportedOperationException();
+    verifications.add(card);
+    AcquirerResult decline =
+        AcquirerResult.newBuilder().setStatus(AcquirerResult.Status.DECLINED).build();
+    process.schedule(TimeUnit.MILLISECONDS.toNanos(100), () -> onResult.accept(decline));
   }
 
   @Override

@@ -33,6 +33,7 @@ public final class CvcClient {
         KeyHash.getShard(hash, paymentShardCount),
         KeepCvc.newBuilder()
             .setCardHash(hash)
+            .setMerchant(merchant)
             .setEncryptedCvc(encryptedCvc)
             .setLifetimeNanos(LIFETIME_NANOS)
             .build(),

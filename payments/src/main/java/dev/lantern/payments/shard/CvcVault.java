@@ -9,8 +9,12 @@ import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.proto.FindCvc;
 import dev.lantern.payments.proto.KeepCvc;
 import dev.lantern.payments.proto.KeptCvc;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +29,19 @@ final class CvcVault implements Cancellable {
 
   private static final long SWEEP_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  private record Entry(ByteString encryptedCvc, long expiryNanos) {}
+  private record Entry(int merchant, ByteString encryptedCvc, long expiryNanos) {}
 
   private final int shard;
   private final PaymentShard.Environment environment;
   private final LinkedHashMap<Long, Entry> entriesByCard = new LinkedHashMap<>();
   private final List<Cancellable> handlers;
   private @Nullable Cancellable sweepTimer;
+
+  /** The keys of {@link #entriesByCard}, oldest first. No set is empty. */
+  private final Map<Integer, SequencedSet<Long>> cardsByMerchant = new HashMap<>();
+
+  /** Loses its oldest CVC when the vault is full, so that a flood evicts only its own. */
+  private int heaviestMerchant;
 
   CvcVault(int shard, PaymentShard.Environment environment) {
     this.shard = shard;
@@ -52,14 +62,13 @@ final class CvcVault implements Cancellable {
   }
 
   private void handleKeep(KeepCvc request, Consumer<Message> responder) {
-    entriesByCard.remove(request.getCardHash());
+    removeEntry(request.getCardHash());
     if (!request.getEncryptedCvc().isEmpty()) {
       // A copy, because the message's bytes can be part of a large network buffer.
       ByteString cvc = ByteString.copyFrom(request.getEncryptedCvc().toByteArray());
-      entriesByCard.put(
-          request.getCardHash(),
-          new Entry(cvc, environment.scheduler().getMonotonicNanos() + request.getLifetimeNanos()));
-      evictEntries();
+      long expiryNanos = environment.scheduler().getMonotonicNanos() + request.getLifetimeNanos();
+      addEntry(request.getCardHash(), new Entry(request.getMerchant(), cvc, expiryNanos));
+      evictExpiredEntries();
     }
     if (!request.getIsCopy()) {
       sendCopies(request.toBuilder().setIsCopy(true).build());
@@ -87,13 +96,37 @@ final class CvcVault implements Cancellable {
     }
   }
 
-  private void evictEntries() {
+  private void addEntry(long cardHash, Entry entry) {
+    entriesByCard.put(cardHash, entry);
+    SequencedSet<Long> cards =
+        cardsByMerchant.computeIfAbsent(entry.merchant(), _ -> new LinkedHashSet<>());
+    cards.add(cardHash);
+    SequencedSet<Long> heaviestCards = cardsByMerchant.get(heaviestMerchant);
+    if (heaviestCards == null || cards.size() > heaviestCards.size()) {
+      heaviestMerchant = entry.merchant();
+      heaviestCards = cards;
+    }
+    if (entriesByCard.size() > MAX_CVC_COUNT / environment.topology().getPaymentShardCount()) {
+      removeEntry(heaviestCards.getFirst());
+    }
+  }
+
+  private void removeEntry(long cardHash) {
+    if (entriesByCard.remove(cardHash) instanceof Entry entry) {
+      cardsByMerchant.computeIfPresent(
+          entry.merchant(),
+          (_, cards) -> {
+            cards.remove(cardHash);
+            return cards.isEmpty() ? null : cards;
+          });
+    }
+  }
+
+  private void evictExpiredEntries() {
     long nowNanos = environment.scheduler().getMonotonicNanos();
-    int capacity = MAX_CVC_COUNT / environment.topology().getPaymentShardCount();
-    while (entriesByCard.size() > capacity
-        || (!entriesByCard.isEmpty()
-            && nowNanos - entriesByCard.firstEntry().getValue().expiryNanos() > 0)) {
-      entriesByCard.pollFirstEntry();
+    while (!entriesByCard.isEmpty()
+        && nowNanos - entriesByCard.firstEntry().getValue().expiryNanos() > 0) {
+      removeEntry(entriesByCard.firstEntry().getKey());
     }
     if (sweepTimer == null && !entriesByCard.isEmpty()) {
       sweepTimer =
@@ -103,7 +136,7 @@ final class CvcVault implements Cancellable {
                   SWEEP_PERIOD_NANOS,
                   () -> {
                     sweepTimer = null;
-                    evictEntries();
+                    evictExpiredEntries();
                   });
     }
   }

@@ -50,7 +50,10 @@ record RevisionAdmission(AppliedState state, Leadership leadership) {
   private Admission checkUnpaid(Operation request, Operation latest) {
     ClusterView view = leadership.getClusterView();
     if (!ClusterFormat.hasFormat4(view)) {
-      return new Admission.Rejected(Rejection.UNEXPECTED_STATE);
+      // Only a gateway that has already learned of format 4 sends a revision.
+      return request.hasRevision()
+          ? new Admission.Busy()
+          : new Admission.Rejected(Rejection.UNEXPECTED_STATE);
     }
     // A lost history may have changed the amount, canceled the PaymentIntent or charged a card.
     boolean precedesGap = state.getSettlement().precedesGap(Revisions.getRootReference(latest));

@@ -53,6 +53,25 @@ final class CvcVaultTest {
     assertThat(findCvc(MERCHANT)).isEmpty();
   }
 
+  @Test
+  void anotherMerchantsFloodDoesNotEvictIt() {
+    for (int index = 0; index < 210_000; index++) {
+      client.keepCvc(MERCHANT + 1, ByteString.copyFromUtf8("card" + index), CVC);
+      if (index % 10_000 == 0) {
+        cluster.runForSeconds(1);
+      }
+    }
+    client.keepCvc(MERCHANT + 2, CARD, CVC);
+    cluster.runForSeconds(1);
+
+    ByteString oldestCard = ByteString.copyFromUtf8("card0");
+    ByteString oldestCvc =
+        cluster.runQuery((onResult, _) -> client.findCvc(MERCHANT + 1, oldestCard, onResult));
+    assertThat(oldestCvc).isEmpty();
+    assertThat(findCvc(MERCHANT)).isEqualTo(CVC);
+    assertThat(findCvc(MERCHANT + 2)).isEqualTo(CVC);
+  }
+
   private void keepCvc(ByteString cvc) {
     client.keepCvc(MERCHANT, CARD, cvc);
     cluster.runForSeconds(1);

@@ -215,6 +215,15 @@ final class RevisionTest {
     }
   }
 
+  @Test
+  void aLeaderThatHasYetToLearnOfFormat4DoesNotRejectAConfirmation() {
+    cluster.setFormatVersion(3);
+
+    assertThat(cluster.submitOperation(createRevision(SALE, "confirm", checkout)))
+        .isEqualTo(new SubmissionResult.Unavailable(Reason.PAYMENT_BUSY));
+    assertThat(cluster.acquirers.calls).isEmpty();
+  }
+
   private Operation complete(Operation request) {
     return cluster.completeOperation(request).getOperation();
   }
