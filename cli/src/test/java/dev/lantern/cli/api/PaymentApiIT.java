@@ -179,7 +179,7 @@ final class PaymentApiIT {
         =true             | =true&statement_descriptor_suffix=* | 400 statement_descriptor_suffix
         2000&currency=usd | 2001&currency=kwd  | 400 amount
         =usd              | =xxx               | 400 currency
-        =true             | =false             | 400 confirm
+        =true             | =false             | 400 payment_method_data
         =true             | =true&colour=red   | 400 parameter_unknown colour
         =true             | =true&metadata=x   | 400 metadata
         =true             | =true&expand[]=x   | 400 expand
@@ -279,7 +279,7 @@ final class PaymentApiIT {
             List.of(
                 "Bearer " + merchant.getApiKey() + "x", "Basic !", "Bearer", merchant.getApiKey()))
         .allSatisfy(header -> assertThat(getBalanceStatus(header)).isEqualTo(401));
-    assertThat(merchant.get("/v1/customers").getStatus()).isEqualTo(404);
+    assertThat(merchant.get("/v1/subscriptions").getStatus()).isEqualTo(404);
   }
 
   @Test
