@@ -49,7 +49,7 @@ final class StoreHistoryTransfers implements HistoryTransfers {
         findSegmentFetcher()
             .ifPresent(it -> it.handleRange(senderNode, message.getRangeResponse()));
       }
-      case OFFER, BODY_NOT_SET -> {}
+      case OFFER, RETAINED_SEGMENTS, BODY_NOT_SET -> {}
     }
   }
 

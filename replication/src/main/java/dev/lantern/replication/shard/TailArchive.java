@@ -57,13 +57,16 @@ final class TailArchive {
     return files;
   }
 
-  /** Returns the stored list, which is empty if it is damaged, and deletes all other files. */
+  /** Returns the stored list, and deletes all other files. */
   DeltaList recoverList() throws IOException {
-    DeltaList list = DeltaList.getDefaultInstance();
-    if (disk.listFiles().contains(getDiskName(LIST_NAME))) {
-      ByteString file = readRange(LIST_NAME, 0, Integer.MAX_VALUE);
-      list = DeltaFormat.isIntact(file) ? DeltaFormat.decodeFile(list, file) : list;
-    }
+    ByteString file =
+        disk.listFiles().contains(getDiskName(LIST_NAME))
+            ? readRange(LIST_NAME, 0, Integer.MAX_VALUE)
+            : ByteString.EMPTY;
+    DeltaList list =
+        DeltaFormat.isIntact(file)
+            ? DeltaFormat.decodeFile(DeltaList.getDefaultInstance(), file)
+            : writeList(listIntactSegments());
     deleteOtherFiles(listFiles(list).stream().map(SnapshotFile::getName).toList());
     return list;
   }
@@ -75,10 +78,7 @@ final class TailArchive {
   /** Stores an offered delta, and returns the new list. */
   DeltaList addDelta(DeltaList list, Delta offered, Map<String, ByteString> files)
       throws IOException {
-    for (Map.Entry<String, ByteString> file : files.entrySet()) {
-      verifyFile(file.getKey(), file.getValue());
-      writeFile(file.getKey(), file.getValue());
-    }
+    writeVerifiedFiles(files);
     DeltaList.Builder result = list.toBuilder();
     offered.getSegmentsList().stream()
         .filter(segment -> !list.getSegmentsList().contains(segment))
@@ -91,6 +91,15 @@ final class TailArchive {
     } else {
       result.addDeltas(offered.toBuilder().clearSegments());
     }
+    return writeList(result.build());
+  }
+
+  /** Stores the segments in {@code files}, which {@code list} lacks, and returns the new list. */
+  DeltaList addSegments(DeltaList list, Map<String, ByteString> files) throws IOException {
+    writeVerifiedFiles(files);
+    DeltaList.Builder result = list.toBuilder();
+    files.forEach(
+        (name, file) -> result.addSegmentsBuilder().setName(name).setByteCount(file.size()));
     return writeList(result.build());
   }
 
@@ -108,6 +117,30 @@ final class TailArchive {
       if (isOwnFile(name) && !retainedDiskNames.contains(name)) {
         disk.deleteFile(name);
       }
+    }
+  }
+
+  /**
+   * Replaces a damaged or missing list. Its deltas are lost, but a segment can be the last copy.
+   */
+  private DeltaList listIntactSegments() throws IOException {
+    DeltaList.Builder list = DeltaList.newBuilder();
+    for (String diskName : disk.listFiles()) {
+      if (isOwnFile(diskName) && diskName.endsWith(SegmentFiles.NAME_SUFFIX + SUFFIX)) {
+        String name = diskName.substring(prefix.length(), diskName.length() - SUFFIX.length());
+        ByteString file = readRange(name, 0, Integer.MAX_VALUE);
+        if (SegmentFormat.isIntact(file.toByteArray())) {
+          list.addSegmentsBuilder().setName(name).setByteCount(file.size());
+        }
+      }
+    }
+    return list.build();
+  }
+
+  private void writeVerifiedFiles(Map<String, ByteString> files) throws IOException {
+    for (Map.Entry<String, ByteString> file : files.entrySet()) {
+      verifyFile(file.getKey(), file.getValue());
+      writeFile(file.getKey(), file.getValue());
     }
   }
 

@@ -2,6 +2,8 @@ package dev.lantern.replication.shard;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Location;
+import dev.lantern.common.runtime.Role;
+import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.Delta;
@@ -11,6 +13,7 @@ import dev.lantern.replication.proto.RangeRequest;
 import dev.lantern.replication.proto.SegmentList;
 import dev.lantern.replication.proto.SnapshotFile;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -31,7 +35,9 @@ import org.slf4j.LoggerFactory;
  * tail.
  *
  * <p>A delta only saves time, and goes once the log no longer has its end. A segment can be the
- * only copy outside a lost site, and goes only when both sites have stored it (R2).
+ * only copy outside a lost site, and goes only when both sites have stored it (R2). The log
+ * replicas copy each other's segments, since one that has missed a delta still trims its journal
+ * after a skip.
  */
 final class TailArchiver implements HistoryTransfers {
   private static final Logger LOG = LoggerFactory.getLogger(TailArchiver.class);
@@ -66,6 +72,12 @@ final class TailArchiver implements HistoryTransfers {
   private DeltaList offer = DeltaList.getDefaultInstance();
   private String offeringNode = "";
   private TransferWindow window;
+
+  /** The rest of the last list that {@code peerNode}, another log replica, has sent. */
+  private Queue<SnapshotFile> peerSegments = new ArrayDeque<>();
+
+  private String peerNode = "";
+  private TransferWindow peerWindow;
   private @Nullable FileDownload download;
   private boolean isWriting;
   private long tickCount;
@@ -81,6 +93,7 @@ final class TailArchiver implements HistoryTransfers {
             context.shard(),
             TOTAL_DELTA_BYTES / context.loop().topology().getPaymentShardCount());
     this.window = new TransferWindow(context.loop().scheduler().getMonotonicNanos());
+    this.peerWindow = new TransferWindow(context.loop().scheduler().getMonotonicNanos());
     if (archive.hasFiles()) {
       updateList(archive::recoverList);
     }
@@ -96,6 +109,13 @@ final class TailArchiver implements HistoryTransfers {
         }
         offer = message.getOffer();
         downloadNextDelta();
+      }
+      case RETAINED_SEGMENTS -> {
+        if (!senderNode.equals(peerNode)) {
+          peerNode = senderNode;
+          peerWindow = new TransferWindow(context.loop().scheduler().getMonotonicNanos());
+        }
+        peerSegments = new ArrayDeque<>(message.getRetainedSegments().getFilesList());
       }
       case SEGMENT_REQUEST ->
           HistoryTransfers.answerSegmentRequest(
@@ -137,6 +157,7 @@ final class TailArchiver implements HistoryTransfers {
     if (++tickCount % CLEANUP_TICKS == 0 && !isWriting && download == null) {
       removeObsoleteFiles();
     }
+    downloadNextPeerSegment();
   }
 
   @Override
@@ -189,6 +210,27 @@ final class TailArchiver implements HistoryTransfers {
     updateList(() -> archive.addDelta(current, delta, contents.get()));
   }
 
+  /** A segment that has just left the list is still served, and so is not copied again. */
+  private void downloadNextPeerSegment() {
+    while (download == null && !isWriting && peerSegments.poll() instanceof SnapshotFile segment) {
+      if (!filesByName.containsKey(segment.getName())) {
+        download =
+            new FileDownload(
+                context, peerNode, List.of(segment), peerWindow, this::storePeerSegment);
+      }
+    }
+  }
+
+  private void storePeerSegment(Optional<Map<String, ByteString>> contents) {
+    download = null;
+    if (contents.isEmpty()) {
+      peerSegments.clear();
+      return;
+    }
+    DeltaList current = list;
+    updateList(() -> archive.addSegments(current, contents.get()));
+  }
+
   private void updateList(DiskTask<DeltaList> task) {
     isWriting = true;
     submitTask(
@@ -232,17 +274,34 @@ final class TailArchiver implements HistoryTransfers {
     if (!result.equals(list)) {
       updateList(() -> archive.writeList(result));
     }
-    if (!hasDeltas && result.getSegmentsCount() > 0 && view.getShardsCount() > 0) {
-      queryStores(result.getSegmentsList());
+    if (result.getSegmentsCount() > 0) {
+      SegmentList segments = selectNextSegments(result.getSegmentsList());
+      sendToPeers(segments);
+      if (!hasDeltas && view.getShardsCount() > 0) {
+        queryStores(segments);
+      }
     }
   }
 
-  private void queryStores(List<SnapshotFile> segments) {
-    SegmentList.Builder request = SegmentList.newBuilder().setRequestId(++queryId);
+  private SegmentList selectNextSegments(List<SnapshotFile> segments) {
+    SegmentList.Builder selection = SegmentList.newBuilder().setRequestId(++queryId);
     for (int count = 0; count < Math.min(segments.size(), MAX_QUERIED_COUNT); count++) {
       queryOffset = (queryOffset + 1) % segments.size();
-      request.addFiles(segments.get(queryOffset));
+      selection.addFiles(segments.get(queryOffset));
     }
+    return selection.build();
+  }
+
+  private void sendToPeers(SegmentList segments) {
+    for (Topology.Node node : context.loop().topology().getNodes(Role.LOG_REPLICA)) {
+      if (!node.name().equals(context.getSelf().getNode())) {
+        context.sendHistoryMessage(
+            node.name(), HistoryMessage.newBuilder().setRetainedSegments(segments));
+      }
+    }
+  }
+
+  private void queryStores(SegmentList request) {
     for (String node : view.getShards(context.shard()).getReplicasList()) {
       context.sendHistoryMessage(node, HistoryMessage.newBuilder().setSegmentRequest(request));
     }
