@@ -3,7 +3,7 @@
 ## Problem
 
 At 24,000 payments/s from pools, the stores took 127 to 156 µs a payment and the log replicas 21 to 26. The target for all nodes is 120.
-At 3,000/s, with as many rounds, the same processes still used 1.7 cores without their compilers, so nearly half of that cost is
+At 3,000/s on another machine, with as many rounds, they still used 1.7 cores without their compilers, so roughly 40% of that cost is
 fixed. A log replica woke 3.7 times and synced about 2.3 times for each round of 4 ms. Sockets, TLS, wake-ups and fsyncs were over two
 thirds of its time, and building and parsing its messages an eighth.
 

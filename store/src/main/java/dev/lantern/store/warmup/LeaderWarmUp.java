@@ -37,6 +37,9 @@ public final class LeaderWarmUp implements WarmUpRunner.Workload {
 
   /** Replaces the content of {@code directory}, which {@link #close} deletes. */
   public LeaderWarmUp(Path directory, List<AcquirerProfile> acquirers) {
+    if (acquirers.isEmpty()) {
+      throw new IllegalArgumentException("acquirers is empty, so no payment can be admitted");
+    }
     this.directory = directory;
     deleteDirectory();
     try {

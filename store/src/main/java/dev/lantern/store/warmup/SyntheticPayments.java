@@ -65,7 +65,7 @@ final class SyntheticPayments {
     onRoundFinished = onFinished;
     roundStartCount = paymentCount;
     retryResponses.clear();
-    unreportedNumbers.forEach(this::sendRetry);
+    unreportedNumbers.forEach(number -> sendRetry(number, true));
     unreportedNumbers.clear();
     for (int client = 0; client < CLIENT_COUNT; client++) {
       // Clients that start together would share a few large replication rounds.
@@ -91,7 +91,7 @@ final class SyntheticPayments {
     }
     int number = paymentCount++;
     if (roundStartCount > 0) {
-      sendRetry(random.nextInt(roundStartCount));
+      sendRetry(random.nextInt(roundStartCount), false);
     }
     callLeader(
         createIntent(number),
@@ -108,7 +108,8 @@ final class SyntheticPayments {
         });
   }
 
-  private void sendRetry(int number) {
+  /** A leader ignores a result that it has already proposed, so only one retry reports it. */
+  private void sendRetry(int number, boolean reportsResult) {
     callLeader(
         createIntent(number),
         BeginIntentResponse.getDefaultInstance(),
@@ -123,7 +124,9 @@ final class SyntheticPayments {
                 WatchOperation.newBuilder().setReference(operation.getReference()).build(),
                 WatchOperationResponse.getDefaultInstance(),
                 _ -> {});
-            sendResult(operation.getReference(), () -> {});
+            if (reportsResult) {
+              sendResult(operation.getReference(), () -> {});
+            }
           }
         });
   }

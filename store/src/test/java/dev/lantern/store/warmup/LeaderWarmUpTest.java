@@ -1,6 +1,7 @@
 package dev.lantern.store.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.store.TestAcquirers;
@@ -12,6 +13,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class LeaderWarmUpTest {
+  @Test
+  void failsOutsideItsLoopWithoutAnAcquirer(@TempDir Path parent) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new LeaderWarmUp(parent.resolve("warm-up"), List.of()));
+  }
+
   @Test
   void everyTakeoverReachesReplaysAndPaymentsInDoubt(@TempDir Path parent) throws IOException {
     Path directory = parent.resolve("warm-up");
