@@ -193,6 +193,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found a corrupt replica"
           runbook: docs/runbook.md#lanternstoragecorruption
+      - alert: LanternHistoryIncomplete
+        expr: max by (instance) (lantern_shard_history_incomplete) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has lacked sealed segments for 5 minutes"
+          runbook: docs/runbook.md#lanternhistoryincomplete
       - alert: LanternPeerUnreachable
         expr: |
           count by (peer) (lantern_peer_reachable == 0)
