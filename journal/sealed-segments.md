@@ -62,7 +62,7 @@ All runs were model-run. Unless stated, the machine was shared and heavily loade
 - **That only payment shards need deltas.** The simulator's stand-in for the system shard had half of the tail. The real system shard now has deltas too.
 - **That silence means a dead source.** On a slow disk the journal's copy resumed beside the download, and the two took over 90 s. With probes that are answered from memory it took 45 s.
   Fetching only up to the delta's start, from alternating log replicas, brought it to 6.5 s. Those two were not measured apart.
-- **That one log replica's segments suffice.** A reviewer lost approvals in the simulator: one log replica had missed segments, trimmed its journal after the takeover, and the other then lost its disk.
+- **That one log replica's segments suffice.** A reviewer lost approvals in the simulator: one log replica had missed segments, trimmed its journal after the takeover, and the other then lost its disk. They now copy each other's segments. A window remains until that copy ends: closing it needs a delta to be offered only once every in-sync log replica has confirmed its segments.
 
 ## Not built
 
