@@ -67,7 +67,7 @@ Each row is one run with two edges and two gateways of one loop each, and 50 mer
 | Sales with 1.9 webhooks each; 4,000 | 66, 61 | 56, 52 | 99, 94 | 95, 87 |
 | The gateway's other threads in that run | | | 102, 100 | 92, 88 |
 
-**The edge gains 16 to 24% on every kind of request, and the gateway only 1 to 8%.** A webhook costs a gateway about 50 µs over plain HTTP, so two of them
+**The edge gains 15 to 25% on every kind of request, and the gateway only 1 to 8%.** A webhook costs a gateway about 50 µs over plain HTTP, so two of them
 cost more than their payment. The webhook thread now polls at most every 5 ms, and reuses its parsed URLs and its MAC, which saved a tenth of it.
 No run had a refusal or an invalid response. The second run ended with 1,568 operations unresolved at its drain timeout of 3 s, which was not examined.
 
