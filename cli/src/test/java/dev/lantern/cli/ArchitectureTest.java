@@ -94,7 +94,13 @@ class ArchitectureTest {
   @ParameterizedTest
   @ValueSource(strings = {"gateway", "payments"})
   void moduleHasNoPackageCycle(String module) {
-    slices().matching("dev.lantern." + module + ".(**)").should().beFreeOfCycles().check(CLASSES);
+    slices()
+        .matching("dev.lantern." + module + ".(**)")
+        .should()
+        .beFreeOfCycles()
+        // Generated messages embed each other, and contain no logic.
+        .ignoreDependency(resideInAPackage("..proto"), resideInAPackage("..proto"))
+        .check(CLASSES);
   }
 
   @Test
