@@ -85,6 +85,23 @@ class TwoPathCommitTest {
     fixture.waitUntil("it returns", () -> isMember(follower), Duration.ofSeconds(35));
   }
 
+  @Test
+  void readmitsAStandbyThatStallsLessOftenThanTheWitnessesList() {
+    List<Machine> standbys = listFollowers(Location.B);
+    long[] absentMs = {0};
+    long[] longestAbsenceMs = {0};
+
+    runPayments(
+        120_000,
+        timeMs -> {
+          standbys.forEach(standby -> standby.setDiskHung(timeMs % 8_000 < 400));
+          absentMs[0] = standbys.stream().anyMatch(this::isMember) ? 0 : absentMs[0] + STEP_MS;
+          longestAbsenceMs[0] = Math.max(longestAbsenceMs[0], absentMs[0]);
+        });
+
+    assertThat(longestAbsenceMs[0]).isBetween(16_000L, 35_000L);
+  }
+
   @ParameterizedTest
   @CsvSource({"true, 0", "true, 20", "false, 0", "false, 30"})
   void delaysGrantsBrieflyWhenTheStandbyIsLost(boolean isKilled, long offsetMs) {

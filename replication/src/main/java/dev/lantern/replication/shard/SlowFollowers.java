@@ -6,7 +6,9 @@ import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.Member;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 
 /**
@@ -29,7 +31,15 @@ final class SlowFollowers {
   private static final long TICK_NANOS =
       Duration.ofMillis(ReplicationSettings.TICK_MILLIS).toNanos();
 
+  /**
+   * Each stall restarts an ejection, so one every 16 s would keep a follower out for good. After 30
+   * s it starts without a history. The witnesses' list still keeps out a follower that stalls
+   * often.
+   */
+  private static final int MAX_EJECTION_TICKS = 600;
+
   private final ShardContext context;
+  private final Map<String, Integer> ejectionTicksByNode = new HashMap<>();
   private final OutlierDetector<String> detector = new OutlierDetector<>(POLICY, 0);
   private List<String> listedNodes;
 
@@ -54,6 +64,9 @@ final class SlowFollowers {
       }
     }
     detector.evaluatePeers(++tickCount * TICK_NANOS);
+    for (FollowerStream stream : streams) {
+      limitEjection(stream.getNode());
+    }
   }
 
   /** Returns whether the witnesses have found {@code node} to be slow. */
@@ -86,6 +99,14 @@ final class SlowFollowers {
     if (quorum.getCommittedValue(promptness) == 0
         || quorum.getMaximumAt(inSyncSet.getOtherSite(), promptness) == 0) {
       followers.removeIf(this::isSlow);
+    }
+  }
+
+  private void limitEjection(String node) {
+    if (!detector.isOutlier(node)) {
+      ejectionTicksByNode.remove(node);
+    } else if (ejectionTicksByNode.merge(node, 1, Integer::sum) >= MAX_EJECTION_TICKS) {
+      detector.removePeer(node);
     }
   }
 
