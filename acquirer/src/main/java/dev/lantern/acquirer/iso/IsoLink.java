@@ -12,6 +12,7 @@ import dev.lantern.acquirer.link.CallContext;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.CardAcceptor;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -108,8 +109,7 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
 
   @Override
   public long writeCall(AcquirerCall call) {
-    // A gateway that has just started may not know the merchant yet.
-    if (call.getMerchant() != 0 && !dialect.acceptsMerchant(call.getMerchant(), context)) {
+    if (!canIdentifyMerchant(call)) {
       throw new IllegalArgumentException(
           "merchant="
               + call.getMerchant()
@@ -179,6 +179,20 @@ public final class IsoLink extends SimpleChannelInboundHandler<ByteBuf> implemen
             e.getMessage());
       }
     }
+  }
+
+  /**
+   * A reversal by id is sent even if the profile has lost a required value. It can void no other
+   * transaction, and the host's refusal raises an exception, which an unsent call never does.
+   */
+  private boolean canIdentifyMerchant(AcquirerCall call) {
+    int merchant = call.getMerchant();
+    if (merchant == 0 || dialect.acceptsMerchant(merchant, context)) {
+      return true;
+    }
+    // A gateway that has just started may not know the merchant yet.
+    return call.getReverse().getTransactionId() != 0
+        && !context.getMerchant(merchant).acceptor().equals(CardAcceptor.getDefaultInstance());
   }
 
   private void handleMessage(IsoMessage message, ByteBuf bytes) {

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls of one link that await a response, by the fields on which the dialect matches. */
 final class PendingRequests {
-  /** {@code reversedId} tells apart the reversals of several transactions of one reference. */
-  record Request(long callId, MessageDefinition definition, long reference, long reversedId) {}
+  record Request(long callId, MessageDefinition definition, long reference) {}
 
   /** A response has the same key as its request. */
   record Key(int responseType, String fields) {}
@@ -21,22 +20,16 @@ final class PendingRequests {
   private final Map<Long, Key> keysByCallId = new HashMap<>();
 
   /**
-   * Adds a call. It takes the place of an earlier transmission of itself that has the same key.
+   * Adds a call. An operation replaces an earlier transmission of itself that has the same key.
    *
    * @throws IllegalArgumentException if its response could be taken for that of another call
    */
   void addRequest(
       long callId, MessageDefinition definition, AcquirerCall call, IsoMessage message) {
     Key key = new Key(definition.getResponseType(), definition.getMatchKey(message));
-    Request request =
-        new Request(
-            callId,
-            definition,
-            AcquirerLink.getReference(call),
-            call.getReverse().getTransactionId());
+    Request request = new Request(callId, definition, AcquirerLink.getReference(call));
     if (requestsByKey.put(key, request) instanceof Request earlier) {
-      if (!earlier.definition().equals(definition)
-          || earlier.reversedId() != request.reversedId()) {
+      if (!earlier.definition().equals(definition) || !definition.getKind().isOperation()) {
         requestsByKey.put(key, earlier);
         throw new IllegalArgumentException("An unanswered call has the same fields under match");
       }

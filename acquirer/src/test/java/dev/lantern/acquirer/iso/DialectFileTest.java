@@ -92,6 +92,9 @@ final class DialectFileTest {
           messages: {sale: {fields: {22: "{entry_mode}"}}}    | needs the name of an entry of tables
           messages: {sale: {fields: {64: "00"}}}              | reserved for the MAC
           messages: {sale: {match: [11]}}                     | match must contain {call_id} or {reference}
+          messages: {reversal: {match: [11, 37]}}             | match must contain {call_id} or {call_stan}
+          messages: {inquiry: {fields: {37: "{reference}"}, match: [37]}} | match must contain {call_id} or {call_stan}
+          messages: {sale: {match: [37]}, inquiry: {type: 0200}} | sale has the same response type, so it must match the fields [59]
           messages: {sale: {match: [12]}}                     | fields lacks one of them
           messages: {sale: {read: {transaction_id: none}}}    | read lacks transaction_id
           messages: {reversal_by_id: {fields: {62: none}}}    | fields must contain {transaction_id}

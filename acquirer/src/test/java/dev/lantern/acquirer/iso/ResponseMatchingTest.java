@@ -10,6 +10,7 @@ import dev.lantern.acquirer.link.CallContext;
 import dev.lantern.acquirer.link.RecordingListener;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerOperation;
+import dev.lantern.payments.acquirer.proto.CardAcceptor;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.file.Files;
@@ -20,15 +21,18 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A host that returns no call id, and whose inquiry has the type of a sale. */
 final class ResponseMatchingTest {
+  private static final int MERCHANT_WITHOUT_ID = 1;
+  private static final int UNKNOWN_MERCHANT = 2;
   private static final String DIALECT =
       """
       base: simulator
+      defaults: {merchant_id: none}
       messages:
         sale: {match: [3, 11, 37]}
-        reversal_by_id: {match: [11, 37]}
+        reversal_by_id: {fields: {11: "{call_stan}"}, match: [11, 37]}
         inquiry:
           type: 0200
-          fields: {3: 380000, 11: "{stan}", 37: "{reference}", 127: none}
+          fields: {3: 380000, 11: "{call_stan}", 37: "{reference}", 127: none}
           match: [3, 11, 37]
           read: {document: none}
           codes: {approved: [00]}
@@ -46,7 +50,9 @@ final class ResponseMatchingTest {
 
   ResponseMatchingTest(@TempDir Path directory) throws Exception {
     dialect = DialectFile.readDialect(Files.writeString(directory.resolve("host.yaml"), DIALECT));
-    link = new IsoLink(channel, listener, dialect, CallContext.createDetached(1_000), null);
+    CallContext context =
+        new CallContext("host", ResponseMatchingTest::getAcceptor, _ -> "", () -> 1_000);
+    link = new IsoLink(channel, listener, dialect, context, null);
     link.installHandlers(channel.pipeline());
     channel.register();
     respond(readRequest(), "00");
@@ -83,15 +89,29 @@ final class ResponseMatchingTest {
   }
 
   @Test
-  void holdsBackAReversalWhoseResponseCouldBeTakenForAnothers() {
-    link.writeCall(createReversal(1));
-    long repeatId = link.writeCall(createReversal(1));
+  void ignoresTheLateResponseToAnotherReversalOfTheReference() {
+    link.abandonCall(link.writeCall(createReversal(1)));
+    IsoMessage abandoned = readRequest();
+    long callId = link.writeCall(createReversal(2));
 
-    assertThatIllegalArgumentException().isThrownBy(() -> link.writeCall(createReversal(2)));
+    respond(abandoned, "00");
+    respond(readRequest(), "25");
 
-    respond(readRequest(), "00");
-    assertThat(listener.getEvents()).containsExactly(repeatId + ":MATCHED");
-    assertThat(link.writeCall(createReversal(2))).isGreaterThan(repeatId);
+    assertThat(listener.getEvents()).containsExactly(callId + ":UNMATCHED");
+  }
+
+  @Test
+  void sendsOnlyAReversalByIdForAMerchantWhoseIdWasRemoved() {
+    link.writeCall(createReversal(1).toBuilder().setMerchant(MERCHANT_WITHOUT_ID).build());
+
+    assertThat(readRequest().getField(62)).isEqualTo("1");
+    for (AcquirerCall.Builder call :
+        List.of(
+            createSale(5).toBuilder().setMerchant(MERCHANT_WITHOUT_ID),
+            createReversal(0).toBuilder().setMerchant(MERCHANT_WITHOUT_ID),
+            createReversal(1).toBuilder().setMerchant(UNKNOWN_MERCHANT))) {
+      assertThatIllegalArgumentException().isThrownBy(() -> link.writeCall(call.build()));
+    }
   }
 
   @Test
@@ -122,6 +142,12 @@ final class ResponseMatchingTest {
     List.of(3, 11, 37).forEach(number -> response.copyField(number, request));
     channel.writeInbound(
         dialect.format().encodeFrame(response.setField(39, code).setField(62, "T-7")));
+  }
+
+  private static CardAcceptor getAcceptor(int merchant) {
+    return CardAcceptor.newBuilder()
+        .setCategory(merchant == UNKNOWN_MERCHANT ? "" : "5411")
+        .build();
   }
 
   private static AcquirerCall createSale(long reference) {

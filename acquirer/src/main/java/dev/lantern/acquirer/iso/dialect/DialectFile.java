@@ -67,7 +67,11 @@ public final class DialectFile {
     for (MessageKind kind : MessageKind.values()) {
       if (section.findChild(kind.getName()) instanceof YamlNode node) {
         YamlNode message = resolveMessage(node, section, 0);
-        messages.put(kind, new MessageDefinition(kind, message, root, format, scope, rows));
+        MessageDefinition definition =
+            new MessageDefinition(kind, message, root, format, scope, rows);
+        // The operations precede the other kinds.
+        messages.values().forEach(other -> definition.checkAmbiguity(other, message));
+        messages.put(kind, definition);
       }
     }
     for (MessageKind kind : List.of(MessageKind.SALE, MessageKind.ECHO)) {

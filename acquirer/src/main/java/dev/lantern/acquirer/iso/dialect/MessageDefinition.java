@@ -133,6 +133,18 @@ public final class MessageDefinition {
     return getVariables(fields);
   }
 
+  /** Refuses this {@code message} if its response could decide an open call of {@code other}. */
+  void checkAmbiguity(MessageDefinition other, YamlNode message) {
+    message.require(
+        kind.isOperation()
+            || !other.kind.isOperation()
+            || responseType != other.responseType
+            || getVariables(other.listMatchedFields()).contains(Variable.CALL_ID)
+            || Arrays.stream(matchFields).allMatch(other::isMatched),
+        "%s has the same response type, so it must match the fields %s too"
+            .formatted(other.kind.getName(), Arrays.toString(matchFields)));
+  }
+
   static int parseType(YamlNode node) {
     node.require(
         node.getText().matches("[0-9]{4}"),
@@ -160,20 +172,21 @@ public final class MessageDefinition {
         "{transactions} needs rows.transaction");
     message.require(
         !variables.contains(Variable.TOTALS) || rows.total() != null, "{totals} needs rows.total");
-    List<Field> matchedFields =
-        fields.stream()
-            .filter(field -> Arrays.stream(matchFields).anyMatch(it -> it == field.number()))
-            .toList();
+    List<Field> matchedFields = listMatchedFields();
     message.require(
         matchedFields.size() == matchFields.length,
         "match is " + Arrays.toString(matchFields) + ", but fields lacks one of them");
-    if (kind != MessageKind.SIGN_ON) {
-      requireAny(
-          message,
-          "the fields under match",
-          getVariables(matchedFields),
-          RequiredVariables.getMatchAlternatives(kind));
+    for (List<Variable> alternatives : RequiredVariables.getMatchRequirements(kind)) {
+      requireAny(message, "the fields under match", getVariables(matchedFields), alternatives);
     }
+  }
+
+  private List<Field> listMatchedFields() {
+    return fields.stream().filter(field -> isMatched(field.number())).toList();
+  }
+
+  private boolean isMatched(int fieldNumber) {
+    return Arrays.stream(matchFields).anyMatch(number -> number == fieldNumber);
   }
 
   /** Finds the values that cannot fit now, and returns the processing code if it is constant. */

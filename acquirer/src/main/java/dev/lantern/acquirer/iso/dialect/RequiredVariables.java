@@ -44,11 +44,20 @@ final class RequiredVariables {
     };
   }
 
-  /** A STAN repeats within minutes, so alone it could give a payment another one's approval. */
-  static List<Variable> getMatchAlternatives(MessageKind kind) {
-    return kind.isOperation() || kind.isReversal() || kind == MessageKind.INQUIRY
-        ? List.of(CALL_ID, REFERENCE)
-        : List.of(CALL_ID, CALL_STAN);
+  /**
+   * As {@link #getRequirements}, for the fields under {@code match}. A STAN repeats within minutes,
+   * so alone it could give a payment another one's approval. A reference alone would let the late
+   * response to one reversal or inquiry answer the next.
+   */
+  static List<List<Variable>> getMatchRequirements(MessageKind kind) {
+    List<Variable> operationIds = List.of(CALL_ID, REFERENCE);
+    List<Variable> callIds = List.of(CALL_ID, CALL_STAN);
+    if (kind.isReversal() || kind == MessageKind.INQUIRY) {
+      return List.of(operationIds, callIds);
+    }
+    return kind == MessageKind.SIGN_ON
+        ? List.of()
+        : List.of(kind.isOperation() ? operationIds : callIds);
   }
 
   private static List<List<Variable>> requireUnlessDocument(Variable... variables) {
