@@ -57,6 +57,23 @@ final class PreviousReleaseTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "amount=5001&currency=ugx",
+    "amount=5000&currency=iqd",
+    "amount=5000&currency=huf",
+    "amount=5000&currency=usd&payment_method_options[card][request_three_d_secure]=any"
+  })
+  void replaysAStoredRequestWithAValueThatIsNowInvalid(String form) {
+    storePayment(form + CARD, "usd");
+
+    JsonNode payment = sendRequest("POST", PAYMENTS, form + CARD);
+
+    assertThat(gateway.getStatuses()).containsExactly(200);
+    assertThat(payment.path("description").asString()).isEqualTo("stored");
+    assertThat(gateway.submissions).isEmpty();
+  }
+
+  @ParameterizedTest
   @CsvSource({"isk, 500000", "ugx, 500000", "mga, 50", "iqd, 5000"})
   void keepsTheUnitsOfAStoredPaymentAndShowsItsValueInTheBalance(
       String currency, long expectedBalanceAmount) {

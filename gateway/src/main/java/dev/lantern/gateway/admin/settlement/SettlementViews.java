@@ -12,6 +12,7 @@ import dev.lantern.gateway.admin.settlement.SettlementAdminApi.SettledBatchView;
 import dev.lantern.gateway.admin.settlement.SettlementAdminApi.Total;
 import dev.lantern.gateway.admin.settlement.SettlementAdminApi.TransactionView;
 import dev.lantern.payments.acquirer.AcquirerReferences;
+import dev.lantern.payments.acquirer.TransactionIds;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.batch.BatchProgress;
@@ -147,7 +148,7 @@ final class SettlementViews {
     return new TransactionView(
         formatLabel(transaction.getKind()).replace("transaction_kind_", ""),
         AcquirerReferences.formatReference(transaction.getReference()),
-        Long.toUnsignedString(transaction.getTransactionId()),
+        TransactionIds.formatId(transaction.getTransactionId(), transaction.getTransactionText()),
         transaction.getAmount(),
         transaction.getCurrency());
   }
