@@ -6,14 +6,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Location;
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerCall.KindCase;
+import dev.lantern.payments.acquirer.proto.UploadBatchPartCall;
+import dev.lantern.payments.operation.References;
+import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
+import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.ModelTransaction;
 import dev.lantern.simulation.machine.Machine;
 import java.time.Duration;
 import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A terminal-capture batch that is too large to upload and list after its drain. */
@@ -77,6 +85,88 @@ class EarlyUploadTest {
 
     assertThat(fixture.acquirer.getTransaction(omittedId).isSettled()).isTrue();
     assertThat(findUnsettled(fixture)).isEmpty();
+  }
+
+  /** The lost history has uploaded each of its sales in a part of its own. */
+  @ParameterizedTest
+  @CsvSource({"ADOPT, 0", "VOID, 40"})
+  void replacesTheEarlyPartsOfALostHistory(Action action, int skippedPartCount) {
+    uploadEarly();
+    long firstPartId =
+        fixture.getSentCalls(KindCase.UPLOAD_BATCH_PART).stream()
+                .mapToLong(sent -> sent.call().getUploadBatchPart().getPartId())
+                .max()
+                .orElseThrow()
+            + 1
+            + skippedPartCount;
+    fixture.acquirer.allowReplacedParts();
+    List<ModelTransaction> lostSales = new ArrayList<>();
+    for (int index = 0; index < 5; index++) {
+      long reference = References.createReference(1, 2L * PAYMENT_COUNT + index);
+      long id = SettlementScenarios.sendUnrecordedSale(fixture, reference);
+      lostSales.add(fixture.acquirer.getTransaction(id));
+      var part = UploadBatchPartCall.newBuilder().setBatchId(1).setPartId(firstPartId + index);
+      part.addItemsBuilder().setTransactionId(id).setAmount(500).setCurrency("usd");
+      SettlementScenarios.sendUnrecordedCall(
+          fixture, AcquirerCall.newBuilder().setUploadBatchPart(part));
+    }
+
+    for (SettlementException item : LostHistoryTest.searchGap(fixture)) {
+      var command = ResolveException.newBuilder().setAction(action).setMerchant(1);
+      assertThat(SettlementScenarios.resolveException(fixture, item, command)).isEmpty();
+    }
+    LostHistoryTest.releaseHold(fixture);
+    fixture.runFor(Duration.ofSeconds(10));
+    fixture.closeBatch();
+
+    assertThat(lostSales).allMatch(sale -> sale.isSettled() == (action == Action.ADOPT));
+    assertThat(findUnsettled(fixture)).isEmpty();
+    assertThat(findOpenExceptions(fixture)).isEmpty();
+    LostHistoryTest.assertBalanceIsSettled(fixture);
+    assertThat(fixture.getSentCalls(KindCase.UPLOAD_BATCH_PART))
+        .flatExtracting(sent -> sent.call().getUploadBatchPart().getItemsList())
+        .as("the merchant of each uploaded line")
+        .allMatch(line -> line.getMerchant() == 1);
+  }
+
+  @Test
+  void uploadsTheOpenBatchOnlyAfterAnUpgrade() {
+    List<RollingUpgrade> upgrades = new ArrayList<>();
+    SettlementFixture upgraded =
+        new SettlementFixture(
+            1,
+            Duration.ofMinutes(14),
+            cutoffTime -> List.of(createProfile(cutoffTime)),
+            cluster -> upgrades.add(new RollingUpgrade(cluster)));
+    upgraded.startPayments(PAYMENT_COUNT);
+    upgraded.runFor(Duration.ofSeconds(20));
+    assertThat(upgraded.getSentCalls(KindCase.UPLOAD_BATCH_PART)).isEmpty();
+
+    upgrades.getFirst().finishUpgrade();
+    upgraded.runFor(Duration.ofSeconds(20));
+    assertThat(upgraded.getSentCalls(KindCase.UPLOAD_BATCH_PART)).isNotEmpty();
+    upgraded.closeBatch();
+
+    assertThat(upgraded.getSentCalls(KindCase.CLOSE_BATCH)).hasSize(1);
+    upgraded.checkSettlement();
+  }
+
+  @Test
+  void settlesTheEarlyPartsOfASkippedIdOnceInTheNextBatch() {
+    uploadEarly();
+    fixture.acquirer.getRefusals().refuseBatch(1);
+    fixture.startClose();
+    fixture.runFor(Duration.ofSeconds(90));
+
+    SettlementScenarios.resolveException(
+        fixture, findOpenExceptions(fixture).getFirst(), Action.RESUBMIT);
+    fixture.waitUntil(
+        "the next batch settles",
+        () -> fixture.readProgress().getBatchId() == 3,
+        Duration.ofMinutes(10));
+
+    assertThat(findUnsettled(fixture)).isEmpty();
+    LostHistoryTest.assertBalanceIsSettled(fixture);
   }
 
   @ParameterizedTest

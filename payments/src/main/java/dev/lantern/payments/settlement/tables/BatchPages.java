@@ -106,7 +106,8 @@ final class BatchPages {
     BatchPage.Builder page = BatchPage.newBuilder();
     for (BatchAdjustment adjustment : adjustments) {
       if (adjustment.getIsAdded() && !(isSettled && adjustment.getIsRemoved())) {
-        page.addItems(adjustment.getLine());
+        page.addItems(
+            adjustment.getLine().toBuilder().setMerchant(adjustment.getOwner().getMerchant()));
         if (request.getWithOwners()) {
           page.addOwners(adjustment.getOwner());
         }
