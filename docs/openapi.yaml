@@ -1248,6 +1248,7 @@ components:
                 moto: {const: false}
                 request_three_d_secure: {const: automatic}
                 three_d_secure: {$ref: "#/components/schemas/ThreeDSecureRequest"}
+        client_secret: {type: string, description: Only in /confirm. Required with a publishable key.}
         return_url: {type: string, description: Not in an update. Has no effect.}
         use_stripe_sdk: {type: boolean, description: Not in an update. Has no effect.}
         expand: {type: array, items: {const: payment_method}}
