@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import dev.lantern.cli.api.MerchantClient.Response;
 import dev.lantern.cli.fixture.TestCluster;
 import dev.lantern.common.Json;
+import java.net.http.HttpRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -124,6 +125,35 @@ abstract class BrowserAccessCases {
         .map(Response::describeError)
         .contains("400 payment_intent_payment_attempt_expired");
     assertThat(merchant.post(path, "payment_method=pm_card_visa").getStatus()).isEqualTo(200);
+  }
+
+  @Test
+  void oneSetupIntentTestsAtMostTenCards() {
+    Response setup = merchant.post("/v1/setup_intents", "");
+    String path = "/v1/setup_intents/" + setup.getId() + "/confirm";
+    String form =
+        "payment_method=pm_card_visa_chargeDeclined&client_secret="
+            + setup.getText("/client_secret");
+
+    List<Response> responses = MerchantClient.sendConcurrently(12, _ -> browser.post(path, form));
+
+    assertThat(responses).filteredOn(response -> response.getStatus() == 402).hasSizeBetween(1, 10);
+    assertThat(responses)
+        .map(Response::describeError)
+        .containsOnly("402 card_declined", "400 setup_intent_setup_attempt_expired");
+    assertThat(merchant.post(path, "payment_method=pm_card_visa").getStatus()).isEqualTo(200);
+  }
+
+  @Test
+  void aPreflightWithoutAKeyIsAnsweredThroughAnEdge() {
+    Response preflight =
+        browser.sendUntilFinal(
+            HttpRequest.newBuilder(browser.createRequest(METHODS).build().uri())
+                .method("OPTIONS", HttpRequest.BodyPublishers.noBody()));
+
+    assertThat(preflight.getStatus()).isEqualTo(200);
+    assertThat(preflight.getHeader("Access-Control-Allow-Origin")).isEqualTo("*");
+    assertThat(preflight.getHeader("Access-Control-Allow-Headers")).contains("Authorization");
   }
 
   @Test
