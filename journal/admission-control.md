@@ -1,5 +1,7 @@
 # Admission control
 
+[Credits](credits.md) have replaced these controllers.
+
 ## Problem
 
 Under overload, goodput should stay above 90% of capacity, the heaviest merchant should be refused
