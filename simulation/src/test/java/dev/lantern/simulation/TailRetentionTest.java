@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a takeover from a tail, the new leader's follower catches up without a snapshot (R4). */
 class TailRetentionTest {
@@ -24,6 +25,17 @@ class TailRetentionTest {
   @Test
   void servesAFollowerThatStartsAfterTheTermIsInstalled() {
     StaleSite site = findStaleSite(0, stale -> stale.getMissingEntryCount() <= 0);
+
+    site.takeOver(5);
+
+    assertThat(site.snapshotMessages).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("After a skip, the leader and the log replicas have no entries before its end")
+  void servesAFollowerThatStartsAfterItsLeaderHasSkippedTheTail() {
+    StaleSite site = findStaleSite(0, stale -> stale.getMissingEntryCount() <= 0);
+    site.cluster.useSmallSegments();
 
     site.takeOver(5);
 
