@@ -69,6 +69,8 @@ Seeds 1 to 4 were used for tuning, and these are seeds 101 to 110. The p99 is th
 Every shape was normal 3 s after the flood. After a gap of 1.7 s at 0.3 x, the longest wait was 1.74 to 2.12 s.
 
 **The same three shapes miss in both rows:** the stores are the bottleneck, and six to eight edges are 25 to 30 ms away, one way. No such shape was among the tuning seeds.
+The edges' credits overreact to the gateway's backlog there. Counting a quarter of its wait beyond 10 ms, in place of all beyond 30 ms, gave 100% goodput in five of
+those six cases and 87% in the sixth. It also raised seed 2's early p99 from 63 to 122 ms, above the test's limit, and is not in the product yet.
 When all merchants flood, the first seconds miss in most shapes, because a merchant at half the fair rate cannot yet be told from one above it.
 
 ## On real processes
