@@ -8,20 +8,26 @@ Each file records one decision: the problem, the options with their numbers, and
 
 - [A brief step of all clocks](clock-steps.md)
 - [A load generator that connects as merchants do](pooled-load.md)
+- [A store's warm-up through real replication](warm-standby.md)
 - [Adaptive weights and timeouts for acquirers](acquirer-weights.md)
 - [Admission control](admission-control.md)
 - [An export's time is proportional to the stored bytes](export-of-large-metadata.md)
 - [An idle cluster, and its start](idle-cost.md)
 - [Backup and restore](backup.md)
+- [Batching in the replicas](replica-batching.md)
 - [Captures and refunds that wait for their acquirer](deferred-operations.md)
 - [Closing a batch under a backlog of authorizations](close-under-a-backlog.md)
+- [Closing a large batch at a distance](closing-at-a-distance.md)
 - [Closing, reading and rebuilding a large ledger beside live payments](settlement-close.md)
 - [Compatibility with existing Stripe integrations](stripe-compatibility.md)
 - [Connections and routing](acquirer-routing.md)
 - [Copying a tail, and telling slow from dead](tail-reads.md)
 - [CPU of the four replicas](replica-cost.md)
 - [CPU shares in the integration tests](test-scheduling.md)
+- [Credits](credits.md)
 - [Currency units](currency-units.md)
+- [Customers and saved cards](customers-and-saved-cards.md)
+- [Dialect files, opaque ids and routing rules](acquirer-dialects.md)
 - [HAProxy in place of the edge](ingress-alternatives.md)
 - [How to resolve payments in doubt](resolution-policy.md)
 - [Ids of stored cards](stored-card-ids.md)
@@ -37,10 +43,13 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Parameters without an effect](unsupported-parameters.md)
 - [Peer transport](peer-transport.md)
 - [Polling periods, rounds and the number of loops](polling-periods.md)
+- [Power loss and packet loss on separate machines](packet-and-power-loss.md)
+- [Publishable keys, the card field and the CVC](browser-access.md)
 - [Rebuilding a large replica](rebuild.md)
 - [Recovery at an acquirer that only the standby reaches](call-forwarding.md)
 - [Refused batches, withheld payments, and refunds that a lost history paid](refused-batches-and-withheld-payments.md)
 - [Scaling out, and a large ledger](scale-out.md)
+- [Sealed segments](sealed-segments.md)
 - [Separate machines](separate-machines.md)
 - [Sessions that resume, home loops and fewer probes](edge-sessions.md)
 - [Settling when an item is stuck, or when the ledger has lost history](stuck-closes-and-lost-history.md)
@@ -53,6 +62,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Storage engine](storage-engine.md)
 - [The card networks' decline codes](decline-codes.md)
 - [The edge](edge.md)
+- [The edge's and the gateway's cost: a direct path for TLS data](direct-tls.md)
 - [The gateway's cost, and pacing](gateway-cost.md)
 - [The gateway's request path](gateway-request-path.md)
 - [The sandbox and the real-process fault tests](sandbox.md)
@@ -60,6 +70,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [The takeover gap at peak](takeover-gap.md)
 - [Throughput and latency on one machine](throughput.md)
 - [Two commit paths](two-path-commit.md)
+- [Two-step PaymentIntents](two-step-payment-intents.md)
 - [Webhook delivery](webhook-delivery.md)
 - [Webhooks with many endpoints, and beside slow ones](webhook-scale-and-isolation.md)
 - [What a client can make a gateway hold](client-limits.md)
@@ -69,6 +80,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [What the stand-ins cost](stand-in-cost.md)
 - [Who recovers at an acquirer, and in which order](recovery-duty.md)
 - [Witness consensus and lease shares](witness-consensus.md)
+- [Witness layouts and the replacement of a witness](witness-layouts.md)
 
 ## Measurements and reviews
 
@@ -81,6 +93,7 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Review of loosened tests, and a second reading of the changes](review-changed-tests.md)
 - [Review of rebuilds, takeovers and the upgrade](review-recovery.md)
 - [Review of recovery and settlement](review-settlement.md)
+- [Review of sealed segments](review-segments.md)
 - [Review of the checkout and settlement changes after 0.3.0](review-checkout-and-settlement.md)
 - [Review of the edge's sessions, the batching and the webhook lookups](review-edge-and-batching.md)
 - [Review of the merchant path](review-merchant-path.md)

@@ -69,6 +69,7 @@ Each file has the cause, the fix and its cost. [Known issues](../../docs/known-i
 - [A failed or duplicate sale settled at a host](bug-1.1-stray-settles-at-a-host.md)
 - [A failing batch status call blocked the whole close](bug-f07-batch-status-blocks-close.md)
 - [A first response had Idempotent-Replayed](bug-first-response-marked-replayed.md)
+- [A follower with rare stalls never rejoined](bug-follower-ejected-for-good.md)
 - [A host without an age limit paid a refund twice](bug-1.8-refund-paid-twice.md)
 - [A JSON reversal never named the card](bug-json-reversal-omits-card.md)
 - [A late drain voided no duplicate](bug-f04-late-drain.md)
@@ -93,6 +94,7 @@ Each file has the cause, the fix and its cost. [Known issues](../../docs/known-i
 - [A request body left after the lease had ended](bug-late-flow-controlled-body.md)
 - [A restarted leader applied the refund limit of 0.1.0](bug-f19-restarted-leader-refund-limit.md)
 - [A sale failed and settled while its inquiry was queued](bug-queued-inquiry.md)
+- [A shard that the active site had lost entirely needed a takeover](bug-emptied-site-needs-takeover.md)
 - [A stalled `ledger export` blocked its gateway's shutdown](bug-stalled-export-blocks-shutdown.md)
 - [A step of a host's own clock defeated its age limit](bug-host-clock-step.md)
 - [A switchover waited for the deferred backlog](bug-f53-switchover-deferred-backlog.md)
@@ -145,7 +147,6 @@ Each file has the cause, the fix and its cost. [Known issues](../../docs/known-i
 - [F46: a key that was not the certificate's passed the health check](bug-f46-mismatched-key.md)
 - [F47: rolling back a half-added acquirer stopped every gateway](bug-f47-half-added-acquirer.md)
 - [F48: a witness with a new name never joined](bug-f48-witness-replacement.md)
-- [A shard that the active site had lost entirely needed a takeover](bug-emptied-site-needs-takeover.md)
 - [F49: a wrong clock at the third location stopped all payments](bug-f49-wrong-clock-tls.md)
 - [F50: a node with a blocked stderr did not halt](bug-f50-halt-on-blocked-stderr.md)
 - [F51: `add-store` never returned while a store was lost](bug-f51-add-store-hangs.md)

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Selects BBR for a link. CUBIC, the default of most kernels, cannot carry a busy journal over 60
- * ms with 1% loss, and the standby then leaves the in-sync sets (journal/separate-machines.md).
+ * ms with 1% loss, and the standby then leaves the in-sync sets (journal/packet-and-power-loss.md).
  */
 final class CongestionControl {
   private static final Logger LOG = LoggerFactory.getLogger(CongestionControl.class);
