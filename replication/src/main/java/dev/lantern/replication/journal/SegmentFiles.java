@@ -74,6 +74,11 @@ final class SegmentFiles {
    */
   boolean prepareSpareFile(long segmentBytes) throws IOException {
     if (hasSpareFile) {
+      if (preallocatedBytes > 0) {
+        // An obsolete segment became the spare between two steps.
+        disk.deleteFile(PREALLOCATED_FILE);
+        preallocatedBytes = 0;
+      }
       return true;
     }
     if (preallocatedBytes < segmentBytes) {
