@@ -31,6 +31,9 @@ final class DecisionService {
   private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int ADOPTIONS_PER_STEP = 32;
 
+  /** Several passes, and less than a coordinator's timeout for its request. */
+  private static final long MAX_DRAIN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(4);
+
   private final Scheduler scheduler;
   private final SettlementTables tables;
   private final OperatorRemedies operatorRemedies;
@@ -41,6 +44,7 @@ final class DecisionService {
 
   private int proposedAdoptionCount;
   private boolean isSearchEndProposed;
+  private boolean isStopped;
   private Cancellable timer;
 
   DecisionService(
@@ -59,6 +63,7 @@ final class DecisionService {
   }
 
   void stop() {
+    isStopped = true;
     timer.cancel();
   }
 
@@ -79,6 +84,36 @@ final class DecisionService {
           proposedKeys.remove(key);
           onApplied.accept(operatorRemedies.getLastRefusal());
         });
+  }
+
+  /**
+   * Runs {@code drain} once no adoption at {@code acquirer} is due, or after a timeout. A batch can
+   * drain right after its predecessor has settled, and would postpone them for another day.
+   */
+  void runAfterDueAdoptions(String acquirer, Runnable drain) {
+    awaitDueAdoptions(acquirer, scheduler.getMonotonicNanos() + MAX_DRAIN_DELAY_NANOS, drain);
+  }
+
+  private void awaitDueAdoptions(String acquirer, long deadlineNanos, Runnable drain) {
+    boolean isAnyDue =
+        tables.getExceptions().findPendingAdoptions(0, ADOPTIONS_PER_STEP).stream()
+            .anyMatch(
+                exception -> exception.getKey().getAcquirer().equals(acquirer) && isDue(exception));
+    if (isAnyDue && scheduler.getMonotonicNanos() - deadlineNanos < 0) {
+      scheduler.schedule(
+          STEP_INTERVAL_NANOS,
+          () -> {
+            if (!isStopped) {
+              awaitDueAdoptions(acquirer, deadlineNanos, drain);
+            }
+          });
+    } else {
+      drain.run();
+    }
+  }
+
+  private boolean isDue(SettlementException exception) {
+    return !new Adoptions(tables).mustPostpone(exception, exception.getAdoption());
   }
 
   private void handleSearch(SearchReference request, Consumer<Message> responder) {
@@ -116,10 +151,7 @@ final class DecisionService {
     }
     List<SettlementException> exceptions =
         tables.getExceptions().findPendingAdoptions(firstReference, ADOPTIONS_PER_STEP);
-    exceptions.stream()
-        .filter(
-            exception -> !new Adoptions(tables).mustPostpone(exception, exception.getAdoption()))
-        .forEach(this::resumeAdoption);
+    exceptions.stream().filter(this::isDue).forEach(this::resumeAdoption);
     boolean isLastStep = exceptions.size() < ADOPTIONS_PER_STEP;
     long nextReference = isLastStep ? 0 : exceptions.getLast().getTransaction().getReference() + 1;
     timer =

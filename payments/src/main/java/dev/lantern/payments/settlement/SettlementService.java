@@ -368,6 +368,15 @@ final class SettlementService implements SettlementLeader {
   }
 
   private void handleCommand(SettlementCommand command, Consumer<Message> responder) {
+    String acquirer = command.getBatch().getAcquirer();
+    if (command.getBatch().hasDrain() && !isHostCapture(acquirer)) {
+      decisions.runAfterDueAdoptions(acquirer, () -> proposeCommand(command, responder));
+    } else {
+      proposeCommand(command, responder);
+    }
+  }
+
+  private void proposeCommand(SettlementCommand command, Consumer<Message> responder) {
     if (isSuspendedByHold(command)) {
       return;
     }
