@@ -48,6 +48,8 @@ All runs were model-run. Unless stated, the machine was shared and heavily loade
 
 | Measurement | Result |
 | --- | --- |
+| `bench incident stale-standby` at 92086b20, on an idle machine with 32 cores and 0.05% stolen | **0.934 s** of failed checkouts, against 6.207 s before and a target of 1.1 s. 396 voided, 1,433 pending, 9,373 late; p99 894 ms. Every shard had a leader 2.6 s after the kill, and every segment after 5.8 s. `verify` passed |
+| The only other run of it, with 15.6% stolen | **9.196 s**, and it failed the 30 s limit. Of 110,342 failed checkouts, 77,490 came before the incident, and the generator caused 55,956. Whether the deltas' extra work contributed is unknown |
 | Simulator: a tail that takes 45 s to read | 6.5 s until every shard has a leader; 7.3 to 18.5 s with six other seeds. Before, over 30 s |
 | The same with 2, 4 and 8 times the tail, by a reviewer | 14.5, 18.3 and 33.3 s. **The time is still linear in the tail** |
 | Real processes, 1,000 payments/s in each of 2 shards, 70 s of absence | A delta of 5.1 MB for each shard, 1.9 MB of it unsealed records. Installed within 0.6 s of the reconnection. `verify` passed |
