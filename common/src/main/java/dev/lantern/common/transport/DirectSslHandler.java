@@ -1,5 +1,6 @@
 package dev.lantern.common.transport;
 
+import dev.lantern.common.security.Erasure;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelFuture;
@@ -13,7 +14,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Objects;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -193,7 +193,7 @@ public final class DirectSslHandler extends SslHandler {
       }
     } finally {
       // The plaintext can hold a card number (I5).
-      Arrays.fill(bytes, 0, length, (byte) 0);
+      Erasure.eraseBytes(bytes, 0, length);
       output.put(0, bytes, 0, length);
       buffers.isInputInUse = false;
     }

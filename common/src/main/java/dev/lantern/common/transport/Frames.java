@@ -2,6 +2,7 @@ package dev.lantern.common.transport;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.Message;
+import dev.lantern.common.security.Erasure;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -13,7 +14,6 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +61,7 @@ final class Frames {
       header.clear().putInt(length).putShort((short) loopIndex).putInt(typeId);
       output.writeBytes(frame, 0, HEADER_BYTES + length);
       // An edge's message holds a card number.
-      Arrays.fill(frame, HEADER_BYTES, HEADER_BYTES + length, (byte) 0);
+      Erasure.eraseBytes(frame, HEADER_BYTES, length);
     }
   }
 

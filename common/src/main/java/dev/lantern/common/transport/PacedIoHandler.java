@@ -10,7 +10,6 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Limits how often a busy epoll loop polls, as interrupt coalescing does for a network card.
@@ -52,6 +51,8 @@ public final class PacedIoHandler implements IoHandler {
 
   /** Returns a factory of epoll handlers that delay an event by at most the pacing's period. */
   public static IoHandlerFactory newFactory(Pacing pacing) {
+    // The first call links the function, which would stall a loop under load.
+    NativeSleep.sleepNanos(0);
     IoHandlerFactory epoll = EpollIoHandler.newFactory();
     return executor -> new PacedIoHandler(epoll.newHandler(executor), pacing);
   }
@@ -69,7 +70,7 @@ public final class PacedIoHandler implements IoHandler {
     }
     long sleepNanos = lastPollNanos + periodNanos - nowNanos;
     if (sleepNanos >= MIN_SLEEP_NANOS && context.canBlock()) {
-      LockSupport.parkNanos(sleepNanos);
+      NativeSleep.sleepNanos(sleepNanos);
       nowNanos = System.nanoTime();
     }
     lastPollNanos = nowNanos;

@@ -14,6 +14,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
@@ -39,6 +40,8 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
   private static final int MIN_READ_BYTES = 16 * 1024;
 
   private static final int MAX_READ_BYTES = 64 * 1024;
+
+  private static final int READS_PER_ACK_DELAY = 32;
 
   private final PeerTransport transport;
   private final PeerDirectory peers;
@@ -198,6 +201,7 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
     private final FrameRelay relay;
     private @Nullable Address source;
     private @Nullable PeerTraffic traffic;
+    private int readCount;
 
     FrameHandler(Channel channel, Preamble preamble, LoopNetwork network, DirectSslHandler tls) {
       this.channel = channel;
@@ -237,12 +241,25 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
         traffic.recordReceived();
       }
       relay.flushFrames();
+      if (readCount++ % READS_PER_ACK_DELAY == 0) {
+        delayAcknowledgements();
+      }
       super.channelReadComplete(context);
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       closeConnection(context.channel(), cause);
+    }
+
+    /**
+     * A link has no replies to carry its acknowledgements, so the kernel would send one at each
+     * read. This makes it acknowledge every second segment, until its timer next has to send one.
+     */
+    private void delayAcknowledgements() {
+      if (channel.isActive()) {
+        channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
+      }
     }
 
     private Address authenticateSource(int typeId, ByteBuf payload)

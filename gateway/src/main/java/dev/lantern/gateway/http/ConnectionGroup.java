@@ -13,6 +13,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -306,10 +307,17 @@ public final class ConnectionGroup {
     Map<MerchantConnection, ConnectionMeter> slice = slices.get(nextSliceIndex);
     nextSliceIndex = (nextSliceIndex + 1) % SWEEP_SLICE_COUNT;
     long nowNanos = System.nanoTime();
-    slice.values().forEach(ConnectionMeter::updateCharge);
-    buffers.enforceLimit();
     long idleTimeoutNanos = limits.idleTimeout().toNanos();
-    for (MerchantConnection connection : List.copyOf(slice.keySet())) {
+    long minIdleNanos = limits.receiveTimeout().toNanos();
+    List<MerchantConnection> dueConnections = new ArrayList<>();
+    slice.forEach((connection, meter) -> {
+      if (connection.needsSweep(nowNanos, minIdleNanos, idleTimeoutNanos)) {
+        meter.updateCharge();
+        dueConnections.add(connection);
+      }
+    });
+    buffers.enforceLimit();
+    for (MerchantConnection connection : dueConnections) {
       connection.enforceTimeouts(nowNanos, idleTimeoutNanos);
       if (slice.containsKey(connection)) {
         idleConnections.updateConnection(connection, nowNanos);

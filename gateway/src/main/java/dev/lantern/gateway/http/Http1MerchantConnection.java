@@ -47,6 +47,10 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   /** If true, the decoder holds no input and need not be asked, which would miss the cache. */
   private boolean isDecoderEmpty;
 
+  /** Whether data has passed the pipeline since the last sweep, and may have changed its charge. */
+  private boolean hasUsedPipeline = true;
+
+  private long idleNanosAtSweep;
   private long stateStartNanos;
 
   /** From the connection's acceptance to the end of its handshake; 0 after the first request. */
@@ -106,6 +110,23 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   @Override
   public long getRetainedBytes() {
     return decoder.getRetainedBytes();
+  }
+
+  @Override
+  public boolean needsSweep(long nowNanos, long minIdleNanos, long idleTimeoutNanos) {
+    long idleNanos = getIdleNanos(nowNanos);
+    boolean isNeeded =
+        hasUsedPipeline
+            || isDiscardingInput
+            || idleNanos > idleTimeoutNanos
+            || (idleNanos > minIdleNanos) != (idleNanosAtSweep > minIdleNanos);
+    idleNanosAtSweep = idleNanos;
+    if (hasUsedPipeline) {
+      hasUsedPipeline =
+          !decoder.isEmpty()
+              || (exchange != null && exchange.getPhase() != Exchange.Phase.PROCESSING);
+    }
+    return isNeeded;
   }
 
   @Override
@@ -170,6 +191,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   /** Called before the decoder reads any input. */
   private Http1RequestDecoder.InputMode getInputMode() {
     isDecoderEmpty = false;
+    hasUsedPipeline = true;
     if (isDiscardingInput) {
       return Http1RequestDecoder.InputMode.DISCARD;
     }
@@ -272,6 +294,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     if (write == null) {
       finishExchange(current, isLastResponse, nowNanos);
     } else {
+      hasUsedPipeline = true;
       write.addListener(_ -> finishExchange(current, isLastResponse, System.nanoTime()));
     }
   }

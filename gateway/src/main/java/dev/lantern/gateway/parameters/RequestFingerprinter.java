@@ -1,6 +1,7 @@
 package dev.lantern.gateway.parameters;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.common.security.Erasure;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -55,7 +56,7 @@ public final class RequestFingerprinter {
     appendTree("", parameters);
     mac.update(input, 0, position);
     // The input includes the card number.
-    Arrays.fill(input, 0, position, (byte) 0);
+    Erasure.eraseBytes(input, 0, position);
     return ByteString.copyFrom(mac.doFinal(), 0, FINGERPRINT_BYTES);
   }
 
