@@ -37,7 +37,8 @@ public final class PacedIoHandler implements IoHandler {
     }
   }
 
-  private final IoHandler delegate;
+  static final boolean PARK = Boolean.getBoolean("park"), ACK = Boolean.getBoolean("ack");
+private final IoHandler delegate;
   private final Pacing pacing;
   private long periodNanos;
   private long lastPollNanos = System.nanoTime();
@@ -70,7 +71,7 @@ public final class PacedIoHandler implements IoHandler {
     }
     long sleepNanos = lastPollNanos + periodNanos - nowNanos;
     if (sleepNanos >= MIN_SLEEP_NANOS && context.canBlock()) {
-      NativeSleep.sleepNanos(sleepNanos);
+      if (PARK) java.util.concurrent.locks.LockSupport.parkNanos(sleepNanos); else NativeSleep.sleepNanos(sleepNanos);
       nowNanos = System.nanoTime();
     }
     lastPollNanos = nowNanos;

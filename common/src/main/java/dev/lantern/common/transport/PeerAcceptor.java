@@ -241,7 +241,7 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
         traffic.recordReceived();
       }
       relay.flushFrames();
-      if (readCount++ % READS_PER_ACK_DELAY == 0) {
+      if (!PacedIoHandler.ACK && readCount++ % READS_PER_ACK_DELAY == 0) {
         delayAcknowledgements();
       }
       super.channelReadComplete(context);
