@@ -1,0 +1,1 @@
+bin/lantern --version; (apt-get update -qq; apt-get install -y -qq liburing-dev libssl-dev nginx-light; mkdir -p /tmp/floor/bin; gcc -O2 -o /tmp/floor/bin/edge_floor ../shared/peers/floors/edge_floor.c -luring -lssl -lcrypto -lm; ln -s /usr/sbin/nginx /tmp/floor/bin/) >/tmp/floor.log 2>&1; true
