@@ -15,10 +15,10 @@ import tools.jackson.core.util.JsonRecyclerPools;
 /** Streams JSON into byte arrays, without building a tree. */
 public final class JsonDocuments {
   private static final JsonFactory FACTORY =
-      new CachingJsonFactory(
-          JsonFactory.builder()
-              .recyclerPool(JsonRecyclerPools.nonRecyclingPool())
-              .rootValueSeparator((String) null));
+      JsonFactory.builder()
+          .recyclerPool(JsonRecyclerPools.nonRecyclingPool())
+          .rootValueSeparator((String) null)
+          .build();
 
   /** A thread's idle renderer. It is absent during a call, so that calls can nest or throw. */
   private static final ThreadLocal<@Nullable Renderer> IDLE_RENDERER = new ThreadLocal<>();

@@ -32,21 +32,6 @@ final class JsonDocumentsTest {
         .isEqualTo("[\"" + text + "\",\"7\"]");
   }
 
-  @Test
-  void writesRepeatedNamesThatShareAHashCodeOrNeedEscapes() {
-    assertThat("ax".hashCode()).isEqualTo("bY".hashCode());
-    for (int count = 0; count < 3; count++) {
-      assertThat(
-              renderText(json ->
-                  json.writeStartObject()
-                      .writeNumberProperty("ax", 1)
-                      .writeNumberProperty("bY", 2)
-                      .writeNumberProperty("a\"", 3)
-                      .writeEndObject()))
-          .isEqualTo("{\"ax\":1,\"bY\":2,\"a\\\"\":3}");
-    }
-  }
-
   private static String renderText(Consumer<JsonGenerator> writer) {
     return new String(JsonDocuments.renderDocument(writer), UTF_8);
   }

@@ -113,8 +113,15 @@ public final class Rpc {
   /** Creates an unsent call for a caller that has its own retry and timeout policy. */
   public <R extends Message> Call<R> openCall(
       int scope, Message request, R responsePrototype, Consumer<R> onResponse) {
-    Call<R> call = new Call<>(scope, request, responsePrototype, onResponse);
-    openCalls.add(call.id, call);
+    RpcRequest envelope =
+        RpcRequest.newBuilder()
+            .setId(nextCallId++)
+            .setScope(scope)
+            .setTypeId(MessageTypes.getTypeId(request))
+            .setPayload(request.toByteString())
+            .build();
+    Call<R> call = new Call<>(envelope, responsePrototype, onResponse);
+    openCalls.add(envelope.getId(), call);
     return call;
   }
 
@@ -192,19 +199,13 @@ public final class Rpc {
   public final class Call<R extends Message> implements Cancellable {
     private final R responsePrototype;
     private final Consumer<R> onResponse;
-    private final long id = nextCallId++;
-    private final int scope;
-    private final int typeId;
-    private final ByteString requestPayload;
-    private int maxResponseBytes;
+    private RpcRequest envelope;
     private IntConsumer onWithheld = _ -> {};
     private Cancellable timeout = () -> {};
     private long queueDelayNanos;
 
-    private Call(int scope, Message request, R responsePrototype, Consumer<R> onResponse) {
-      this.scope = scope;
-      this.typeId = MessageTypes.getTypeId(request);
-      this.requestPayload = request.toByteString();
+    private Call(RpcRequest envelope, R responsePrototype, Consumer<R> onResponse) {
+      this.envelope = envelope;
       this.responsePrototype = responsePrototype;
       this.onResponse = onResponse;
     }
@@ -214,7 +215,7 @@ public final class Rpc {
      * maxBytes}. That size goes to {@code onWithheld}, and the call stays open.
      */
     public void limitResponse(int maxBytes, IntConsumer onWithheld) {
-      this.maxResponseBytes = maxBytes;
+      this.envelope = envelope.toBuilder().setMaxResponseBytes(maxBytes).build();
       this.onWithheld = onWithheld;
     }
 
@@ -225,20 +226,12 @@ public final class Rpc {
 
     /** Transmits the request. A loop that has no handler for it does not respond. */
     public void sendTo(Address destination) {
-      network.send(
-          destination,
-          RpcRequest.newBuilder()
-              .setId(id)
-              .setScope(scope)
-              .setTypeId(typeId)
-              .setPayload(requestPayload)
-              .setMaxResponseBytes(maxResponseBytes)
-              .build());
+      network.send(destination, envelope);
     }
 
     @Override
     public void cancel() {
-      openCalls.remove(id);
+      openCalls.remove(envelope.getId());
     }
 
     private void complete(ByteString payload) {

@@ -4,7 +4,6 @@ import dev.lantern.common.OperationException;
 import dev.lantern.common.runtime.WallClock;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.OpenSslX509KeyManagerFactory;
 import io.netty.handler.ssl.SslContext;
@@ -158,14 +157,6 @@ public final class TlsContexts {
   }
 
   private static SslContextBuilder createServerBuilder(TlsIdentity identity) {
-    // By default Netty compresses the same certificates anew for each client.
-    return createKeyedBuilder(identity)
-        .option(
-            OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
-            OpenSslCertificateCompressionConfig.newBuilder().build());
-  }
-
-  private static SslContextBuilder createKeyedBuilder(TlsIdentity identity) {
     PrivateKey key = Pem.readPrivateKey(identity);
     X509Certificate[] chain = Pem.readCertificates(identity.certificateFile());
     try {

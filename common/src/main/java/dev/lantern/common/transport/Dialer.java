@@ -141,7 +141,7 @@ final class Dialer {
     private void startTlsIfAllowed(ChannelHandlerContext context) {
       if (context.pipeline().get(SslHandler.class) == null
           && listener.shouldStartHandshake(context.channel(), isAcknowledged)) {
-        SslHandler tls = DirectSslHandler.create(tlsContext, context.alloc());
+        SslHandler tls = tlsContext.newHandler(context.alloc());
         tls.setHandshakeTimeoutMillis(HANDSHAKE_TIMEOUT_MILLIS);
         context.pipeline().addAfter(context.name(), null, tls);
       }

@@ -4,7 +4,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.lantern.common.runtime.Address;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,14 +27,12 @@ final class FrameRelay {
     }
   }
 
-  void receiveFrame(Address source, int loopIndex, int typeId, byte[] bytes, int offset, int length)
+  void receiveFrame(Address source, int loopIndex, int typeId, byte[] payload)
       throws InvalidProtocolBufferException {
     if (loopIndex == reader.getLocalAddress().loopIndex()) {
-      reader.receiveFrame(source, typeId, bytes, offset, length);
+      reader.receiveFrame(source, typeId, payload);
     } else if (loopIndex < framesByLoop.size()) {
-      framesByLoop
-          .get(loopIndex)
-          .add(new Frame(source, typeId, Arrays.copyOfRange(bytes, offset, offset + length)));
+      framesByLoop.get(loopIndex).add(new Frame(source, typeId, payload));
     } else {
       throw new CorruptedFrameException("This node has no loop " + loopIndex);
     }
@@ -59,8 +56,7 @@ final class FrameRelay {
   private static void deliverFrames(LoopNetwork receiver, List<Frame> frames) {
     for (Frame frame : frames) {
       try {
-        receiver.receiveFrame(
-            frame.source(), frame.typeId(), frame.payload(), 0, frame.payload().length);
+        receiver.receiveFrame(frame.source(), frame.typeId(), frame.payload());
       } catch (InvalidProtocolBufferException e) {
         LOG.warn("Dropped a malformed message: source={} cause={}", frame.source(), e.getMessage());
       }

@@ -40,7 +40,6 @@ final class Link implements Dialer.Listener {
   private final Deque<Channel> handshakes = new ArrayDeque<>();
   private long nextHandshakeNanos = System.nanoTime();
   private @Nullable Channel channel;
-  private @Nullable DirectSslHandler tls;
   private @Nullable Throwable lastFailure;
   private int queuedBytes;
   private int peerFormatVersion;
@@ -107,14 +106,12 @@ final class Link implements Dialer.Listener {
       ByteBuf frames = batches.remove().frames();
       if (isPeerOutdated) {
         frames.release();
-      } else if (tls != null && tls.canWriteDirectly(frames.readableBytes())) {
-        tls.writeDirectly(frames.internalNioBuffer(frames.readerIndex(), frames.readableBytes()));
-        frames.release();
       } else {
-        channel.writeAndFlush(frames);
+        channel.write(frames);
       }
     }
     queuedBytes = 0;
+    channel.flush();
   }
 
   void discardExpiredFrames(long nowNanos) {
@@ -187,8 +184,6 @@ final class Link implements Dialer.Listener {
       Dialer.abortConnection(channel);
     }
     channel = readyChannel;
-    tls = readyChannel.pipeline().get(DirectSslHandler.class);
-    tls.enableDirectAccess(null);
     peerFormatVersion = formatVersion;
     isStale = false;
     connectionCount++;

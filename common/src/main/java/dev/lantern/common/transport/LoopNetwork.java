@@ -193,11 +193,11 @@ final class LoopNetwork implements Network {
   }
 
   /** Delivers a frame. A type without a handler, perhaps from a newer peer, is ignored. */
-  void receiveFrame(Address source, int typeId, byte[] bytes, int offset, int length)
+  void receiveFrame(Address source, int typeId, byte[] payload)
       throws InvalidProtocolBufferException {
     Handler handler = handlersByTypeId.get(typeId);
     if (handler != null && (handler.acceptsEdges() || !transport.isEdge(source.node()))) {
-      Message message = handler.prototype().getParserForType().parseFrom(bytes, offset, length);
+      Message message = handler.prototype().getParserForType().parseFrom(payload);
       try {
         handler.receiver().accept(source, message);
       } catch (RuntimeException | Error e) {

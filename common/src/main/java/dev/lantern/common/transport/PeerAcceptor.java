@@ -7,16 +7,17 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.security.NodeNames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
-import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.util.Map;
@@ -24,7 +25,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,11 +35,10 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
   private static final Logger LOG = LoggerFactory.getLogger(PeerAcceptor.class);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private static final ReadBuffers READ_BUFFERS =
-      new ReadBuffers(DirectSslHandler.MAX_DIRECT_BYTES);
-  private static final int MAX_READS_PER_ITERATION = 16;
+  /** A buffer that shrank to the usual batch would leave a larger one for the next iteration. */
+  private static final int MIN_READ_BYTES = 16 * 1024;
 
-  private static final int READS_PER_ACK_DELAY = 32;
+  private static final int MAX_READ_BYTES = 64 * 1024;
 
   private final PeerTransport transport;
   private final PeerDirectory peers;
@@ -59,7 +58,8 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
     if (unauthenticated.tryAdd(channel)) {
       channel
           .config()
-          .setRecvByteBufAllocator(READ_BUFFERS.createAllocator(MAX_READS_PER_ITERATION));
+          .setRecvByteBufAllocator(
+              new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
       channel.pipeline().addLast(new PreambleHandler(channel));
     } else {
       Dialer.abortConnection(channel);
@@ -114,8 +114,7 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
 
   private void closeConnection(Channel channel, Throwable cause) {
     long nowNanos = System.nanoTime();
-    if ((cause instanceof DecoderException || cause instanceof SSLException)
-        && nowNanos - nextLogNanos.get() >= 0) {
+    if (cause instanceof DecoderException && nowNanos - nextLogNanos.get() >= 0) {
       nextLogNanos.set(nowNanos + LOG_INTERVAL_NANOS);
       LOG.warn(
           "Rejected a peer connection: client={} cause={}",
@@ -180,28 +179,25 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
       if (!channel.isActive()) {
         return;
       }
-      DirectSslHandler tls = DirectSslHandler.create(tlsContext, channel.alloc());
+      SslHandler tls = tlsContext.newHandler(channel.alloc());
       tls.setHandshakeTimeoutMillis(Dialer.HANDSHAKE_TIMEOUT_MILLIS);
       ChannelPipeline pipeline = channel.pipeline();
-      pipeline.remove(this).addLast(tls, new FrameHandler(channel, preamble, network, tls));
+      pipeline.remove(this).addLast(tls, new FrameHandler(preamble, network, tls));
       channel.config().setAutoRead(true);
       pipeline.fireChannelRead(received).fireChannelReadComplete();
     }
   }
 
   /** Runs on the destination loop, behind TLS. */
-  private final class FrameHandler extends Frames.Decoder implements DirectSslHandler.Reader {
-    private final Channel channel;
+  private final class FrameHandler extends Frames.Decoder {
     private final Preamble preamble;
     private final LoopNetwork network;
-    private final DirectSslHandler tls;
+    private final SslHandler tls;
     private final FrameRelay relay;
     private @Nullable Address source;
     private @Nullable PeerTraffic traffic;
-    private int readCount;
 
-    FrameHandler(Channel channel, Preamble preamble, LoopNetwork network, DirectSslHandler tls) {
-      this.channel = channel;
+    FrameHandler(Preamble preamble, LoopNetwork network, SslHandler tls) {
       this.preamble = preamble;
       this.network = network;
       this.tls = tls;
@@ -209,26 +205,19 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
     }
 
     @Override
-    public boolean tryRead(byte[] bytes, int length) {
-      decodeFrames(bytes, length);
-      return true;
-    }
-
-    @Override
-    void handleFrame(int loopIndex, int typeId, byte[] bytes, int offset, int length)
+    void handleFrame(ChannelHandlerContext context, int loopIndex, int typeId, byte[] payload)
         throws IOException {
       if (source == null) {
-        source = authenticateSource(typeId, Unpooled.wrappedBuffer(bytes, offset, length));
+        source = authenticateSource(typeId, payload);
         traffic = transport.getTraffic(source.node());
-        unauthenticated.remove(channel);
+        unauthenticated.remove(context.channel());
         // Responses take the link in the other direction, so open it before the first request.
         network.getLink(source);
-        limitReadsFromClient(channel, source.node());
-        tls.enableDirectAccess(this);
+        limitReadsFromClient(context.channel(), source.node());
       } else if (typeId != Frames.PING_TYPE_ID) {
-        relay.receiveFrame(source, loopIndex, typeId, bytes, offset, length);
-      } else if (channel.isWritable()) {
-        channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
+        relay.receiveFrame(source, loopIndex, typeId, payload);
+      } else if (context.channel().isWritable()) {
+        context.writeAndFlush(Unpooled.wrappedBuffer(new byte[1]));
       }
     }
 
@@ -238,9 +227,6 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
         traffic.recordReceived();
       }
       relay.flushFrames();
-      if (readCount++ % READS_PER_ACK_DELAY == 0) {
-        delayAcknowledgements();
-      }
       super.channelReadComplete(context);
     }
 
@@ -249,23 +235,14 @@ final class PeerAcceptor extends ChannelInitializer<Channel> {
       closeConnection(context.channel(), cause);
     }
 
-    /**
-     * A link has no replies to carry its acknowledgements, so the kernel would send one at each
-     * read. This makes it acknowledge every second segment, until its timer next has to send one.
-     */
-    private void delayAcknowledgements() {
-      if (channel.isActive()) {
-        channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
-      }
-    }
-
-    private Address authenticateSource(int typeId, ByteBuf payload)
+    private Address authenticateSource(int typeId, byte[] payload)
         throws SSLPeerUnverifiedException {
       String node = NodeNames.getPeerName(tls.engine().getSession());
       if (!peers.containsNode(node)) {
         throw new SSLPeerUnverifiedException("node=" + node + " is not in the configuration");
       }
-      if (typeId != Frames.HELLO_TYPE_ID || !Preamble.decodePreamble(payload).equals(preamble)) {
+      if (typeId != Frames.HELLO_TYPE_ID
+          || !Preamble.decodePreamble(Unpooled.wrappedBuffer(payload)).equals(preamble)) {
         throw new CorruptedFrameException("The first frame does not repeat the preamble");
       }
       checkShardCount(node, preamble);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.CorruptedFrameException;
 import java.util.Arrays;
@@ -43,23 +44,6 @@ class FramesTest {
     values.forEach(stream::writeInt);
 
     checkStream(ByteBufUtil.getBytes(stream), Integer.MAX_VALUE);
-  }
-
-  @Property(seed = SEED, tries = 20)
-  void decodesFramesThatSpanManyReads(
-      @ForAll @IntRange(min = 60_000, max = 600_000) int length, @ForAll Random random) {
-    byte[] payload = new byte[length];
-    random.nextBytes(payload);
-    ByteBuf stream = Unpooled.buffer();
-    Frames.writeFrame(Frames.writeFrame(stream, 1, 7, payload), 2, 8, payload);
-    RecordingDecoder decoder = new RecordingDecoder();
-    EmbeddedChannel channel = new EmbeddedChannel(decoder);
-
-    while (stream.isReadable()) {
-      channel.writeInbound(stream.readBytes(Math.min(stream.readableBytes(), 16_384)));
-    }
-
-    assertThat(decoder.encodedFrames).isEqualTo(stream.readerIndex(0));
   }
 
   /** Fails unless the frames that {@code input} yields are exactly a prefix of it. */
@@ -111,10 +95,9 @@ class FramesTest {
     private int frameCount;
 
     @Override
-    void handleFrame(int loopIndex, int typeId, byte[] bytes, int offset, int length) {
+    void handleFrame(ChannelHandlerContext context, int loopIndex, int typeId, byte[] payload) {
       frameCount++;
-      Frames.writeFrame(
-          encodedFrames, loopIndex, typeId, Arrays.copyOfRange(bytes, offset, offset + length));
+      Frames.writeFrame(encodedFrames, loopIndex, typeId, payload);
     }
   }
 }

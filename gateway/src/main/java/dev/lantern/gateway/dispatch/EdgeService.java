@@ -170,7 +170,6 @@ public final class EdgeService {
     private int reportedCreditCount = -1;
     private int sessionRequestCount;
     private boolean canResume;
-    private boolean acceptsHeaderLines;
     private boolean isBroken;
 
     private Session(Address edge, long id) {
@@ -249,7 +248,6 @@ public final class EdgeService {
       long attemptNumber = message.getAttemptNumber();
       credits.recordRequest(usage);
       if (message.hasRequest()) {
-        acceptsHeaderLines = message.getRequest().getAcceptsHeaderLines();
         sessionRequestCount++;
         openRequestCount++;
         host.serveRequest(
@@ -281,7 +279,7 @@ public final class EdgeService {
       sendMessage(
           GatewayMessage.newBuilder()
               .setAttemptNumber(attemptNumber)
-              .setResponse(ForwardingCodec.encodeResponse(response, acceptsHeaderLines)));
+              .setResponse(ForwardingCodec.encodeResponse(response)));
     }
 
     private void sendStatus(boolean needsConfirmation) {

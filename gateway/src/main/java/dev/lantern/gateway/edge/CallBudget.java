@@ -5,9 +5,11 @@ import dev.lantern.gateway.proto.ForwardResponse;
 import dev.lantern.gateway.request.MerchantRequest;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -27,43 +29,19 @@ final class CallBudget {
   /** For each permitted call, the larger responses may take this much on top. */
   private static final int AVERAGE_RESPONSE_BYTES = 1_024;
 
-  /** The open calls of one connection, linked from the newest through {@link MerchantCall}. */
-  static final class Share {
+  /** The open calls of one connection. */
+  private static final class Share {
     final long firstCallNumber;
-    @Nullable MerchantCall newestCall;
+    final SequencedSet<MerchantCall> calls = LinkedHashSet.newLinkedHashSet(1);
     long weight;
     long responseBytes;
 
     Share(long firstCallNumber) {
       this.firstCallNumber = firstCallNumber;
     }
-
-    private void linkCall(MerchantCall call) {
-      call.share = this;
-      call.olderCall = newestCall;
-      if (newestCall != null) {
-        newestCall.newerCall = call;
-      }
-      newestCall = call;
-    }
-
-    private void unlinkCall(MerchantCall call) {
-      if (call.olderCall != null) {
-        call.olderCall.newerCall = call.newerCall;
-      }
-      if (call.newerCall != null) {
-        call.newerCall.olderCall = call.olderCall;
-      } else {
-        newestCall = call.olderCall;
-      }
-      call.olderCall = null;
-      call.newerCall = null;
-    }
   }
 
   private final RequestBudget budget;
-
-  /** Omits the connections that have one call at a time, and so never look up their share. */
   private final Map<Object, Share> sharesByConnection = new HashMap<>();
 
   /** Omits the shares of weight 1, which yield to no other. */
@@ -85,24 +63,23 @@ final class CallBudget {
       return false;
     }
     Share share =
-        call.request.isMultiplexed()
-            ? sharesByConnection.computeIfAbsent(
-                call.request.getConnectionKey(), _ -> new Share(call.number))
-            : new Share(call.number);
-    share.linkCall(call);
+        sharesByConnection.computeIfAbsent(
+            call.request.getConnectionKey(), _ -> new Share(call.number));
+    share.calls.add(call);
     addWeight(share, getWeight(call.request));
     return true;
   }
 
   void removeCall(MerchantCall call) {
     budget.release(call.request.getSizeBytes());
-    Share share = Objects.requireNonNull(call.share);
-    share.unlinkCall(call);
-    addResponseBytes(share, -countResponseBytes(call.pendingResponse));
-    addWeight(share, -getWeight(call.request));
-    if (share.newestCall == null && call.request.isMultiplexed()) {
-      sharesByConnection.remove(call.request.getConnectionKey());
-    }
+    sharesByConnection.computeIfPresent(
+        call.request.getConnectionKey(),
+        (_, share) -> {
+          share.calls.remove(call);
+          addResponseBytes(share, -countResponseBytes(call.pendingResponse));
+          addWeight(share, -getWeight(call.request));
+          return share.calls.isEmpty() ? null : share;
+        });
   }
 
   /**
@@ -110,7 +87,7 @@ final class CallBudget {
    * A connection may hold as many bytes as it leaves free.
    */
   boolean tryRetainResponse(MerchantCall call, ForwardResponse response) {
-    Share share = Objects.requireNonNull(call.share);
+    Share share = Objects.requireNonNull(sharesByConnection.get(call.request.getConnectionKey()));
     long addedBytes = countResponseBytes(response) - countResponseBytes(call.pendingResponse);
     if (addedBytes > 0 && share.responseBytes + addedBytes > freeResponseBytes - addedBytes) {
       return false;
@@ -135,7 +112,7 @@ final class CallBudget {
     Share ownShare = sharesByConnection.get(request.getConnectionKey());
     Share heaviest = heavyShares.getLast();
     return heaviest.weight > getWeight(request) + (ownShare == null ? 0 : ownShare.weight)
-        ? heaviest.newestCall
+        ? heaviest.calls.getLast()
         : null;
   }
 
@@ -144,7 +121,7 @@ final class CallBudget {
    * connection of {@code call}. Connections that carry the same merchants differ by less.
    */
   boolean hasHeavierConnection(MerchantCall call, long callCount) {
-    Share share = Objects.requireNonNull(call.share);
+    Share share = Objects.requireNonNull(sharesByConnection.get(call.request.getConnectionKey()));
     return !heavyShares.isEmpty()
         && heavyShares.getLast().weight > Math.max(callCount, 2 * share.weight);
   }

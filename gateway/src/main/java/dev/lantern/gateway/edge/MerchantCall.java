@@ -34,11 +34,6 @@ final class MerchantCall {
   final ForwardedContent content;
   final Consumer<MerchantResponse> responder;
 
-  // Where the CallBudget counts the call, and its neighbors on the same connection.
-  CallBudget.@Nullable Share share;
-  @Nullable MerchantCall olderCall;
-  @Nullable MerchantCall newerCall;
-
   /** Set if the call has been in the fair queue. */
   FairQueue.@Nullable Entry<MerchantCall> queueEntry;
 

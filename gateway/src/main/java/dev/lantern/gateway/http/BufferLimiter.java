@@ -44,8 +44,6 @@ final class BufferLimiter {
       return;
     }
     List<ConnectionMeter> largestFirst = new ArrayList<>(meters);
-    // Closing a connection that holds nothing would free nothing.
-    largestFirst.removeIf(meter -> meter.getBudget().getUsedBytes() == 0);
     largestFirst.sort(Comparator.comparingLong(meter -> -meter.getBudget().getExcessBytes()));
     for (ConnectionMeter meter : largestFirst) {
       if (budget.getUsedBytes() <= refusalBytes) {

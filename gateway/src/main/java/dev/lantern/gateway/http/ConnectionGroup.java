@@ -1,20 +1,18 @@
 package dev.lantern.gateway.http;
 
 import dev.lantern.common.transport.PeriodicTimer;
-import dev.lantern.common.transport.ReadBuffers;
 import dev.lantern.gateway.request.MerchantHandler;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
-import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.util.AttributeKey;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -55,7 +53,6 @@ public final class ConnectionGroup {
   private static final int MAX_READ_BYTES = 16 * 1024;
 
   private static final int MAX_READS_PER_ITERATION = 16;
-  private static final ReadBuffers READ_BUFFERS = new ReadBuffers(MAX_READ_BYTES);
 
   /** Covers the largest request with its headers and its TLS framing. */
   private static final int MAX_PENDING_READ_COUNT = 2 * HttpLimits.MAX_BODY_BYTES / MAX_READ_BYTES;
@@ -73,9 +70,8 @@ public final class ConnectionGroup {
           .toList();
   private final Set<MerchantConnection> http2Connections = new HashSet<>();
   private final AtomicInteger channelCount = new AtomicInteger();
-  private final RecvByteBufAllocator readAllocator =
-      READ_BUFFERS.createAllocator(MAX_READS_PER_ITERATION);
-  private final Http1Responses http1Responses = new Http1Responses();
+  private final AdaptiveRecvByteBufAllocator readAllocator =
+      new AdaptiveRecvByteBufAllocator(MAX_READ_BYTES / 16, MAX_READ_BYTES / 4, MAX_READ_BYTES);
   private final ReadScheduler readScheduler;
   private final IdleConnections idleConnections;
   private final AtomicLong retiredRequestCount = new AtomicLong();
@@ -92,6 +88,7 @@ public final class ConnectionGroup {
     this.readScheduler = new ReadScheduler(loop, overloadControl);
     this.idleConnections = new IdleConnections(loop, limits.receiveTimeout());
 
+    readAllocator.maxMessagesPerRead(MAX_READS_PER_ITERATION);
     long slicePeriodNanos =
         Math.round(
             limits.receiveTimeout().toNanos()
@@ -223,10 +220,6 @@ public final class ConnectionGroup {
     }
   }
 
-  Http1Responses getHttp1Responses() {
-    return http1Responses;
-  }
-
   HttpLimits getLimits() {
     return limits;
   }
@@ -253,7 +246,8 @@ public final class ConnectionGroup {
       http2Connections.add(codec);
     } else {
       long handshakeNanos = System.nanoTime() - channel.attr(ACCEPTED_NANOS).getAndSet(null);
-      connection = Http1MerchantConnection.install(this, channel, meter, handshakeNanos);
+      connection =
+          Http1MerchantConnection.install(this, channel, meter.getBudget(), handshakeNanos);
     }
     channel.pipeline().addLast(new ErrorHandler());
     meter.attachCodec(connection::getRetainedBytes);
@@ -308,17 +302,10 @@ public final class ConnectionGroup {
     Map<MerchantConnection, ConnectionMeter> slice = slices.get(nextSliceIndex);
     nextSliceIndex = (nextSliceIndex + 1) % SWEEP_SLICE_COUNT;
     long nowNanos = System.nanoTime();
-    long idleTimeoutNanos = limits.idleTimeout().toNanos();
-    long minIdleNanos = limits.receiveTimeout().toNanos();
-    List<MerchantConnection> dueConnections = new ArrayList<>();
-    slice.forEach((connection, meter) -> {
-      if (connection.needsSweep(nowNanos, minIdleNanos, idleTimeoutNanos)) {
-        meter.updateCharge();
-        dueConnections.add(connection);
-      }
-    });
+    slice.values().forEach(ConnectionMeter::updateCharge);
     buffers.enforceLimit();
-    for (MerchantConnection connection : dueConnections) {
+    long idleTimeoutNanos = limits.idleTimeout().toNanos();
+    for (MerchantConnection connection : List.copyOf(slice.keySet())) {
       connection.enforceTimeouts(nowNanos, idleTimeoutNanos);
       if (slice.containsKey(connection)) {
         idleConnections.updateConnection(connection, nowNanos);

@@ -30,7 +30,6 @@ final class ConnectionMeter extends ChannelInboundHandlerAdapter {
   private int headerByteCount;
   private int recordLength;
   private int missingRecordBytes;
-  private int unsettledReadCount;
 
   ConnectionMeter(Channel channel) {
     this.channel = channel;
@@ -73,18 +72,12 @@ final class ConnectionMeter extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    // A read that ends a partial record changes the charge, whoever consumes it.
-    unsettledReadCount += hasPartialRecord() ? 2 : 1;
     followRecords((ByteBuf) message);
     context.fireChannelRead(message);
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    if (unsettledReadCount == 0 && !hasPartialRecord()) {
-      return;
-    }
-    unsettledReadCount = 0;
     context.fireChannelReadComplete();
     updateCharge();
     if (limiter != null) {
@@ -92,15 +85,10 @@ final class ConnectionMeter extends ChannelInboundHandlerAdapter {
     }
   }
 
-  /** Reports that no handler has retained anything of the current read, or awaits its end. */
-  void settleRead() {
-    unsettledReadCount--;
-  }
-
   void updateCharge() {
     long byteCount =
         codecBytes == null ? HANDSHAKE_BYTES + 2 * receivedBytes : codecBytes.getAsLong();
-    if (hasPartialRecord()) {
+    if (headerByteCount > 0 || missingRecordBytes > 0) {
       byteCount += PARTIAL_RECORD_BYTES;
     }
     ChannelOutboundBuffer socketQueue = channel.unsafe().outboundBuffer();
@@ -110,10 +98,6 @@ final class ConnectionMeter extends ChannelInboundHandlerAdapter {
     }
     budget.addBytes(byteCount - chargedBytes);
     chargedBytes = byteCount;
-  }
-
-  private boolean hasPartialRecord() {
-    return headerByteCount > 0 || missingRecordBytes > 0;
   }
 
   /** The last two bytes of a record's header are its length. */

@@ -6,11 +6,10 @@ import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
 import io.netty.buffer.ByteBuf;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The progress of one request and its response, and the memory charged for them. */
-final class Exchange implements BooleanSupplier {
+final class Exchange {
   /** The codec's objects for one request or response, and a response's headers. */
   private static final int OVERHEAD_BYTES = 1_024;
 
@@ -34,25 +33,13 @@ final class Exchange implements BooleanSupplier {
   private long phaseStartNanos;
   private int chargedBytes;
 
-  /** Creates an exchange that receives its body through {@link #appendBody}. */
   Exchange(MerchantRequest.Head head, BufferBudget budget, long nowNanos) {
-    this(head, budget);
-    this.request = new PartialRequest(head, new BodyBuffer());
-    this.phaseStartNanos = nowNanos;
-    chargeBytes(OVERHEAD_BYTES + head.getSizeBytes());
-  }
-
-  /** Creates an exchange whose request is complete, and goes to {@link #startProcessing} next. */
-  Exchange(MerchantRequest.Head head, BufferBudget budget) {
     this.isHeadRequest = head.method().equals("HEAD");
     this.isApiRequest = head.target().startsWith("/v1/");
+    this.request = new PartialRequest(head, new BodyBuffer());
     this.budget = budget;
-  }
-
-  /** Returns whether the request is abandoned. A lambda's allocation would be a call of the VM. */
-  @Override
-  public boolean getAsBoolean() {
-    return phase == Phase.FINISHED;
+    this.phaseStartNanos = nowNanos;
+    chargeBytes(OVERHEAD_BYTES + head.getSizeBytes());
   }
 
   Phase getPhase() {
@@ -84,12 +71,9 @@ final class Exchange implements BooleanSupplier {
   /** Ends the receiving phase. Admission control bounds the requests that are being processed. */
   MerchantRequest startProcessing() {
     PartialRequest received = getRequest();
-    return startProcessing(received.head(), received.body().takeBody());
-  }
-
-  MerchantRequest startProcessing(MerchantRequest.Head head, byte[] body) {
     enterPhase(Phase.PROCESSING, 0);
-    return new MerchantRequest(head, body, budget, this);
+    return new MerchantRequest(
+        received.head(), received.body().takeBody(), budget, () -> phase == Phase.FINISHED);
   }
 
   /**
@@ -137,9 +121,7 @@ final class Exchange implements BooleanSupplier {
   }
 
   private void chargeBytes(int bufferedBytes) {
-    if (bufferedBytes != chargedBytes) {
-      budget.addBytes(bufferedBytes - chargedBytes);
-      chargedBytes = bufferedBytes;
-    }
+    budget.addBytes(bufferedBytes - chargedBytes);
+    chargedBytes = bufferedBytes;
   }
 }

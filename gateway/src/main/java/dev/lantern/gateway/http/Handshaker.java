@@ -1,12 +1,10 @@
 package dev.lantern.gateway.http;
 
-import dev.lantern.common.transport.DirectSslHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
@@ -69,14 +67,13 @@ final class Handshaker {
   }
 
   /**
-   * Starts TLS at the first record, and keeps what the client sends with the end of its handshake
+   * Starts TLS at the first read, and keeps what the client sends with the end of its handshake
    * until a codec can take it.
    */
   private final class Handover extends ChannelInboundHandlerAdapter {
     private final ConnectionMeter meter;
     private final ConnectionGroup group;
     private final List<Object> earlyInput = new ArrayList<>();
-    private @Nullable ByteBuf firstRecord;
     private @Nullable SslHandler sslHandler;
     private @Nullable ScheduledFuture<?> timeout;
     private int tickCount;
@@ -88,21 +85,13 @@ final class Handshaker {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object input) {
-      if (sslHandler != null) {
-        earlyInput.add(input);
-        return;
-      }
-      ByteBuf received =
-          firstRecord == null
-              ? (ByteBuf) input
-              : ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(
-                  context.alloc(), firstRecord, (ByteBuf) input);
-      firstRecord = MerchantTls.isHelloIncomplete(received) ? received : null;
-      if (firstRecord == null) {
-        sslHandler = DirectSslHandler.create(tls.selectContext(received), context.alloc());
+      if (sslHandler == null) {
+        sslHandler = tls.selectContext((ByteBuf) input).newHandler(context.alloc());
         sslHandler.setHandshakeTimeoutMillis(0);
         context.pipeline().addBefore(context.name(), null, sslHandler);
-        context.pipeline().context(meter).fireChannelRead(received);
+        context.pipeline().context(meter).fireChannelRead(input);
+      } else {
+        earlyInput.add(input);
       }
     }
 
@@ -140,7 +129,6 @@ final class Handshaker {
         context.fireChannelReadComplete();
       } else {
         earlyInput.forEach(ReferenceCountUtil::release);
-        ReferenceCountUtil.release(firstRecord);
       }
     }
 

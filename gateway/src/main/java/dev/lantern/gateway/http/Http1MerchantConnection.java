@@ -1,11 +1,9 @@
 package dev.lantern.gateway.http;
 
-import dev.lantern.common.transport.DirectSslHandler;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
@@ -16,15 +14,13 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 connection. Pipelined requests are served one at a time, in order. */
 final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
-    implements MerchantConnection, DirectSslHandler.Reader {
+    implements MerchantConnection {
   private static final MerchantRequest.Head UNKNOWN_HEAD =
       new MerchantRequest.Head("", "", null, null, null, null);
 
@@ -33,8 +29,6 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
 
   private final ConnectionGroup group;
   private final Channel channel;
-  private final ConnectionMeter meter;
-  private final DirectSslHandler tls;
   private final BufferBudget budget;
   private final Http1RequestDecoder decoder = new Http1RequestDecoder(this::getInputMode);
   private @Nullable Exchange exchange;
@@ -42,15 +36,6 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   private boolean isRetired;
   private boolean isReceivingHead;
   private boolean isDiscardingInput;
-  private boolean isAuthenticated;
-
-  /** If true, the decoder holds no input and need not be asked, which would miss the cache. */
-  private boolean isDecoderEmpty;
-
-  /** Whether data has passed the pipeline since the last sweep, and may have changed its charge. */
-  private boolean hasUsedPipeline = true;
-
-  private long idleNanosAtSweep;
   private long stateStartNanos;
 
   /** From the connection's acceptance to the end of its handshake; 0 after the first request. */
@@ -58,40 +43,25 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
 
   /** Adds the codec and a new connection handler to the pipeline of {@code channel}. */
   static Http1MerchantConnection install(
-      ConnectionGroup group, Channel channel, ConnectionMeter meter, long handshakeNanos) {
-    Http1MerchantConnection connection = new Http1MerchantConnection(group, channel, meter);
+      ConnectionGroup group, Channel channel, BufferBudget budget, long handshakeNanos) {
+    Http1MerchantConnection connection = new Http1MerchantConnection(group, channel, budget);
     connection.handshakeNanos = handshakeNanos;
     channel.pipeline().addLast(connection.decoder, connection);
-    connection.tls.enableDirectAccess(connection);
     return connection;
   }
 
-  private Http1MerchantConnection(ConnectionGroup group, Channel channel, ConnectionMeter meter) {
+  private Http1MerchantConnection(ConnectionGroup group, Channel channel, BufferBudget budget) {
     this.group = group;
     this.channel = channel;
-    this.meter = meter;
-    this.tls = channel.pipeline().get(DirectSslHandler.class);
-    this.budget = meter.getBudget();
+    this.budget = budget;
     this.stateStartNanos = System.nanoTime();
-  }
-
-  @Override
-  public boolean tryRead(byte[] bytes, int length) {
-    isDecoderEmpty =
-        exchange == null && !isDiscardingInput && (isDecoderEmpty || decoder.isEmpty());
-    if (isDecoderEmpty && PlainRequest.tryParse(bytes, length) instanceof PlainRequest request) {
-      meter.settleRead();
-      servePlainRequest(request, /* isPipelined= */ false);
-      return true;
-    }
-    return false;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     if (!isDiscardingInput) {
       if (message instanceof PlainRequest request) {
-        servePlainRequest(request, decoder.wasLastRequestPipelined());
+        receiveBody(startExchange(request.createHead()), request.getBody(), /* isLast= */ true);
       } else {
         processMessage((HttpObject) message);
       }
@@ -110,23 +80,6 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
   @Override
   public long getRetainedBytes() {
     return decoder.getRetainedBytes();
-  }
-
-  @Override
-  public boolean needsSweep(long nowNanos, long minIdleNanos, long idleTimeoutNanos) {
-    long idleNanos = getIdleNanos(nowNanos);
-    boolean isNeeded =
-        hasUsedPipeline
-            || isDiscardingInput
-            || idleNanos > idleTimeoutNanos
-            || (idleNanos > minIdleNanos) != (idleNanosAtSweep > minIdleNanos);
-    idleNanosAtSweep = idleNanos;
-    if (hasUsedPipeline) {
-      hasUsedPipeline =
-          !decoder.isEmpty()
-              || (exchange != null && exchange.getPhase() != Exchange.Phase.PROCESSING);
-    }
-    return isNeeded;
   }
 
   @Override
@@ -188,10 +141,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     return stateNanos > (isReceivingHead ? limits.receiveTimeout().toNanos() : idleTimeoutNanos);
   }
 
-  /** Called before the decoder reads any input. */
   private Http1RequestDecoder.InputMode getInputMode() {
-    isDecoderEmpty = false;
-    hasUsedPipeline = true;
     if (isDiscardingInput) {
       return Http1RequestDecoder.InputMode.DISCARD;
     }
@@ -219,8 +169,7 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
             request.uri(),
             keys.isEmpty() ? null : keys.getFirst(),
             request.headers()::get);
-    isReceivingHead = false;
-    exchange = new Exchange(head, budget, System.nanoTime());
+    startExchange(head);
     isKeepAlive &=
         HttpUtil.isKeepAlive(request) && request.protocolVersion().equals(HttpVersion.HTTP_1_1);
     HttpRefusal refusal =
@@ -235,11 +184,10 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  private void servePlainRequest(PlainRequest request, boolean isPipelined) {
-    MerchantRequest.Head head = request.createHead();
+  private Exchange startExchange(MerchantRequest.Head head) {
     isReceivingHead = false;
-    exchange = new Exchange(head, budget);
-    dispatchRequest(exchange, exchange.startProcessing(head, request.getBody()), isPipelined);
+    exchange = new Exchange(head, budget, System.nanoTime());
+    return exchange;
   }
 
   private void receiveBody(Exchange current, ByteBuf content, boolean isLast) {
@@ -247,16 +195,12 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     if (refusal != null) {
       refuseRequest(refusal);
     } else if (isLast) {
-      dispatchRequest(current, current.startProcessing(), decoder.wasLastRequestPipelined());
+      MerchantRequest request = current.startProcessing();
+      request.setPipelined(decoder.wasLastRequestPipelined());
+      request.setHandshakeNanos(handshakeNanos);
+      handshakeNanos = 0;
+      group.dispatchRequest(request, isRetired, response -> writeResponse(current, response));
     }
-  }
-
-  private void dispatchRequest(Exchange current, MerchantRequest request, boolean isPipelined) {
-    request.setPipelined(isPipelined);
-    request.setMultiplexed(false);
-    request.setHandshakeNanos(handshakeNanos);
-    handshakeNanos = 0;
-    group.dispatchRequest(request, isRetired, new Responder(this, current));
   }
 
   /**
@@ -276,49 +220,27 @@ final class Http1MerchantConnection extends ChannelInboundHandlerAdapter
     if (current.getPhase() == Exchange.Phase.FINISHED) {
       return;
     }
-    if (!isAuthenticated && current.isAuthenticatedBy(offeredResponse)) {
-      isAuthenticated = true;
+    if (current.isAuthenticatedBy(offeredResponse)) {
       MerchantListener.markAuthenticated(channel);
     }
-    long nowNanos = System.nanoTime();
-    MerchantResponse response = current.startSending(offeredResponse, group.getHandler(), nowNanos);
+    MerchantResponse response =
+        current.startSending(offeredResponse, group.getHandler(), System.nanoTime());
     boolean isLastResponse = !isKeepAlive;
-    ByteBuffer message =
-        group
-            .getHttp1Responses()
-            .encodeResponse(response, !current.isHeadRequest(), isLastResponse);
-    ChannelFuture write =
-        tls.canWriteDirectly(message.remaining())
-            ? tls.writeDirectly(message)
-            : channel.writeAndFlush(
-                channel.alloc().directBuffer(message.remaining()).writeBytes(message));
-    if (write == null) {
-      finishExchange(current, isLastResponse, nowNanos);
-    } else {
-      hasUsedPipeline = true;
-      write.addListener(_ -> finishExchange(current, isLastResponse, System.nanoTime()));
-    }
+    ByteBuf message =
+        Http1Responses.encodeResponse(
+            channel.alloc(), response, !current.isHeadRequest(), isLastResponse);
+    channel.writeAndFlush(message).addListener(unused -> finishExchange(current, isLastResponse));
   }
 
-  private void finishExchange(Exchange current, boolean isLastResponse, long nowNanos) {
+  private void finishExchange(Exchange current, boolean isLastResponse) {
     current.finish();
     exchange = null;
     isReceivingHead = false;
-    stateStartNanos = nowNanos;
+    stateStartNanos = System.nanoTime();
     if (isLastResponse && !isDiscardingInput) {
       isDiscardingInput = true;
       channel.close();
     }
-    if (!isDecoderEmpty) {
-      decoder.resumeDecoding(channel);
-    }
-  }
-
-  private record Responder(Http1MerchantConnection connection, Exchange exchange)
-      implements Consumer<MerchantResponse> {
-    @Override
-    public void accept(MerchantResponse response) {
-      connection.writeResponse(exchange, response);
-    }
+    decoder.resumeDecoding(channel);
   }
 }

@@ -54,11 +54,6 @@ final class Http1RequestDecoder extends HttpRequestDecoder {
     return hasPartialRequest;
   }
 
-  /** Returns whether the next byte of input would be the first one of a request. */
-  boolean isEmpty() {
-    return !hasPartialRequest && actualReadableBytes() == 0;
-  }
-
   /** Returns whether the last complete request waited for the response to an earlier one. */
   boolean wasLastRequestPipelined() {
     return wasLastRequestPipelined;

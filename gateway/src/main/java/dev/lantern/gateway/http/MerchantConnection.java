@@ -8,14 +8,6 @@ interface MerchantConnection {
   /** Returns for how long the connection has had no request, not even a partial one. */
   long getIdleNanos(long nowNanos);
 
-  /**
-   * Returns false if a sweep would change nothing: no buffer's size, no timeout, and not whether
-   * the connection has been idle for {@code minIdleNanos}.
-   */
-  default boolean needsSweep(long nowNanos, long minIdleNanos, long idleTimeoutNanos) {
-    return true;
-  }
-
   /** Returns an upper estimate of the memory that the codec holds outside of exchanges. */
   long getRetainedBytes();
 

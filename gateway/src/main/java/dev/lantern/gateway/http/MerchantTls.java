@@ -16,25 +16,7 @@ public record MerchantTls(SslContext localContext, SslContext sharedContext) {
   private static final int SUPPORTED_VERSIONS_EXTENSION = 43;
   private static final int TLS_1_3 = 0x0304;
 
-  private static final int HANDSHAKE_RECORD_TYPE = 22;
-  private static final int RECORD_HEADER_BYTES = 5;
-  private static final int MAX_RECORD_BYTES = 16 * 1024;
-
-  /**
-   * Returns whether {@code input} is a part of a handshake record. A ClientHello with a
-   * post-quantum key share takes two TCP segments.
-   */
-  static boolean isHelloIncomplete(ByteBuf input) {
-    if (input.readableBytes() < RECORD_HEADER_BYTES) {
-      return true;
-    }
-    int length = input.getUnsignedShort(input.readerIndex() + RECORD_HEADER_BYTES - Short.BYTES);
-    return input.getByte(input.readerIndex()) == HANDSHAKE_RECORD_TYPE
-        && length <= MAX_RECORD_BYTES
-        && input.readableBytes() < RECORD_HEADER_BYTES + length;
-  }
-
-  /** Returns the context for a connection whose first record is in {@code input}. */
+  /** Returns the context for a connection whose first read is {@code input}. */
   SslContext selectContext(ByteBuf input) {
     try {
       return offersTls13(input.slice()) ? sharedContext : localContext;

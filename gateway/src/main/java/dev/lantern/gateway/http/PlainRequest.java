@@ -6,114 +6,74 @@ import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One complete HTTP/1.1 request in the plainest syntax, as SDKs send it, parsed in one pass. Any
- * other input is left to Netty's decoder, which alone reports errors, so the two cannot disagree
- * about where a request ends. It holds secrets: never log it.
+ * One complete HTTP/1.1 request in the plainest syntax, as SDKs send it, parsed without an object
+ * for each header. Any other input is left to Netty's decoder, which alone reports errors, so the
+ * two cannot disagree about where a request ends. It holds secrets: never log it.
  */
 final class PlainRequest {
   static final int MAX_BYTES = 4 * 1024;
 
   private static final int MAX_HEADER_COUNT = 24;
   private static final int MAX_LENGTH_DIGITS = 4;
-  private static final int LOWER_CASE_BIT = 0x20;
-  private static final long ONE_IN_EACH_BYTE = 0x0101_0101_0101_0101L;
-  private static final long HIGH_BIT_OF_EACH_BYTE = 0x8080_8080_8080_8080L;
-  private static final VarHandle LITTLE_ENDIAN_LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final String[] METHODS = {"POST", "GET", "DELETE"};
-  private static final String KEEP_ALIVE = "keep-alive";
+  private static final int LINE_END_BYTES = 2;
+  private static final List<String> METHODS = List.of("POST", "GET", "DELETE");
 
-  private enum Header {
-    AUTHORIZATION(HttpHeaderNames.AUTHORIZATION),
-    IDEMPOTENCY_KEY(MerchantResponse.IDEMPOTENCY_KEY),
-    CONTENT_TYPE(HttpHeaderNames.CONTENT_TYPE),
-    STRIPE_VERSION(MerchantRequest.STRIPE_VERSION),
-    PREFER(MerchantRequest.PREFER),
-    CONTENT_LENGTH(HttpHeaderNames.CONTENT_LENGTH),
-    CONNECTION(HttpHeaderNames.CONNECTION),
-    // Each of these changes the framing or needs a response of its own.
-    TRANSFER_ENCODING(HttpHeaderNames.TRANSFER_ENCODING),
-    EXPECT(HttpHeaderNames.EXPECT),
-    SEC_WEBSOCKET_KEY1(HttpHeaderNames.SEC_WEBSOCKET_KEY1),
-    STRIPE_ACCOUNT(MerchantRequest.STRIPE_ACCOUNT);
+  /** Each changes the framing or needs a response of its own. */
+  private static final List<AsciiString> UNSUPPORTED_HEADERS =
+      List.of(
+          HttpHeaderNames.TRANSFER_ENCODING,
+          HttpHeaderNames.EXPECT,
+          HttpHeaderNames.SEC_WEBSOCKET_KEY1,
+          MerchantRequest.STRIPE_ACCOUNT);
 
-    @SuppressWarnings("ImmutableEnumChecker") // It is only read.
-    private final byte[] lowerCaseName;
+  private static final List<AsciiString> SINGLE_HEADERS =
+      List.of(
+          HttpHeaderNames.CONTENT_LENGTH,
+          HttpHeaderNames.CONNECTION,
+          MerchantResponse.IDEMPOTENCY_KEY);
 
-    Header(AsciiString name) {
-      lowerCaseName = name.toByteArray();
-    }
-  }
+  private final byte[] bytes;
 
-  private static final Header[][] HEADERS_BY_NAME_LENGTH = groupHeadersByNameLength();
+  /** Header {@code i} is the line from {@code lineStarts[i]} up to {@code lineStarts[i + 1]}. */
+  private final short[] lineStarts = new short[MAX_HEADER_COUNT + 1];
 
-  private byte[] bytes;
-  private final int end;
+  private final short[] nameLengths = new short[MAX_HEADER_COUNT];
+  private int headerCount;
   private int position;
-  private int seenHeaderBits;
-  private int contentLength;
   private String method = "";
   private String target = "";
-  private @Nullable String authorization;
-  private @Nullable String idempotencyKey;
-  private @Nullable String contentType;
-  private @Nullable String stripeVersion;
-  private @Nullable String preference;
 
-  private PlainRequest(byte[] bytes, int length) {
+  private PlainRequest(byte[] bytes) {
     this.bytes = bytes;
-    this.end = length;
   }
 
   /** Consumes {@code input} if it is exactly one plain request, and otherwise returns null. */
   static @Nullable PlainRequest tryParse(ByteBuf input) {
-    int length = input.readableBytes();
-    PlainRequest request =
-        length > MAX_BYTES ? null : tryParse(ByteBufUtil.getBytes(input), length);
-    if (request != null) {
-      input.skipBytes(length);
-    }
-    return request;
-  }
-
-  /** Returns null unless the first {@code length} bytes are one plain request, which it copies. */
-  static @Nullable PlainRequest tryParse(byte[] bytes, int length) {
-    PlainRequest request = new PlainRequest(bytes, length);
-    if (length > MAX_BYTES
-        || !request.parseRequestLine()
-        || !request.parseHeaders()
-        || request.contentLength != length - request.position) {
+    if (input.readableBytes() > MAX_BYTES) {
       return null;
     }
-    request.bytes = Arrays.copyOfRange(bytes, request.position, length);
+    PlainRequest request = new PlainRequest(ByteBufUtil.getBytes(input));
+    if (!request.parseRequestLine() || !request.parseHeaders() || !request.hasPlainFraming()) {
+      return null;
+    }
+    input.skipBytes(request.bytes.length);
     return request;
   }
 
   MerchantRequest.Head createHead() {
-    return new MerchantRequest.Head(
-        method,
-        target,
-        authorization,
-        idempotencyKey,
-        contentType,
-        stripeVersion,
-        preference,
-        null);
+    return MerchantRequest.Head.readHead(
+        method, target, findValue(MerchantResponse.IDEMPOTENCY_KEY), this::findValue);
   }
 
-  byte[] getBody() {
-    return bytes;
+  ByteBuf getBody() {
+    return Unpooled.wrappedBuffer(bytes).readerIndex(position);
   }
 
   private boolean parseRequestLine() {
@@ -127,99 +87,98 @@ final class PlainRequest {
     }
     int targetStart = position - 1;
     skipPrintableBytes('!');
-    target = decodeText(targetStart, position);
-    return skipText(" HTTP/1.1") && skipLineEnd();
+    target = new String(bytes, targetStart, position - targetStart, ISO_8859_1);
+    return skipText(" HTTP/1.1\r\n");
   }
 
   private boolean parseHeaders() {
-    for (int headerCount = 0; !skipLineEnd(); headerCount++) {
-      int nameStart = position;
-      int nameEnd = nameStart;
-      while (nameEnd < end && isNameByte(bytes[nameEnd])) {
-        nameEnd++;
+    lineStarts[0] = (short) position;
+    while (!skipText("\r\n")) {
+      int lineStart = position;
+      while (position < bytes.length && isNameByte(bytes[position])) {
+        position++;
       }
-      if (nameEnd == nameStart
-          || nameEnd == end
-          || bytes[nameEnd] != ':'
-          || headerCount == MAX_HEADER_COUNT) {
+      int nameLength = position - lineStart;
+      if (nameLength == 0 || headerCount == MAX_HEADER_COUNT || !skipText(":")) {
         return false;
       }
-      position = nameEnd + 1;
       skipPrintableBytes(' ');
-      Header header = findHeader(nameStart, nameEnd - nameStart);
-      if ((header != null && !readValue(header, nameEnd + 1, position)) || !skipLineEnd()) {
+      if (!skipText("\r\n")) {
+        return false;
+      }
+      nameLengths[headerCount++] = (short) nameLength;
+      lineStarts[headerCount] = (short) position;
+    }
+    return true;
+  }
+
+  private boolean hasPlainFraming() {
+    for (AsciiString name : UNSUPPORTED_HEADERS) {
+      if (findHeader(name, 0) >= 0) {
+        return false;
+      }
+    }
+    for (AsciiString name : SINGLE_HEADERS) {
+      int index = findHeader(name, 0);
+      if (index >= 0 && findHeader(name, index + 1) >= 0) {
+        return false;
+      }
+    }
+    String connection = findValue(HttpHeaderNames.CONNECTION);
+    return (connection == null || connection.equalsIgnoreCase("keep-alive"))
+        && parseContentLength() == bytes.length - position;
+  }
+
+  /** Returns 0 without the header, and -1 unless its value is a short decimal number. */
+  private int parseContentLength() {
+    String text = findValue(HttpHeaderNames.CONTENT_LENGTH);
+    if (text == null) {
+      return 0;
+    }
+    boolean isNumber = !text.isEmpty() && text.length() <= MAX_LENGTH_DIGITS;
+    for (int index = 0; isNumber && index < text.length(); index++) {
+      isNumber = text.charAt(index) >= '0' && text.charAt(index) <= '9';
+    }
+    return isNumber ? Integer.parseInt(text) : -1;
+  }
+
+  /** Returns the first value of the header {@code name}, which is in lower case. */
+  private @Nullable String findValue(AsciiString name) {
+    int index = findHeader(name, 0);
+    if (index < 0) {
+      return null;
+    }
+    int start = lineStarts[index] + nameLengths[index] + 1;
+    int end = lineStarts[index + 1] - LINE_END_BYTES;
+    while (start < end && bytes[start] == ' ') {
+      start++;
+    }
+    while (start < end && bytes[end - 1] == ' ') {
+      end--;
+    }
+    return new String(bytes, start, end - start, ISO_8859_1);
+  }
+
+  private int findHeader(AsciiString name, int firstIndex) {
+    for (int index = firstIndex; index < headerCount; index++) {
+      if (nameLengths[index] == name.length() && hasNameAt(lineStarts[index], name)) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  private boolean hasNameAt(int start, AsciiString name) {
+    for (int offset = 0; offset < name.length(); offset++) {
+      if (AsciiString.toLowerCase((char) bytes[start + offset]) != name.charAt(offset)) {
         return false;
       }
     }
     return true;
   }
 
-  private @Nullable Header findHeader(int nameStart, int nameLength) {
-    if (nameLength >= HEADERS_BY_NAME_LENGTH.length) {
-      return null;
-    }
-    for (Header header : HEADERS_BY_NAME_LENGTH[nameLength]) {
-      int count = 0;
-      // The bit changes no digit or hyphen.
-      while (count < nameLength
-          && (bytes[nameStart + count] | LOWER_CASE_BIT) == header.lowerCaseName[count]) {
-        count++;
-      }
-      if (count == nameLength) {
-        return header;
-      }
-    }
-    return null;
-  }
-
-  /** Returns false if the header is repeated, or is not plain. */
-  private boolean readValue(Header header, int paddedStart, int paddedEnd) {
-    int start = paddedStart;
-    int valueEnd = paddedEnd;
-    while (start < valueEnd && bytes[start] == ' ') {
-      start++;
-    }
-    while (start < valueEnd && bytes[valueEnd - 1] == ' ') {
-      valueEnd--;
-    }
-    boolean isPlain = (seenHeaderBits & 1 << header.ordinal()) == 0;
-    seenHeaderBits |= 1 << header.ordinal();
-    String value = decodeText(start, valueEnd);
-    switch (header) {
-      case AUTHORIZATION -> authorization = value;
-      case IDEMPOTENCY_KEY -> idempotencyKey = value;
-      case CONTENT_TYPE -> contentType = value;
-      case STRIPE_VERSION -> stripeVersion = value;
-      case PREFER -> preference = value;
-      case CONTENT_LENGTH -> contentLength = parseContentLength(start, valueEnd);
-      case CONNECTION -> isPlain &= value.equals(KEEP_ALIVE) || value.equalsIgnoreCase(KEEP_ALIVE);
-      case TRANSFER_ENCODING, EXPECT, SEC_WEBSOCKET_KEY1, STRIPE_ACCOUNT -> isPlain = false;
-    }
-    return isPlain;
-  }
-
-  /** Returns -1 unless the value is a short decimal number. */
-  private int parseContentLength(int start, int valueEnd) {
-    int length = start == valueEnd || valueEnd - start > MAX_LENGTH_DIGITS ? -1 : 0;
-    for (int index = start; length >= 0 && index < valueEnd; index++) {
-      length = bytes[index] >= '0' && bytes[index] <= '9' ? 10 * length + bytes[index] - '0' : -1;
-    }
-    return length;
-  }
-
-  private String decodeText(int start, int textEnd) {
-    return new String(bytes, start, textEnd - start, ISO_8859_1);
-  }
-
-  private boolean skipLineEnd() {
-    boolean isLineEnd =
-        position + 1 < end && bytes[position] == '\r' && bytes[position + 1] == '\n';
-    position += isLineEnd ? 2 : 0;
-    return isLineEnd;
-  }
-
   private boolean skipText(String text) {
-    if (position + text.length() > end) {
+    if (position + text.length() > bytes.length) {
       return false;
     }
     for (int offset = 0; offset < text.length(); offset++) {
@@ -231,40 +190,18 @@ final class PlainRequest {
     return true;
   }
 
-  /** Skips the bytes from {@code lowest} to the tilde, eight at a time. */
   private void skipPrintableBytes(char lowest) {
     int index = position;
-    for (; index + Long.BYTES <= end; index += Long.BYTES) {
-      long word = (long) LITTLE_ENDIAN_LONG.get(bytes, index);
-      // A carry or a borrow changes only bytes after the first one that is outside the range.
-      long outsideBits =
-          ((word - lowest * ONE_IN_EACH_BYTE) | (word + ONE_IN_EACH_BYTE) | word)
-              & HIGH_BIT_OF_EACH_BYTE;
-      if (outsideBits != 0) {
-        position = index + Long.numberOfTrailingZeros(outsideBits) / Byte.SIZE;
-        return;
-      }
-    }
-    while (index < end && bytes[index] >= lowest && bytes[index] <= '~') {
+    while (index < bytes.length && bytes[index] >= lowest && bytes[index] <= '~') {
       index++;
     }
     position = index;
   }
 
   private static boolean isNameByte(byte value) {
-    int letter = value | LOWER_CASE_BIT;
-    return (letter >= 'a' && letter <= 'z') || value == '-' || (value >= '0' && value <= '9');
-  }
-
-  private static Header[][] groupHeadersByNameLength() {
-    List<Header> headers = List.of(Header.values());
-    int maxLength =
-        headers.stream().mapToInt(header -> header.lowerCaseName.length).max().orElseThrow();
-    return IntStream.rangeClosed(0, maxLength)
-        .mapToObj(length ->
-            headers.stream()
-                .filter(header -> header.lowerCaseName.length == length)
-                .toArray(Header[]::new))
-        .toArray(Header[][]::new);
+    return (value >= 'a' && value <= 'z')
+        || (value >= 'A' && value <= 'Z')
+        || (value >= '0' && value <= '9')
+        || value == '-';
   }
 }

@@ -42,35 +42,16 @@ final class FormDecoder {
 
   private void readPair(ParameterTree root) {
     int nameStart = position;
-    int encodedNameEnd = nameStart;
-    while (encodedNameEnd < form.length
-        && form[encodedNameEnd] != '='
-        && form[encodedNameEnd] != '&') {
-      encodedNameEnd++;
+    readComponent('=');
+    byte[] name = component;
+    int nameEnd = componentEnd;
+    String value = "";
+    if (position < form.length && form[position] == '=') {
+      int valueStart = ++position;
+      readComponent('&');
+      value = decodeText(component, valueStart, componentEnd);
     }
-    if (CommonNames.findKeys(form, nameStart, encodedNameEnd) instanceof String[] keys) {
-      position = encodedNameEnd;
-      String value = readValue();
-      ParameterTree tree = root;
-      for (int index = 0; index < keys.length - 1; index++) {
-        tree = tree.getOrAddTree(keys[index]);
-      }
-      tree.addText(keys[keys.length - 1], value);
-    } else {
-      readComponent('=');
-      byte[] name = component;
-      int nameEnd = componentEnd;
-      addParameter(root, name, nameStart, nameEnd, readValue());
-    }
-  }
-
-  private String readValue() {
-    if (position == form.length || form[position] != '=') {
-      return "";
-    }
-    int valueStart = ++position;
-    readComponent('&');
-    return decodeText(component, valueStart, componentEnd);
+    addParameter(root, name, nameStart, nameEnd, value);
   }
 
   /** Advances to the next {@code delimiter} or ampersand. */
@@ -135,7 +116,7 @@ final class FormDecoder {
       ParameterTree root, byte[] name, int start, int end, String value) {
     ParameterTree tree = root;
     int bracketIndex = findByte(name, '[', start, end);
-    String key = decodeText(name, start, bracketIndex);
+    String key = decodeKey(name, start, bracketIndex);
     while (bracketIndex < end) {
       int closingIndex = findByte(name, ']', bracketIndex, end);
       if (name[bracketIndex] != '[' || closingIndex == end) {
@@ -146,10 +127,15 @@ final class FormDecoder {
       key =
           closingIndex == bracketIndex + 1
               ? Integer.toString(tree.getSize())
-              : decodeText(name, bracketIndex + 1, closingIndex);
+              : decodeKey(name, bracketIndex + 1, closingIndex);
       bracketIndex = closingIndex + 1;
     }
     tree.addText(key, value);
+  }
+
+  private static String decodeKey(byte[] bytes, int start, int end) {
+    String key = CommonKeys.findKey(bytes, start, end);
+    return key == null ? decodeText(bytes, start, end) : key;
   }
 
   private static String decodeText(byte[] bytes, int start, int end) {

@@ -1,7 +1,6 @@
 package dev.lantern.gateway.parameters;
 
 import com.google.protobuf.ByteString;
-import dev.lantern.common.security.Erasure;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -56,7 +55,7 @@ public final class RequestFingerprinter {
     appendTree("", parameters);
     mac.update(input, 0, position);
     // The input includes the card number.
-    Erasure.eraseBytes(input, 0, position);
+    Arrays.fill(input, 0, position, (byte) 0);
     return ByteString.copyFrom(mac.doFinal(), 0, FINGERPRINT_BYTES);
   }
 

@@ -7,6 +7,7 @@ import dev.lantern.gateway.proto.ForwardedContent;
 import io.netty.util.AsciiString;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 
 /** Converts requests and responses to the messages in which nodes pass them on, and back. */
@@ -19,21 +20,11 @@ public final class ForwardingCodec {
         ForwardedContent.newBuilder()
             .setMethod(head.method())
             .setTarget(head.target())
-            .setAcceptsHeaderLines(true)
             .setBody(UnsafeByteOperations.unsafeWrap(request.getBody()));
-    if (head.authorization() != null) {
-      content.setAuthorization(head.authorization());
-    }
-    if (head.idempotencyKey() != null) {
-      content.setIdempotencyKey(head.idempotencyKey());
-    }
-    if (head.contentType() != null) {
-      content.setContentType(head.contentType());
-    }
-    if (head.stripeVersion() != null) {
-      content.setStripeVersion(head.stripeVersion());
-    }
-
+    Optional.ofNullable(head.authorization()).ifPresent(content::setAuthorization);
+    Optional.ofNullable(head.idempotencyKey()).ifPresent(content::setIdempotencyKey);
+    Optional.ofNullable(head.contentType()).ifPresent(content::setContentType);
+    Optional.ofNullable(head.stripeVersion()).ifPresent(content::setStripeVersion);
     return content;
   }
 
@@ -53,25 +44,14 @@ public final class ForwardingCodec {
     return new MerchantRequest(head, content.getBody().toByteArray());
   }
 
-  /** Encodes {@code response} for a receiver of any release. */
   public static ForwardResponse encodeResponse(MerchantResponse response) {
-    return encodeResponse(response, /* acceptsHeaderLines= */ false);
-  }
-
-  /** {@code acceptsHeaderLines} is the value in the request's {@link ForwardedContent}. */
-  public static ForwardResponse encodeResponse(
-      MerchantResponse response, boolean acceptsHeaderLines) {
     ForwardResponse.Builder message =
         ForwardResponse.newBuilder()
             .setStatus(response.getStatus())
             .setBody(UnsafeByteOperations.unsafeWrap(response.getBody()));
-    if (acceptsHeaderLines) {
-      message.setHeaderLines(UnsafeByteOperations.unsafeWrap(response.encodeHeaderLines()));
-    } else {
-      for (AsciiString text : response.getHeaderNamesAndValues()) {
-        message.addHeaderNamesAndValues(
-            UnsafeByteOperations.unsafeWrap(text.array(), text.arrayOffset(), text.length()));
-      }
+    for (AsciiString text : response.getHeaderNamesAndValues()) {
+      message.addHeaderNamesAndValues(
+          UnsafeByteOperations.unsafeWrap(text.array(), text.arrayOffset(), text.length()));
     }
     if (response.getPendingOperation() instanceof MerchantResponse.PendingOperation pending) {
       message
@@ -84,12 +64,6 @@ public final class ForwardingCodec {
   }
 
   public static MerchantResponse decodeResponse(ForwardResponse message) {
-    if (!message.getHeaderLines().isEmpty()) {
-      return new MerchantResponse(
-          message.getStatus(),
-          message.getBody().toByteArray(),
-          message.getHeaderLines().toByteArray());
-    }
     List<AsciiString> headers = new ArrayList<>(message.getHeaderNamesAndValuesCount());
     for (ByteString text : message.getHeaderNamesAndValuesList()) {
       headers.add(new AsciiString(text.toByteArray(), false));

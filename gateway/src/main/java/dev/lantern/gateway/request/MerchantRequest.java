@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A complete request, independent of the HTTP version. It holds secrets: never log it. */
 public final class MerchantRequest {
-  public static final AsciiString STRIPE_VERSION = AsciiString.cached("stripe-version");
+  static final AsciiString STRIPE_VERSION = AsciiString.cached("stripe-version");
   public static final AsciiString STRIPE_ACCOUNT = AsciiString.cached("stripe-account");
 
-  public static final AsciiString PREFER = AsciiString.cached("prefer");
+  static final AsciiString PREFER = AsciiString.cached("prefer");
 
   private final Head head;
   private final BooleanSupplier isAbandoned;
@@ -22,7 +22,6 @@ public final class MerchantRequest {
   private long earliestArrivalNanos;
   private long handshakeNanos;
   private boolean isPipelined;
-  private boolean isMultiplexed = true;
 
   /**
    * The request line and the headers that the API reads, decoded as ISO 8859-1.
@@ -147,15 +146,6 @@ public final class MerchantRequest {
 
   public void setPipelined(boolean isPipelined) {
     this.isPipelined = isPipelined;
-  }
-
-  /** Returns false if the request's connection has no other request open. */
-  public boolean isMultiplexed() {
-    return isMultiplexed;
-  }
-
-  public void setMultiplexed(boolean isMultiplexed) {
-    this.isMultiplexed = isMultiplexed;
   }
 
   public Head getHead() {

@@ -29,11 +29,7 @@ public final class MerchantResponse {
 
   private final int status;
   private final byte[] body;
-  private List<AsciiString> headerNamesAndValues;
-
-  /** Not null while the headers exist only as {@link HeaderLines}. */
-  private byte @Nullable [] headerLines;
-
+  private final List<AsciiString> headerNamesAndValues;
   private long acquirerMicros;
   private @Nullable PendingOperation pendingOperation;
   private @Nullable String refusalLabel;
@@ -51,15 +47,9 @@ public final class MerchantResponse {
     this.headerNamesAndValues = headerNamesAndValues;
   }
 
-  /** Creates a response with the result of another one's {@link #encodeHeaderLines}. */
-  MerchantResponse(int status, byte[] body, byte[] headerLines) {
-    this(status, body, List.of());
-    this.headerLines = headerLines;
-  }
-
   /** Adds a header. {@code name} is in lower case and {@code value} has no control character. */
   public MerchantResponse addHeader(AsciiString name, CharSequence value) {
-    getHeaderNamesAndValues().add(name);
+    headerNamesAndValues.add(name);
     headerNamesAndValues.add(AsciiString.of(value));
     return this;
   }
@@ -112,22 +102,10 @@ public final class MerchantResponse {
 
   /** Returns the headers as alternating names and values. */
   public List<AsciiString> getHeaderNamesAndValues() {
-    if (headerLines != null) {
-      headerNamesAndValues = HeaderLines.decodeLines(headerLines);
-      headerLines = null;
-    }
     return headerNamesAndValues;
   }
 
-  /** Returns the headers in the syntax of HTTP/1.1, without the empty line that follows them. */
-  public byte[] encodeHeaderLines() {
-    return headerLines == null ? HeaderLines.encodeLines(headerNamesAndValues) : headerLines;
-  }
-
   public boolean hasHeader(AsciiString name) {
-    if (headerLines != null) {
-      return HeaderLines.containsName(headerLines, name);
-    }
     for (int index = 0; index < headerNamesAndValues.size(); index += 2) {
       if (headerNamesAndValues.get(index).equals(name)) {
         return true;

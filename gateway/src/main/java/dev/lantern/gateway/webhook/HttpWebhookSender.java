@@ -15,6 +15,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.prometheus.metrics.core.metrics.Counter;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
@@ -73,7 +74,8 @@ public final class HttpWebhookSender implements WebhookSender {
         JsonDocuments.renderDocument(
             json -> writer.writeEvent(json, event, endpoint.getApiVersion()));
     long unixSeconds = TimeUnit.MILLISECONDS.toSeconds(loop.getWallClockMillis());
-    return client.postJson(endpoint.getUrl(), signer.signBody(endpoint, body, unixSeconds), body);
+    return client.postJson(
+        URI.create(endpoint.getUrl()), signer.signBody(endpoint, body, unixSeconds), body);
   }
 
   /** Trusts the JDK's public authorities. */

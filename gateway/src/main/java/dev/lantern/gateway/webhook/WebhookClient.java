@@ -1,8 +1,6 @@
 package dev.lantern.gateway.webhook;
 
 import dev.lantern.common.FatalErrors;
-import dev.lantern.common.transport.PacedIoHandler;
-import dev.lantern.common.transport.PacedIoHandler.Pacing;
 import dev.lantern.payments.webhook.WebhookSender.Result;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
@@ -11,6 +9,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -23,6 +22,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
+import java.net.URI;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -32,7 +32,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -50,11 +49,6 @@ public final class WebhookClient implements AutoCloseable {
 
   private static final int MAX_IDLE_COUNT = 1_024;
 
-  /** No merchant waits for a webhook, so a busy thread may share each wake-up among many. */
-  private static final Pacing PACING = new Pacing(Duration.ofMillis(5), 0.05, 0.15);
-
-  private static final int MAX_PARSED_URL_COUNT = 4_096;
-
   private record Origin(boolean isSecure, String host, int port) {
     static Origin ofUrl(WebhookUrl url) {
       int defaultPort = url.isSecure() ? 443 : 80;
@@ -64,7 +58,7 @@ public final class WebhookClient implements AutoCloseable {
 
   private final EventLoop loop =
       new MultiThreadIoEventLoopGroup(
-              1, new DefaultThreadFactory("webhook", true), PacedIoHandler.newFactory(PACING))
+              1, new DefaultThreadFactory("webhook", true), EpollIoHandler.newFactory())
           .next();
 
   /** Lookups block, and one slow name must not hold up another. */
@@ -73,7 +67,6 @@ public final class WebhookClient implements AutoCloseable {
 
   private final Map<Origin, Deque<Channel>> idleChannels = new HashMap<>();
   private final Map<String, CompletableFuture<List<InetAddress>>> openLookups = new HashMap<>();
-  private final Map<String, WebhookUrl> parsedUrls = new ConcurrentHashMap<>();
   private final AddressPolicy policy;
   private final SslContext tlsContext;
   private final Duration timeout;
@@ -95,11 +88,11 @@ public final class WebhookClient implements AutoCloseable {
    * Posts {@code body} once. Callable from any thread. The result never fails, and canceling it on
    * this client's thread closes the connection.
    */
-  CompletableFuture<Result> postJson(String url, String signature, byte[] body) {
+  CompletableFuture<Result> postJson(URI url, String signature, byte[] body) {
     WebhookUrl parsedUrl;
     FullHttpRequest request;
     try {
-      parsedUrl = parseUrl(url);
+      parsedUrl = WebhookUrl.parseUrl(url.toString());
       request = createRequest(parsedUrl, signature, body);
     } catch (IllegalArgumentException e) {
       // The URL is a merchant's stored input. Thrown, this would halt each gateway in turn.
@@ -115,13 +108,6 @@ public final class WebhookClient implements AutoCloseable {
   public void close() {
     resolverThreads.shutdownNow();
     var unused = loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
-  }
-
-  private WebhookUrl parseUrl(String url) {
-    if (parsedUrls.size() >= MAX_PARSED_URL_COUNT) {
-      parsedUrls.clear();
-    }
-    return parsedUrls.computeIfAbsent(url, WebhookUrl::parseUrl);
   }
 
   private static FullHttpRequest createRequest(WebhookUrl url, String signature, byte[] body) {

@@ -13,9 +13,6 @@ import javax.crypto.spec.SecretKeySpec;
 public final class WebhookSigner {
   private static final String ALGORITHM = "HmacSHA256";
 
-  /** Finding the provider of a new instance costs more than its signature. */
-  private static final ThreadLocal<Mac> MAC = ThreadLocal.withInitial(WebhookSigner::createMac);
-
   private final SecretKey rootKey;
 
   /** Secrets are derived from {@code rootKey}, so no journal, database or backup holds one. */
@@ -36,17 +33,9 @@ public final class WebhookSigner {
         + computeMac(key, (unixSeconds + ".").getBytes(US_ASCII), body);
   }
 
-  private static Mac createMac() {
-    try {
-      return Mac.getInstance(ALGORITHM);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("The JDK provides no " + ALGORITHM, e);
-    }
-  }
-
   private static String computeMac(SecretKey key, byte[]... parts) {
     try {
-      Mac mac = MAC.get();
+      Mac mac = Mac.getInstance(ALGORITHM);
       mac.init(key);
       for (byte[] part : parts) {
         mac.update(part);

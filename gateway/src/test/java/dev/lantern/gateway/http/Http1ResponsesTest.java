@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.lantern.gateway.request.MerchantResponse;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import org.junit.jupiter.api.Test;
 
 final class Http1ResponsesTest {
@@ -43,8 +45,10 @@ final class Http1ResponsesTest {
   }
 
   private static String encodeResponse(MerchantResponse response, boolean hasBody, boolean isLast) {
-    return ISO_8859_1
-        .decode(new Http1Responses().encodeResponse(response, hasBody, isLast))
-        .toString();
+    ByteBuf bytes =
+        Http1Responses.encodeResponse(ByteBufAllocator.DEFAULT, response, hasBody, isLast);
+    String text = bytes.toString(ISO_8859_1);
+    bytes.release();
+    return text;
   }
 }

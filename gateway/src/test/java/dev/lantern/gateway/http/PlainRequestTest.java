@@ -44,7 +44,7 @@ final class PlainRequestTest {
                 null,
                 "",
                 null));
-    assertThat(new String(request.getBody(), ISO_8859_1)).isEqualTo("amount=1");
+    assertThat(request.getBody().toString(ISO_8859_1)).isEqualTo("amount=1");
     assertThat(input.isReadable()).isFalse();
   }
 
@@ -115,7 +115,9 @@ final class PlainRequestTest {
                 expected.headers().get(MerchantResponse.IDEMPOTENCY_KEY),
                 expected.headers()::get));
     LastHttpContent expectedBody = channel.readInbound();
-    assertThat(request.getBody()).as(text).isEqualTo(ByteBufUtil.getBytes(expectedBody.content()));
+    assertThat(ByteBufUtil.getBytes(request.getBody()))
+        .as(text)
+        .isEqualTo(ByteBufUtil.getBytes(expectedBody.content()));
     expectedBody.release();
     assertThat(channel.finishAndReleaseAll()).as(text).isFalse();
   }

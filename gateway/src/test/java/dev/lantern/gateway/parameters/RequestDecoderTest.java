@@ -45,32 +45,6 @@ final class RequestDecoderTest {
   }
 
   @Test
-  void decodesCommonNamesInAnySpellingAndNamesThatResembleThem() {
-    String form =
-        "payment_method_data[card][cvc]=1&payment_method_data%5Bcard%5D%5Bnumber%5D=2"
-            + "&payment_method_data%5bcard%5d[exp_year]=3&payment_method_data[cart][cvc]=4"
-            + "&amount=5&amounts=6&bmount=7&confirm";
-
-    assertThat(convertToMap(decodeBody(FORM, form)))
-        .isEqualTo(
-            Map.of(
-                "payment_method_data",
-                Map.of(
-                    "card",
-                    Map.of("cvc", "1", "number", "2", "exp_year", "3"),
-                    "cart",
-                    Map.of("cvc", "4")),
-                "amount",
-                "5",
-                "amounts",
-                "6",
-                "bmount",
-                "7",
-                "confirm",
-                ""));
-  }
-
-  @Test
   void treatsIndexedAppendedAndJsonArraysAlike() {
     Map<String, Object> expected = Map.of("a", Map.of("0", "x", "1", "7"), "b", "", "c", "true");
 

@@ -102,7 +102,7 @@ final class WebhookClientTest {
     String host = "localhost:" + server.getAddress().getPort();
     URI url = URI.create("https://" + userInfo + "@" + host + "/private?200");
 
-    assertThat(client.postJson(url.toString(), "signature", new byte[] {'1'}).join())
+    assertThat(client.postJson(url, "signature", new byte[] {'1'}).join())
         .isEqualTo(Result.ACKNOWLEDGED);
     byte[] expectedBytes = expectedCredentials.getBytes(StandardCharsets.UTF_8);
     assertThat(headers)
@@ -130,7 +130,8 @@ final class WebhookClientTest {
         "https://localhost:" + server.getAddress().getPort() + path + Character.toString(codePoint);
 
     assertThat(AddressPolicy.UNRESTRICTED.findRefusal(url)).contains("it is not a valid URL");
-    assertThat(client.postJson(url, "signature", new byte[0]).join()).isEqualTo(Result.UNREACHABLE);
+    assertThat(client.postJson(URI.create(url), "signature", new byte[0]).join())
+        .isEqualTo(Result.UNREACHABLE);
   }
 
   @Test
@@ -148,8 +149,7 @@ final class WebhookClientTest {
   void cancelingClosesTheConnection() throws IOException {
     try (ServerSocket silent = new ServerSocket(0, 1, LOOPBACK)) {
       URI url = URI.create("http://localhost:" + silent.getLocalPort());
-      CompletableFuture<Result> result =
-          client.postJson(url.toString(), "signature", new byte[] {'1'});
+      CompletableFuture<Result> result = client.postJson(url, "signature", new byte[] {'1'});
       try (Socket connection = silent.accept()) {
         connection.setSoTimeout(5_000);
         assertThat(connection.getInputStream().read()).isEqualTo('P');
@@ -221,7 +221,7 @@ final class WebhookClientTest {
 
   private static Result postTo(WebhookClient client, String host, int port, int status) {
     URI url = URI.create("https://" + host + ":" + port + "?" + status);
-    return client.postJson(url.toString(), "signature", new byte[] {'1'}).join();
+    return client.postJson(url, "signature", new byte[] {'1'}).join();
   }
 
   private void respondWithRequestedStatus(HttpExchange exchange) throws IOException {
