@@ -1,5 +1,6 @@
 package dev.lantern.common.node;
 
+import dev.lantern.common.transport.ClockedIoHandler;
 import dev.lantern.common.FatalErrors;
 import dev.lantern.common.admin.AdminServer;
 import dev.lantern.common.config.ClusterConfiguration;
@@ -49,12 +50,6 @@ public final class NodeRuntime implements AutoCloseable {
    * The control loop is never delayed. See journal/polling-periods.md.
    */
   private static final Pacing REQUEST_PACING = new Pacing(Duration.ofMillis(2), 0.05, 0.25);
-
-  /**
-   * A replica's input already arrives in batches, and a payment waits for its loop about ten times.
-   * So it trades latency only when it is short of CPU time.
-   */
-  private static final Pacing REPLICA_PACING = new Pacing(Duration.ofMillis(1), 0.5, 0.9);
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeRuntime.class);
   private static final long REFRESH_PERIOD_MILLIS = 1_000;
@@ -233,10 +228,10 @@ public final class NodeRuntime implements AutoCloseable {
 
   private EventLoop createLoop(int index) {
     String threadName = index == 0 ? "control" : "worker-" + index;
-    Pacing pacing =
-        node.role() == Role.GATEWAY || node.role() == Role.EDGE ? REQUEST_PACING : REPLICA_PACING;
+    IoHandlerFactory workerHandlers =
+        node.role() == Role.GATEWAY || node.role() == Role.EDGE ? PacedIoHandler.newFactory(REQUEST_PACING) : ClockedIoHandler.newFactory();
     IoHandlerFactory ioHandlers =
-        index == 0 ? EpollIoHandler.newFactory() : PacedIoHandler.newFactory(pacing);
+        index == 0 ? EpollIoHandler.newFactory() : workerHandlers;
     return new MultiThreadIoEventLoopGroup(
             1, new DefaultThreadFactory(threadName, true), ioHandlers)
         .next();

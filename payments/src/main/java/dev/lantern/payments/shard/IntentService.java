@@ -87,7 +87,8 @@ final class IntentService {
     }
   }
 
-  void sweepQuotas() {
+  void handleSweep() {
+    fences.continueLoadingMarks();
     admission.updateFullCurrencies();
     detailQuota.sweepCharges();
   }
@@ -127,7 +128,10 @@ final class IntentService {
       onRefused.run();
     } else {
       fences.advanceFence(keyHash);
-      proposeMark(keySlot.slot(), ShardCommand.newBuilder().setInvalidKeyHash(keyHash), onFenced);
+      proposeMark(keySlot.slot(), ShardCommand.newBuilder().setInvalidKeyHash(keyHash), () -> {
+fences.recordInvalidMark(keyHash);
+onFenced.run();
+});
     }
   }
 

@@ -249,7 +249,7 @@ final class PaymentShardLeader implements ShardLeader {
     gapRecorder.proposeGapIfDue(proposer);
     inDoubtTracker.sweepOperations(scheduler.getMonotonicNanos());
     watchers.sweepWatchers();
-    intents.sweepQuotas();
+    intents.handleSweep();
     usageTracker.publishUsage(leadership.getClusterView());
   }
 }

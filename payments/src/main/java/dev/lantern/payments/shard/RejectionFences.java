@@ -32,6 +32,7 @@ final class RejectionFences {
   private final Scheduler scheduler;
   private final ShardStorage storage;
   private final InvalidKeyMarks invalidKeys;
+  private final InvalidKeyFilter invalidKeyFilter;
   private final long term;
   private final long[] fenceNanosByBucket = new long[BUCKET_COUNT];
   private long markWindowStartNanos;
@@ -41,6 +42,7 @@ final class RejectionFences {
     this.scheduler = scheduler;
     this.storage = storage;
     this.invalidKeys = new InvalidKeyMarks(storage);
+    this.invalidKeyFilter = new InvalidKeyFilter(storage);
     this.term = term;
     this.markWindowStartNanos = scheduler.getMonotonicNanos();
     Arrays.fill(fenceNanosByBucket, scheduler.getMonotonicNanos());
@@ -64,6 +66,16 @@ final class RejectionFences {
 
   boolean hasRecentInvalidMark(long keyHash) {
     return invalidKeys.hasRecentMark(keyHash);
+  }
+
+  /** Called when this term's mark of {@code keyHash} has been applied. */
+  void recordInvalidMark(long keyHash) {
+    invalidKeyFilter.addMark(keyHash);
+  }
+
+  /** Called periodically. */
+  void continueLoadingMarks() {
+    invalidKeyFilter.continueLoading();
   }
 
   /** Counts a mark of an invalid request's key, unless this second has had its maximum. */
@@ -101,7 +113,7 @@ final class RejectionFences {
 
   private boolean isFenced(Operation request, long keyHash) {
     return (isMerchantFollowUp(request) && isMarkedRejected(keyHash))
-        || (!Attempts.hasParent(request) && invalidKeys.hasMark(keyHash));
+        || (!Attempts.hasParent(request) && invalidKeyFilter.mayHaveMark(keyHash) && invalidKeys.hasMark(keyHash));
   }
 
   private static boolean isMerchantFollowUp(Operation request) {

@@ -172,9 +172,14 @@ public final class Journal {
   /**
    * Returns the log of {@code shard}, to be used only on {@code loop}. One may be open at a time.
    */
-  public synchronized ShardLog openShardLog(int shard, Executor loop) {
+  public ShardLog openShardLog(int shard, Executor loop) {
+    return openShardLog(shard, new SyncBatcher(this, loop));
+  }
+
+  /** The same, for a loop whose logs share {@code syncBatcher}. */
+  public synchronized ShardLog openShardLog(int shard, SyncBatcher syncBatcher) {
     LogIndex index = indexesByShard.computeIfAbsent(shard, unusedShard -> new LogIndex());
-    return new ShardLog(this, shard, index, loop, settings.cacheBytes());
+    return new ShardLog(this, shard, index, syncBatcher, settings.cacheBytes());
   }
 
   /**

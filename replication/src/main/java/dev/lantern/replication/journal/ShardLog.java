@@ -26,7 +26,7 @@ public final class ShardLog {
   private final Journal journal;
   private final int shard;
   private final LogIndex index;
-  private final Executor loop;
+  private final SyncBatcher syncBatcher;
   private final long maxCacheBytes;
 
   /** The entries from {@code firstCachedIndex} through the last index. */
@@ -39,11 +39,11 @@ public final class ShardLog {
   private long durableChangeCount;
   private long rewindCount;
 
-  ShardLog(Journal journal, int shard, LogIndex index, Executor loop, long maxCacheBytes) {
+  ShardLog(Journal journal, int shard, LogIndex index, SyncBatcher syncBatcher, long maxCacheBytes) {
     this.journal = journal;
     this.shard = shard;
     this.index = index;
-    this.loop = loop;
+    this.syncBatcher = syncBatcher;
     this.maxCacheBytes = maxCacheBytes;
     this.firstCachedIndex = index.getLastIndex() + 1;
   }
@@ -165,11 +165,10 @@ public final class ShardLog {
       return;
     }
     long syncedChangeCount = changeCount;
-    journal.syncRecords(() ->
-        loop.execute(() -> {
-          durableChangeCount = syncedChangeCount;
-          onDurable.run();
-        }));
+    syncBatcher.syncRecords(() -> {
+      durableChangeCount = syncedChangeCount;
+      onDurable.run();
+    });
   }
 
   /**
@@ -198,7 +197,7 @@ public final class ShardLog {
     long initialRewindCount = rewindCount;
     Consumer<List<ByteString>> deliverOnLoop =
         entries ->
-            loop.execute(() -> {
+            syncBatcher.getLoop().execute(() -> {
               boolean isCurrent =
                   rewindCount == initialRewindCount && fromIndex > getStart().getIndex();
               long count = isCurrent ? Math.min(entries.size(), toIndex - fromIndex + 1) : 0;

@@ -45,6 +45,7 @@ final class Leader implements ShardRole, Leadership {
   private final Deque<PendingGrant> pendingGrants = new ArrayDeque<>();
   private final List<Cancellable> handlerRegistrations = new ArrayList<>();
   private final List<ByteString> openCommands = new ArrayList<>();
+  private final Runnable evaluationTask = this::evaluateAcknowledgements;
 
   /** Clients learn of this leader from the view that it needs for its own first commit. */
   private Cancellable requestDeferral = () -> {};
@@ -53,6 +54,7 @@ final class Leader implements ShardRole, Leadership {
   private int openBytes;
   private boolean isServing;
   private boolean isStopped;
+  private boolean isEvaluationScheduled;
   private long grantableIndex;
   private long confirmedRound;
   private int ticksSinceRound;
@@ -137,6 +139,7 @@ final class Leader implements ShardRole, Leadership {
       followers.startHeartbeatRound();
     }
     advanceCommit();
+    confirmReads();
     if (isServing) {
       progress.recordServingTick(confirmedRound);
     } else {
@@ -252,13 +255,23 @@ final class Leader implements ShardRole, Leadership {
         .log()
         .sync(() -> {
           followers.recordOwnDurableIndex(lastIndex);
-          if (!isStopped) {
-            handleAcknowledgement();
-          }
+          handleAcknowledgement();
         });
   }
 
+  /** The acknowledgements of one poll share an evaluation of the quorums. */
   private void handleAcknowledgement() {
+    if (!isEvaluationScheduled) {
+      isEvaluationScheduled = true;
+      context.loop().scheduler().execute(evaluationTask);
+    }
+  }
+
+  private void evaluateAcknowledgements() {
+    isEvaluationScheduled = false;
+    if (isStopped) {
+      return;
+    }
     if (followers.isAwaitingAcknowledgements()) {
       followers.reviewMembership();
     }
@@ -273,6 +286,12 @@ final class Leader implements ShardRole, Leadership {
       pendingGrants.removeFirst().onCopied().run();
     }
     context.replicatedLog().advanceCommitIndex(commitIndex);
+    if (!pendingReads.isEmpty()) {
+      confirmReads();
+    }
+  }
+
+  private void confirmReads() {
     confirmedRound = Math.max(confirmedRound, followers.computeConfirmedRound());
     while (!pendingReads.isEmpty() && pendingReads.getFirst().round() <= confirmedRound) {
       pendingReads.removeFirst().onConfirmed().run();

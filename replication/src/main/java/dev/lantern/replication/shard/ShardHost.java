@@ -1,5 +1,6 @@
 package dev.lantern.replication.shard;
 
+import dev.lantern.replication.journal.SyncBatcher;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.journal.ShardLog;
@@ -25,6 +26,7 @@ final class ShardHost {
 
   private final LoopContext loop;
   private final Journal journal;
+  private final SyncBatcher syncBatcher;
   private final @Nullable IntFunction<StateMachine> stateMachineOpener;
   private final SortedMap<Integer, ShardReplica> replicasByShard = new TreeMap<>();
   private final BackgroundApplier backgroundApplier;
@@ -36,6 +38,7 @@ final class ShardHost {
       LoopContext loop, Journal journal, @Nullable IntFunction<StateMachine> stateMachineOpener) {
     this.loop = loop;
     this.journal = journal;
+    this.syncBatcher = new SyncBatcher(journal, this::executeJournalCallback);
     this.stateMachineOpener = stateMachineOpener;
     this.backgroundApplier = new BackgroundApplier(loop.scheduler());
     this.reports = new Reports(List.of(), loop.scheduler().getMonotonicNanos());
@@ -89,7 +92,7 @@ final class ShardHost {
   }
 
   private void openReplica(int shard) {
-    ShardLog log = journal.openShardLog(shard, this::executeJournalCallback);
+    ShardLog log = journal.openShardLog(shard, syncBatcher);
     StateMachine stateMachine = stateMachineOpener == null ? null : stateMachineOpener.apply(shard);
     replicasByShard.put(shard, new ShardReplica(shard, loop, log, stateMachine));
   }
