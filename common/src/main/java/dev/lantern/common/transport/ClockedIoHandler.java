@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * once.
  */
 public final class ClockedIoHandler implements IoHandler {
-  static final long PERIOD_NANOS = 1 << 21;
+  long PERIOD_NANOS = 1 << 21; static final String N = System.getProperty("exp.node", "C");
 
   /** Shares of a core. Polling on the clock lowers the utilization, so it stops at a lower one. */
   private static final double START_UTILIZATION = 0.08;
@@ -126,7 +126,8 @@ public final class ClockedIoHandler implements IoHandler {
   private void sampleUtilization(long nowNanos) {
     long cpuNanos = THREADS.getCurrentThreadCpuTime();
     double utilization = (double) (cpuNanos - sampleStartCpuNanos) / (nowNanos - sampleStartNanos);
-    isClocked = utilization >= (isClocked ? STOP_UTILIZATION : START_UTILIZATION);
+    int shift = (int) dev.lantern.common.runtime.Tuning.get(N, 21); PERIOD_NANOS = 1L << shift;
+    isClocked = shift > 0 && utilization >= (isClocked ? STOP_UTILIZATION : START_UTILIZATION);
     sampleStartNanos = nowNanos;
     sampleStartCpuNanos = cpuNanos;
   }

@@ -28,6 +28,7 @@ public final class SyncBatcher {
 
   /** Runs {@code onDurable} on the loop when every record added so far is fsynced. */
   void syncRecords(Runnable onDurable) {
+    if (dev.lantern.common.runtime.Tuning.get("S", 1) == 0) { journal.syncRecords(() -> loop.execute(onDurable)); return; }
     callbacks.add(onDurable);
     if (callbacks.size() == 1) {
       loop.execute(submitTask);

@@ -18,6 +18,7 @@ final class BackgroundApplier {
 
   private record Slice(ReplicatedLog log, long lastIndex) {}
 
+  private int ticks;
   private final Scheduler scheduler;
   private final Queue<Slice> slices = new ArrayDeque<>();
 
@@ -27,7 +28,7 @@ final class BackgroundApplier {
 
   /** Starts a pass over the backlogs of {@code logs}, unless the previous pass is still running. */
   void startPass(List<ReplicatedLog> logs) {
-    if (!slices.isEmpty()) {
+    if (!slices.isEmpty() || ++ticks % (int) dev.lantern.common.runtime.Tuning.get("A", 1) != 0) {
       return;
     }
     for (ReplicatedLog log : logs) {

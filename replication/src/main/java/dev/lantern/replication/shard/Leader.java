@@ -261,6 +261,7 @@ final class Leader implements ShardRole, Leadership {
 
   /** The acknowledgements of one poll share an evaluation of the quorums. */
   private void handleAcknowledgement() {
+    if (dev.lantern.common.runtime.Tuning.get("E", 1) == 0) { evaluateAcknowledgements(); return; }
     if (!isEvaluationScheduled) {
       isEvaluationScheduled = true;
       context.loop().scheduler().execute(evaluationTask);
