@@ -45,6 +45,7 @@ final class FollowerGroup {
   private final Map<String, FollowerStream> streamsByNode = new LinkedHashMap<>();
 
   private final SlowFollowers slowFollowers;
+  private final DeferredStandbys deferredStandbys;
   private final ToLongFunction<Member> durableIndexes = this::getDurableIndex;
   private final ToLongFunction<Member> acknowledgedRounds = this::getAcknowledgedRound;
 
@@ -73,6 +74,7 @@ final class FollowerGroup {
     this.inSyncSet = inSyncSet;
     this.quorums = List.of(inSyncSet.getQuorum());
     this.slowFollowers = slowFollowers;
+    this.deferredStandbys = new DeferredStandbys(context);
     this.history = new ProgressHistory(termStartIndex);
   }
 
@@ -153,11 +155,11 @@ final class FollowerGroup {
   /** Starts a round at the other locations. {@link #continueRoundLocally} must follow. */
   void startRoundRemotely() {
     round++;
-    sendRoundTo(stream -> !stream.isLocal());
+    sendRoundTo(stream -> !isDeferred(stream));
   }
 
   void continueRoundLocally() {
-    sendRoundTo(FollowerStream::isLocal);
+    sendRoundTo(this::isDeferred);
   }
 
   void updateView(ClusterView view) {
@@ -179,6 +181,7 @@ final class FollowerGroup {
     rejoinBackoff.handleTick();
     slowFollowers.evaluateStreams(streamsByNode.values());
     streamsByNode.values().forEach(stream -> stream.handleTick(needsMember));
+    deferredStandbys.updateStreams(streamsByNode, inSyncSet, round);
     MembershipChange pendingChange = inSyncSet.getPendingChange();
     if (pendingChange != null && tickCount % ReplicationSettings.HEARTBEAT_TICKS == 0) {
       context.loop().witness().accept(pendingChange);
@@ -213,6 +216,10 @@ final class FollowerGroup {
 
   void close() {
     streamsByNode.values().forEach(FollowerStream::close);
+  }
+
+  private boolean isDeferred(FollowerStream stream) {
+    return stream.isLocal() || deferredStandbys.containsStream(stream);
   }
 
   private void sendRoundTo(Predicate<FollowerStream> isRecipient) {
