@@ -34,7 +34,7 @@ final class DeferredStandbys {
     boolean isBusy = round - previousRound >= MIN_ROUNDS_PER_TICK;
     previousRound = round;
     streams.clear();
-    if (!isBusy || !inSyncSet.getQuorum().hasTwoPaths()) {
+    if (dev.lantern.common.runtime.Tuning.get("D", 1) == 0 || !isBusy || !inSyncSet.getQuorum().hasTwoPaths()) {
       return;
     }
     long nowNanos = context.loop().scheduler().getMonotonicNanos();
