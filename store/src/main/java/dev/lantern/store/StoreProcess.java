@@ -65,9 +65,7 @@ public final class StoreProcess {
     RoleObserver roles = new RoleObserver();
     WarmUpRunner.startThread(
         () ->
-            new LeaderWarmUp(
-                runtime.getNode().dataDirectory().resolve("warm-up"),
-                runtime.getConfiguration().acquirers()),
+            new LeaderWarmUp(runtime.getConfiguration().acquirers()),
         () -> roles.observeReplicas(node.createReport().getReplicasList()),
         roles::isWarm);
   }
