@@ -65,6 +65,7 @@ If the active site is lost before they do, an operator must still adopt the surv
 
 Each of the changes in the first table has a test in `SpreadLayoutTest` that fails without it. The simulator runs every kind of schedule with `spread` from seed 1000000000 up.
 Before the rules for replacement, 1,800 replication, 200 settlement, 750 edge and 660 slow schedules passed. 364 of the replication schedules needed an operator (20%), against 21% in the default layout.
+With those rules and the faster commit, 1,500, 30, 400 and 300 passed.
 
 `lantern bench incident NAME --duration 15` at 12,000 payments/s on 32 cores, at 9e3efbf1, one run each. The host was busy, so most runs are noisy.
 
@@ -77,4 +78,11 @@ Before the rules for replacement, 1,800 replication, 200 settlement, 750 edge an
 | `kill-standby` | `third` | 9%, 21% | 0 | 159 ms | The longest added wait of the run was 781 ms |
 | `kill-standby` | `spread` | 12%, 23% | 0.26 | 241 ms | The generator lagged by 5.9 s and itself failed 71% of those. The check of refusals failed |
 
-At 1,500 payments/s on a shared machine, `kill-active` with `spread` cost 0.84 s.
+The two disturbed cases were repeated once at 0c76545d, with the machine's memory touched in advance and under 1% of the time stolen. That commit has other changes too. Every check passed.
+
+| Incident | Layout | Failed checkouts, in seconds | Added p99 from the third second | Note |
+| --- | --- | --- | --- | --- |
+| `kill-active` | `spread` | **0.89** | 1,630 ms | 192 ms from the fifth second |
+| `kill-standby` | `spread` | **0** | 126 ms | The longest added wait was 440 ms, which **misses** 400 ms. The median before the fault was 146 ms |
+
+At 1,500 payments/s on a shared machine, `kill-active` with `spread` cost 0.84 s. The default layout has no quiet run of `kill-standby`.
