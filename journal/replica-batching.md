@@ -75,6 +75,20 @@ built once in place of twice. The leaders of a loop send their heartbeats on the
 - **The parallel collector** took one standby store's loops from 5 to 4 µs at 120,000/s. A full collection would look like a failure.
 - **One message for a loop's appends** was not built. It could remove half of the eighth above, and the messages already share one write.
 
+## The last run
+
+Commit 5a48d21c, with this round's other changes, ran once on a host that withheld time. **Both load runs collapsed, and give no cost.** Whether the host or a
+regression caused that is not known.
+
+| Run | Stolen | Result |
+| --- | --- | --- |
+| 24,000/s from pools | 12% | p99 of 38 s, and 397,132 errors. At its end the stores allocated 27 KB a payment and the log replicas 0.8, if it served the offered rate |
+| 120,000/s, multiplexed | 8.5% | p50 of 15 s, 2.8 million errors, and no refusal |
+| Idle, a minute after the start | Not recorded | 1.73 cores: 0.5 in the optimizing compilers, and 0.64 in stores and log replicas, with their compilers |
+| PostgreSQL 18 with two copies, 60 ms apart, in batches of 500 | Not recorded | 89 to 100 µs a payment at 73,000 to 84,000/s |
+
+An idle cluster's profiles are flat, as [before](idle-cost.md). Log replicas now also compile while they are idle, which took 0.05 cores in that run.
+
 ## What stands in the way
 
 Shares of the worker loops, with the JIT's speculation, before the last changes:
