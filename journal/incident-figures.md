@@ -1,6 +1,6 @@
 # Incident figures
 
-Every run of `bin/lantern bench incident NAME --json` at its defaults (12,000 payments/s, 40 s of warm-up), on an otherwise idle
+Every run of `bin/lantern bench incident NAME --json` at its defaults unless stated (12,000 payments/s, 40 s of warm-up), on an otherwise idle
 virtual machine with 32 cores (AMD EPYC) and 128 GiB. [Benchmarks](../docs/benchmarks.md#incidents) defines the incidents and the figures.
 The baseline, 4318864e, is the product of release 0.3.0 (98ff4219) with this benchmark added.
 
@@ -27,7 +27,7 @@ It has the edge's changes and the batching, but neither the new commit rule nor 
 | `slow-edge` | 0.003 | 36 resets | 181 | About 0.07% |
 | `kill-active` | 1.662 | 775 voided, 1,501 pending, 15,729 late, 1,940 generator | 3,542 | 2.6%, and the generator lagged |
 
-## This release
+## Before the credits, the segments and the `spread` layout
 
 | Incident | Commit | Failed checkouts, s | By cause | p50 / p99 | Epoch, leader moves | Stolen | `verify` |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -44,7 +44,7 @@ It has the edge's changes and the batching, but neither the new commit rule nor 
 | `kill-active` | 3089971d | 0.866 | 728 voided, 1,257 pending, 8,397 late | 114 / 1,582 | 1, 13 | 0.18% | Passed |
 | `kill-standby` | 3089971d | 0 | | 113 / 125 | 0, 0 | 1.4% | Passed |
 
-## Findings
+### Findings at that time
 
 - **`heavy-merchant` went from 0 to 3.377 s,** in one valid run each. The cause is not known. This release refused 9,619 requests of other merchants
   (4,290 with 429, 5,329 with 5xx), changed in-sync sets 20 times, and had a connect time of 4.4 s at p99. The baseline had no refusal, no change and 0.7 s.
@@ -58,6 +58,57 @@ It has the edge's changes and the batching, but neither the new commit rule nor 
 No incident has the three runs that its target asks for. `kill-third` was not run on either commit. The baseline also lacks `kill-standby`,
 `stale-standby`, `slow-gateway`, `slow-edge` and the longer stall, and this release lacks a repeat of `slow-gateway` and `slow-edge` after 8c16e3f6.
 
+## With the credits, the segments and the `spread` layout
+
+These runs belong to [the credits](credits.md), [the witness layouts](witness-layouts.md) and [the segments](sealed-segments.md), which discuss them. The runs of `heavy-merchant` used
+`--warm-up 30 --duration 15 --check responses`, and those at 9e3efbf1 and 0c76545d `--duration 15`.
+
+| Incident | Commit | Failed checkouts, s | p50 / p99 | Stolen | Note |
+| --- | --- | --- | --- | --- | --- |
+| `heavy-merchant` | Baseline | 1.057 | 237 / 5,299 | 0.9% | The machine's first run |
+| `heavy-merchant` | Baseline | 0.032 | 622 / 2,021 | 0.03% | 4 gateway loops |
+| `heavy-merchant` | f6e5511f | 0.005 | 425 / 1,654 | 0.3% | No credits; 4 gateway loops |
+| `heavy-merchant` | f6e5511f | 0.145 | 614 / 2,418 | 0.07% | No credits |
+| `heavy-merchant` | c9e7cfab | 1.817 | 216 / 7,264 | 1.2% | The machine's first run |
+| `heavy-merchant` | c9e7cfab | 0.053 | 373 / 1,822 | 0.08% | |
+| `heavy-merchant`, 50,000 renewals/s | c9e7cfab | 0 | 256 / 627 | 0.03% | |
+| `kill-active`, 36,000 retries/s | c9e7cfab | 10.8 | - | - | 1% idle; the generator lagged by 12 s |
+| `kill-third`, `spread` | 9e3efbf1 | 0 | - / 263 | 18% | |
+| `slow-site`, `spread` | 9e3efbf1 | 0 | - / 1,615 | 8% | |
+| `kill-active` | 9e3efbf1 | 0.92 | - / 2,405 | 2% | |
+| `kill-active`, `spread` | 9e3efbf1 | 12.2 | - / 30,000 | 10% | 65% generator. Failed the 30 s limit |
+| `kill-standby` | 9e3efbf1 | 0 | - / 159 | 9% | |
+| `kill-standby`, `spread` | 9e3efbf1 | 0.26 | - / 241 | 12% | 71% generator. Failed the 30 s limit |
+| `kill-active`, `spread` | 0c76545d | 0.89 | - / 1,630 | Under 1% | `verify` passed |
+| `kill-standby`, `spread` | 0c76545d | 0 | - / 126 | Under 1% | `verify` passed |
+| `stale-standby` | - | 9.196 | - | 15.6% | The machine's first run; 51% generator. Failed the 30 s limit |
+| `stale-standby` | 92086b20 | 0.934 | - / 894 | 0.05% | `verify` passed |
+
+[The warm standby](warm-standby.md#the-takeover) has six runs of `bench takeover` with multiplexed clients.
+
+## The final build, 86bfb193
+
+One run each, in this order, on one fresh machine whose memory was touched in advance. No response was invalid. All but two used `--check responses`, so their acquirer's time is from `Server-Timing`.
+`verify` passed its five exercised checks in the other two.
+
+| Incident | Check; `--drain-timeout` | Failed checkouts, s | By cause | p50 / p99 / p99 from the fifth second | Longest wait | Epoch, leader, in-sync moves | Stolen | Before: p50 / p99, cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `heavy-merchant` | Responses; 15 | 0 | | 372 / 1,022 / 863 | 1,864 | 0, 0, 0 | 4.57% | 157 / 188, 9.7 |
+| `slow-acquirers` | Ledger; 15 | 0 | | 141 / 827 / 211 | 1,883 | 0, 0, 0 | 0.27% | 141 / 151, 9.5 |
+| `slow-leader` | Responses; 6 | 0 | | 137 / 144 / 143 | 1,207 | 0, 5, 9 | 0.06% | 138 / 146, 9.0 |
+| `slow-gateway` | Ledger; 10 | 0 | | 139 / 147 / 147 | 950 | 0, 0, 0 | 0.06% | 140 / 149, 9.3 |
+| `kill-active` | Responses; 20 | 0.907 | 790 voided, 1,513 pending, 8,578 late | 108 / 760 / 121 | 50,254 | 1, 13, 13 | 0.04% | 137 / 146, 8.7 |
+| `slow-follower` | Responses; 6 | 0 | | 137 / 151 / 151 | 174 | 0, 0, 0 | 0.05% | 138 / 146, 8.9 |
+| `slow-edge` | Responses; 6 | 0.002 | 14 unanswered | 137 / 150 / 146 | 1,318 | 0, 0, 0 | 0.03% | 137 / 146, 8.6 |
+| `slow-site` | Responses; 10 | 0.068 | 790 voided, 17 late | 108 / 217 / 119 | 4,095 | 1, 13, 26 | 0.04% | 137 / 146, 8.7 |
+
+- **`heavy-merchant`** left 6% of the machine idle in its worst second. The others' generator lagged by 374 ms at p99, and the heavy merchant's by 7.5 s, with 2.7 million requests not sent at its own limits.
+  Of that merchant's 2.4 million payments, 79% were served and 2% in time. The command exited with 1, because 107,636 of them were unresolved at the drain timeout.
+- **`slow-acquirers`** has twice the p99 of feb69fb7's run. Its first five seconds had 310, 657, 1,316, 1,748 and 983 ms, and the next fifteen at most 179. The worst second left 10% idle. The cause was not examined.
+- **`slow-site`** voided 790 payments, where ea7a2c19's run failed none. The cause was not examined.
+- **`kill-active`** exited with 1, because 1,435 payments were unresolved at the drain timeout.
+- Time ran out before the planned comparison of one-step, two-step and saved-card payments at 8,000/s. This build has no run of `bench throughput`.
+
 ## Throughput
 
 `bin/lantern bench throughput --rate 24000 --client pooled --ingress edges --json`. The generator could not keep its schedule in
@@ -69,3 +120,12 @@ any run, so they compare nothing. The stolen time may be a cause, or an effect o
 | Baseline | 22,112 | 3,882 / 45,901 | 761 | 36.963, 99% of them generator | 6.1% | Failed the 30 s limit |
 | feb69fb7 | 17,553 | 4,208 / 49,562 | 771 | 36.544, 82% of them generator | 16.9% | Failed the 30 s limit |
 | 3089971d | 18,946 | 3,048 / 39,168 | 709 | 30.199, 80% of them generator | 15.7% | Failed the 30 s limit |
+
+Later runs, with `--check responses`:
+
+| Commit | Load | Result | Stolen |
+| --- | --- | --- | --- |
+| 8fe8125e, 6cb02ce8 | 24,000/s from pools, 50 s of warm-up | p99 of 150 to 174 ms in [windows of 8 s](replica-batching.md) | Under 0.4% |
+| 51e628d0 | 120,000/s multiplexed | p99 of 1.3 s, and 2,457 refusals in 23 s | 7% |
+| 5a48d21c | 24,000/s from pools | Collapsed: p99 of 38 s, and 397,132 errors | 12% |
+| 5a48d21c | 120,000/s multiplexed | Collapsed: p50 of 15 s, and 2.8 million errors | 8.5% |

@@ -57,3 +57,21 @@ Percent of their cores. Sending is all busy time outside Java, mostly the tunnel
 | Machines mostly wait, and every commit waits for the farthest replica | Coordination | Commit through the location that answers first |
 | A payment takes 670 to 750 µs of CPU time, against a limit of 60; 13 cores go to polling, probing and flushing | Busy | Few loops, and batches |
 | The release ramp, and compilation at the new site | Coordination, busy | Credits, and a standby that is warm. Not started |
+
+## CPU time by role in 0.4.0
+
+These are from one 32-core machine, at 24,000 payments/s from pools, and do not replace the run at full size above. [The last run](replica-batching.md#the-last-run), on 5a48d21c,
+collapsed with 12% of the time stolen and gives no cost. So the rows come from two earlier runs that each had only part of the changes, and they do not add up.
+Each is the range of single windows of 6 to 8 s. The ledger was not checked.
+
+| Role | µs a payment | Run | Where it goes |
+| --- | --- | --- | --- |
+| All nodes | 316 to 355 | [The replicas'](replica-batching.md), 6cb02ce8 | The target is 120, and the limit 60 |
+| Active stores | 71 to 87 | The same | Polls, sockets and TLS 33% of a loop, applying 31%, requests 17% |
+| Standby stores | 44 to 53 | The same | |
+| Log replicas | 19 to 21 | The same | Over two thirds in sockets, TLS, wake-ups and fsyncs |
+| Eight edges | 68 to 69 on the worker loops, and 20 on other threads | [The direct TLS path's](direct-tls.md), e37e364c | The kernel 35% of a loop, the TLS engine 20% |
+| Gateways | 69 to 71 | The same | A flat profile: no step has over 6% |
+
+At 12,000/s, the final build's nodes used 8.6 to 9.5 cores in the 8 s after a warm-up of 40 s (seven runs), or 720 to 790 µs a payment. That is no fewer cores than
+the 7.6 to 8.5 of the first row, at twice the rate. Compilation just after the warm-up and costs that do not depend on the rate are the likely reasons; they were not measured apart.
