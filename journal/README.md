@@ -98,8 +98,8 @@ Each file records one decision: the problem, the options with their numbers, and
 - [Review of the edge's sessions, the batching and the webhook lookups](review-edge-and-batching.md)
 - [Review of the merchant path](review-merchant-path.md)
 - [Review of the two-path commit rule and of moves for slowness](review-commit-rule.md)
-- [Review of two-step PaymentIntents, customers and browser keys](review-two-step-and-customers.md)
 - [Review of the witness layouts, the early upload, dialects and credits](review-witnesses-and-settlement.md)
+- [Review of two-step PaymentIntents, customers and browser keys](review-two-step-and-customers.md)
 - [Tests that changed after 0.2.0](review-changed-tests-0.3.0.md)
 - [The testers' scripts on the fixed code](reproduction-runs.md)
 - [Where the time goes](where-the-time-goes.md)
