@@ -47,7 +47,7 @@ No incident has the three runs that the targets ask for, and nothing has run at 
 | Operators | See what is slow | `lantern status` names no heavy merchant, and no payment's time is split by stage |
 | Code | The old gates, the restore package, the close's states, the settlement cycle | Done. `ArchitectureTest` forbids package cycles in `gateway` and `payments` |
 | | Separating leader-only state; the review's renames; merging the manual's pages; a newcomer's test | Not done |
-| CI | 25 minutes | **Missed:** 34 minutes, with 10 to 18% stolen in three samples. Beside other work on the same cores, a run took 43 minutes and 8 cluster tests failed |
+| CI | 25 minutes | **Missed:** 34 minutes, with 10 to 18% stolen in three samples. Beside other work on the same cores, a run took 43 minutes, and 8 cluster tests failed that passed in the next run |
 
 ## Open leads
 
@@ -83,7 +83,7 @@ No incident has the three runs that the targets ask for, and nothing has run at 
 - The simulator's waiter for redundancy was changed to use its whole 90 s, and two expectations of `PaymentApiIT` follow the new features. A model that wrote neither found them as strict.
 - `lantern load` counts the loser of its own simultaneous confirmations as a failed checkout. `lantern verify` fails its 30 s limit when the generator lags.
 - `ledger export --from` has not run on a cluster. No cluster test seals a segment or covers forwarded acquirer calls.
-- Not run on this code: the audit, the older reproductions, and `RollingUpgradeWithRefundsIT`. `RollingUpgradeIT` from 0.3.0 passed at 76296a48.
+- Not run on this code: the audit, the older reproductions, and `RollingUpgradeWithRefundsIT`. `RollingUpgradeIT` from 0.3.0 passed at 86bfb193.
 - `cli/src/test/releases` needs the stored data of 0.4.0 at the release. `docs/images/console.png` predates the new panels.
 - `ModelAcquirer` and `OpenSubmission` have over 500 lines.
 - The reviews have more: [segments](review-segments.md), [two-step payments](review-two-step-and-customers.md), [witnesses and settlement](review-witnesses-and-settlement.md),
