@@ -41,6 +41,7 @@ The faults that remain are in the [known issues](../docs/known-issues.md).
 | `AdmissionControllerTest`, full acquirers | The goodput limit fell from 45% to 34% of the capacity, and the limit on small merchants' refusals from 15% to 1%. The model now divides the caps among the loops as the product does, so the figures do not compare. Accepted |
 | `RequestQueueingTest`: waiting merchants take turns, where the lighter ones went first | Follows the new queue. Another case still checks that a light merchant passes |
 | `HeldRequestsTest`, `EdgeDispatcherTest`, `EdgeOverloadTest` | They pin credits in place of the deleted ramps. Eleven expected failures became ordinary tests |
+| `MerchantListenerTest`, the throttled client (read later, by another model) | Its requests now overlap, so the backlog lasts. Weaker: it no longer shows that slow requests, one at a time, move a client. Stricter: every response must be 200 |
 | `SnapshotTransferTest`, `UpgradeFromFormat1Test`, cases of `FormatUpgradeTest`, `AcquirerDutyTest` and `SlowSnapshotInstallTest` | Their subjects are deleted. `InterruptedRebuildTest` has the check that a store joins no set while it copies |
 | The settlement checker and schedules | Stricter: four exemptions are gone, and upgrades now coincide with restores |
 | `SlowComponentTest`, `WitnessSimulationTest`, `FinalReportTest` | No limit changed |
