@@ -33,7 +33,8 @@ public final class TestConfigurations {
             createNode(directory, "witness-1", Role.WITNESS, Location.THIRD),
             createNode(directory, "witness-2", Role.WITNESS, Location.THIRD),
             createNode(directory, "witness-3", Role.WITNESS, Location.THIRD)),
-        List.of());
+        List.of(),
+        null);
   }
 
   public static NodeConfiguration createNode(

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of the one file that describes a cluster to all its nodes and operator commands.
@@ -30,7 +31,8 @@ public record ClusterConfiguration(
     int replicasPerSite,
     Map<Location, SiteConfiguration> sites,
     List<NodeConfiguration> nodes,
-    List<AcquirerProfile> acquirers) {
+    List<AcquirerProfile> acquirers,
+    @Nullable ErasureSettings erasure) {
   public static final int DEFAULT_PAYMENT_SHARD_COUNT = 12;
   public static final int MAX_PAYMENT_SHARD_COUNT = 255;
 
@@ -64,6 +66,13 @@ public record ClusterConfiguration(
         "nodes must include exactly " + WITNESS_COUNT + " witnesses, got " + witnessCount);
     nodes = List.copyOf(nodes);
     acquirers = List.copyOf(acquirers);
+    if (erasure != null && !sandbox) {
+      erasure.requireLiveMinimums();
+    }
+  }
+
+  public ErasureSettings getErasure() {
+    return Objects.requireNonNullElse(erasure, ErasureSettings.DEFAULT);
   }
 
   public Optional<NodeConfiguration> findNode(String name) {
@@ -91,7 +100,14 @@ public record ClusterConfiguration(
 
   public ClusterConfiguration withNodes(List<NodeConfiguration> newNodes) {
     return new ClusterConfiguration(
-        sandbox, secretsDirectory, paymentShardCount, replicasPerSite, sites, newNodes, acquirers);
+        sandbox,
+        secretsDirectory,
+        paymentShardCount,
+        replicasPerSite,
+        sites,
+        newNodes,
+        acquirers,
+        erasure);
   }
 
   public Topology toTopology() {

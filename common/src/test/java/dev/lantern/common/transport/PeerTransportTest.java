@@ -212,7 +212,8 @@ class PeerTransportTest {
             1,
             configuration.sites(),
             configuration.nodes(),
-            List.of());
+            List.of(),
+            null);
 
     assertNothingIsDelivered(startNode("b-store"));
     await()

@@ -137,7 +137,8 @@ final class ClusterLayout {
             Location.A, new SiteConfiguration(getSiteEndpoint(Location.A)),
             Location.B, new SiteConfiguration(getSiteEndpoint(Location.B))),
         nodes,
-        acquirers);
+        acquirers,
+        /* erasure= */ null);
   }
 
   /** Returns the nodes as those of {@code site} see them with direct links. */

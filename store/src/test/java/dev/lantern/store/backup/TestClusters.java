@@ -61,7 +61,8 @@ public final class TestClusters {
             1,
             Map.of(Location.A, site, Location.B, site),
             nodes,
-            List.of());
+            List.of(),
+            null);
     SecretsInitializer.createMissingSecrets(configuration);
     return configuration;
   }
