@@ -1,12 +1,9 @@
 package dev.lantern.gateway.objects;
 
 import dev.lantern.common.money.Currencies;
-import dev.lantern.payments.operation.Operations;
+import dev.lantern.common.money.CurrencyDefinition;
 import dev.lantern.payments.proto.Balance;
-import dev.lantern.payments.proto.Operation;
-import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationView;
-import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import tools.jackson.core.JsonGenerator;
 
@@ -15,9 +12,6 @@ import tools.jackson.core.JsonGenerator;
  * always in Stripe's units, whatever {@link PaymentUnits} says.
  */
 public final class BalanceWriter {
-  /** Every acquirer has a daily cutoff, so this is the latest regular time of settlement. */
-  private static final long SETTLEMENT_DELAY_MILLIS = TimeUnit.DAYS.toMillis(1);
-
   private BalanceWriter() {}
 
   public static void writeBalance(JsonGenerator json, Balance balance, boolean isLiveMode) {
@@ -29,36 +23,34 @@ public final class BalanceWriter {
     json.writeEndObject();
   }
 
-  /** Writes the transaction of an approved sale, capture or refund. */
+  /** Writes the transaction of an approved sale, capture or refund, or of a posting. */
   public static void writeTransaction(JsonGenerator json, OperationView view) {
-    Operation operation = view.getOperation();
-    boolean isRefund = operation.getKind() == OperationKind.REFUND;
-    long amount =
-        Currencies.getCurrency(operation.getCurrency())
-            .toApiUnits(isRefund ? -operation.getAmount() : operation.getAmount());
-    long createdAtMs = Operations.getDecidedAtMs(operation);
-    String type = isRefund ? "refund" : "charge";
+    BalanceTransaction transaction = BalanceTransaction.fromView(view);
+    CurrencyDefinition currency = Currencies.getCurrency(transaction.currency());
     ObjectFields.startObject(
-        json, ObjectType.BALANCE_TRANSACTION, operation.getReference(), createdAtMs);
-    ObjectFields.writeTime(json, "available_on", createdAtMs + SETTLEMENT_DELAY_MILLIS);
-    json.writeStringProperty("status", view.getIsSettled() ? "available" : "pending")
-        .writeNumberProperty("amount", amount)
-        .writeNumberProperty("fee", 0)
-        .writeNumberProperty("net", amount)
-        .writeStringProperty("currency", operation.getCurrency())
+        json, ObjectType.BALANCE_TRANSACTION, transaction.id(), transaction.createdAtMs());
+    ObjectFields.writeTime(json, "available_on", transaction.availableAtMs());
+    ObjectFields.writeNullableString(json, "description", transaction.description());
+    ObjectFields.writeNullableString(json, "source", transaction.sourceId());
+    json.writeStringProperty("status", transaction.status())
+        .writeNumberProperty("amount", currency.toApiUnits(transaction.amount()))
+        .writeNumberProperty("fee", currency.toApiUnits(transaction.fee()))
+        .writeNumberProperty("net", currency.toApiUnits(transaction.amount() - transaction.fee()))
+        .writeStringProperty("currency", transaction.currency())
         .writeStringProperty("balance_type", "payments")
-        .writeStringProperty("reporting_category", type)
-        .writeStringProperty("type", type)
-        .writeStringProperty("source", getSourceId(operation));
-    json.writeArrayPropertyStart("fee_details").writeEndArray().writeEndObject();
-  }
-
-  private static String getSourceId(Operation operation) {
-    return switch (operation.getKind()) {
-      case REFUND -> ObjectType.REFUND.formatId(operation.getReference());
-      case CAPTURE -> ObjectType.CHARGE.formatId(operation.getPaymentReference());
-      default -> ObjectType.CHARGE.formatId(operation.getReference());
-    };
+        .writeStringProperty("reporting_category", transaction.category())
+        .writeStringProperty("type", transaction.type())
+        .writeArrayPropertyStart("fee_details");
+    if (transaction.fee() != 0) {
+      json.writeStartObject()
+          .writeNumberProperty("amount", currency.toApiUnits(transaction.fee()))
+          .writeNullProperty("application")
+          .writeStringProperty("currency", transaction.currency())
+          .writeStringProperty("description", "Processing fee")
+          .writeStringProperty("type", "stripe_fee")
+          .writeEndObject();
+    }
+    json.writeEndArray().writeEndObject();
   }
 
   private static void writeAmounts(

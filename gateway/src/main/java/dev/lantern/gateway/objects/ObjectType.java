@@ -67,7 +67,9 @@ public enum ObjectType {
       case REFUND -> kind == OperationKind.REFUND;
       case BALANCE_TRANSACTION -> {
         Listing event = Operations.findEventListing(operation);
-        yield event == Listing.PAYMENT_SUCCEEDED || event == Listing.REFUND_SUCCEEDED;
+        yield event == Listing.PAYMENT_SUCCEEDED
+            || event == Listing.REFUND_SUCCEEDED
+            || operation.hasPosting();
       }
       case EVENT ->
           operation.getOutcome() != Outcome.PENDING

@@ -1,10 +1,11 @@
 package dev.lantern.payments.account;
 
-/** Funds in one currency that one batch brings in. */
+import dev.lantern.payments.proto.StoredAccount;
+
+/** Funds in one currency that one batch brings in or, without an acquirer, that are available. */
 public record FundsSource(String currency, String acquirer, long batchId) {
-  /** Returns the source that stands for all settled batches. */
-  static FundsSource ofAvailableFunds(String currency) {
-    return new FundsSource(currency, "", 0);
+  static FundsSource fromStoredFunds(StoredAccount.Funds funds) {
+    return new FundsSource(funds.getCurrency(), funds.getAcquirer(), funds.getBatchId());
   }
 
   public boolean isAvailable() {

@@ -9,7 +9,7 @@ import dev.lantern.payments.proto.StoredAccount;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.ObjLongConsumer;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** A view of one merchant's funds and newest listing entries in one shard. */
 public final class MerchantAccount {
@@ -37,10 +37,10 @@ public final class MerchantAccount {
    *
    * @param sourceId from {@link MerchantAccounts#getSourceId}
    */
-  void addFunds(int sourceId, long amount, Predicate<FundsSource> isSettled) {
+  void addFunds(int sourceId, long amount, UnaryOperator<FundsSource> merger) {
     if (!addToRow(sourceId, amount)) {
-      mergeSettledRows(isSettled);
-      appendRow(sourceId, amount);
+      mergeSettledRows(merger);
+      addOrAppendRow(sourceId, amount);
     }
   }
 
@@ -58,9 +58,7 @@ public final class MerchantAccount {
   /** Fills this empty account. */
   void loadAccount(StoredAccount stored) {
     for (StoredAccount.Funds funds : stored.getFundsList()) {
-      FundsSource source =
-          new FundsSource(funds.getCurrency(), funds.getAcquirer(), funds.getBatchId());
-      appendRow(sources.getId(source), funds.getAmount());
+      appendRow(sources.getId(FundsSource.fromStoredFunds(funds)), funds.getAmount());
     }
     for (int number = 0; number < stored.getListingTailsCount(); number++) {
       new ListingTail(buffer, number).loadPage(stored.getListingTails(number).toByteArray());
@@ -124,6 +122,12 @@ public final class MerchantAccount {
     return false;
   }
 
+  private void addOrAppendRow(int sourceId, long amount) {
+    if (!addToRow(sourceId, amount)) {
+      appendRow(sourceId, amount);
+    }
+  }
+
   private void appendRow(int sourceId, long amount) {
     int row = buffer.insertBytes(FUNDS_SECTION, ROW_BYTES);
     buffer.putInt(row, sourceId);
@@ -131,16 +135,14 @@ public final class MerchantAccount {
   }
 
   /** Goes backward, so that removing and appending rows does not move the remaining ones. */
-  private void mergeSettledRows(Predicate<FundsSource> isSettled) {
+  private void mergeSettledRows(UnaryOperator<FundsSource> merger) {
     for (int row = getEndRow() - ROW_BYTES; row >= getFirstRow(); row -= ROW_BYTES) {
       FundsSource source = sources.getSource(buffer.getInt(row));
-      if (isSettled.test(source)) {
+      FundsSource target = merger.apply(source);
+      if (!target.equals(source)) {
         long amount = getAmount(row);
         buffer.removeBytes(FUNDS_SECTION, row, ROW_BYTES);
-        int availableId = sources.getId(FundsSource.ofAvailableFunds(source.currency()));
-        if (!addToRow(availableId, amount)) {
-          appendRow(availableId, amount);
-        }
+        addOrAppendRow(sources.getId(target), amount);
       }
     }
   }

@@ -6,8 +6,10 @@ import dev.lantern.payments.proto.StoredAccount;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * A write-back cache of one shard's merchant accounts. An account is written about once for each
@@ -25,11 +27,11 @@ public final class MerchantAccounts {
   static final int MAX_QUEUED_UPDATE_COUNT = 192;
 
   private record FundsUpdate(
-      int merchant, int sourceId, long amount, Predicate<FundsSource> isSettled)
+      int merchant, int sourceId, long amount, UnaryOperator<FundsSource> merger)
       implements AccountUpdate {
     @Override
     public void applyTo(MerchantAccount account) {
-      account.addFunds(sourceId, amount, isSettled);
+      account.addFunds(sourceId, amount, merger);
     }
   }
 
@@ -65,6 +67,43 @@ public final class MerchantAccounts {
         : loadAccount(merchant, new byte[1][], 0);
   }
 
+  /** Receives the funds of one source of one merchant. */
+  @FunctionalInterface
+  public interface FundsVisitor {
+    void visitFunds(int merchant, FundsSource source, long amount);
+  }
+
+  /** Visits the funds of the ascending {@code merchants} with one scan, and caches none of them. */
+  public void scanFunds(List<Integer> merchants, FundsVisitor visitor) {
+    applyUpdates();
+    Set<Integer> uncachedMerchants = new HashSet<>();
+    for (int merchant : merchants) {
+      if (isCached(merchant)) {
+        getCachedAccount(getSlot(merchant))
+            .forEachSource((source, amount) -> visitor.visitFunds(merchant, source, amount));
+      } else {
+        uncachedMerchants.add(merchant);
+      }
+    }
+    if (uncachedMerchants.isEmpty()) {
+      return;
+    }
+    storage.scanEntries(
+        TableKeys.ACCOUNT.createKey(merchants.getFirst()),
+        TableKeys.ACCOUNT.createKey(merchants.getLast() + 1L),
+        false,
+        (key, value) -> {
+          int merchant = (int) TableKeys.getNumber(key);
+          if (uncachedMerchants.contains(merchant)) {
+            for (StoredAccount.Funds funds :
+                Records.parseValue(StoredAccount.getDefaultInstance(), value).getFundsList()) {
+              visitor.visitFunds(merchant, FundsSource.fromStoredFunds(funds), funds.getAmount());
+            }
+          }
+          return true;
+        });
+  }
+
   /** Returns the lowest number from {@code firstMerchant} with an account, or Integer.MAX_VALUE. */
   public int findNextMerchant(int firstMerchant) {
     applyUpdates();
@@ -90,10 +129,11 @@ public final class MerchantAccounts {
    * Credits the merchant, or debits it if {@code amount} is negative.
    *
    * @param sourceId from {@link #getSourceId}
-   * @param isSettled evaluated later: call {@link #applyUpdates} before its results change
+   * @param merger returns the available source for a settled one, and any other unchanged. It is
+   *     evaluated later: call {@link #applyUpdates} before its results change
    */
-  public void addFunds(int merchant, int sourceId, long amount, Predicate<FundsSource> isSettled) {
-    queueUpdate(new FundsUpdate(merchant, sourceId, amount, isSettled));
+  public void addFunds(int merchant, int sourceId, long amount, UnaryOperator<FundsSource> merger) {
+    queueUpdate(new FundsUpdate(merchant, sourceId, amount, merger));
   }
 
   /** Applies the queued updates, in their order. */

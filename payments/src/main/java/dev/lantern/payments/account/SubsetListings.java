@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * The listings of captures, expiries and customers' events. Each entry is a table key of its own,
- * so that the cached accounts, which every sale updates, do not grow.
+ * The listings of captures, expiries, postings and customers' events. Each entry is a table key of
+ * its own, so that the cached accounts, which every sale updates, do not grow.
  */
 public final class SubsetListings {
   private static final ListCursor LAST_CURSOR =
@@ -27,6 +27,8 @@ public final class SubsetListings {
   static boolean isSubset(Listing listing) {
     return listing == Listing.CHARGE_CAPTURED
         || listing == Listing.CHARGE_EXPIRED
+        || listing == Listing.POSTINGS
+        || listing == Listing.PAYOUT_EVENTS
         || listing == Listing.CUSTOMER_EVENTS;
   }
 

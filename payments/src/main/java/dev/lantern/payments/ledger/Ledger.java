@@ -3,6 +3,8 @@ package dev.lantern.payments.ledger;
 import dev.lantern.payments.account.FundsSource;
 import dev.lantern.payments.account.MerchantAccounts;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
+import dev.lantern.payments.ledger.Book.Account;
+import dev.lantern.payments.operation.BalanceChanges;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.AcquirerBalances;
 import dev.lantern.payments.proto.Balance;
@@ -10,7 +12,12 @@ import dev.lantern.payments.proto.LedgerImage;
 import dev.lantern.payments.proto.OpenBatch;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.PayoutCut;
+import dev.lantern.payments.proto.PayoutRun;
+import dev.lantern.payments.proto.PayoutTotals;
+import dev.lantern.payments.proto.Posting;
 import dev.lantern.payments.proto.SettledBatch;
+import dev.lantern.replication.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,90 +26,136 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * One shard's part of the double-entry ledger (S1). An approved operation's record is its journal
  * entry: its postings are a function of the record, so only their running sums are kept here.
  */
 public final class Ledger implements SettlementPostings {
-  private enum Account {
-    RECEIVABLE,
-    CASH,
-    FEES,
-    MERCHANT_PAYABLE
-  }
-
-  /** The accounts of one acquirer in one currency. */
-  private static final class Book {
-    private final long[] balances = new long[Account.values().length];
-
-    @SuppressWarnings("EnumOrdinal")
-    private void postTransfer(Account debit, Account credit, long amount) {
-      balances[debit.ordinal()] = Math.addExact(balances[debit.ordinal()], amount);
-      balances[credit.ordinal()] = Math.subtractExact(balances[credit.ordinal()], amount);
-    }
-
-    @SuppressWarnings("EnumOrdinal")
-    private long getBalance(Account account) {
-      return balances[account.ordinal()];
+  /**
+   * @param isLate whether the batch had settled before this approval, which an operator adopted
+   */
+  private record Batch(
+      FundsSource source, int sourceId, boolean isLate, Book book, OpenBatch.Builder image) {
+    BatchTotal.Builder total() {
+      return image.getTotalBuilder();
     }
   }
 
-  private record BookKey(String acquirer, String currency) {}
-
-  private record Batch(FundsSource source, int sourceId, Book book, BatchTotal.Builder total) {}
-
+  private final ShardStorage storage;
   private final MerchantAccounts accounts;
-  private final Map<BookKey, Book> books = new LinkedHashMap<>();
+  private final Books books;
+  private final PayoutCuts cuts;
   private final Map<FundsSource, Batch> openBatches = new LinkedHashMap<>();
-  private final Map<FundsSource, Long> resubmittedAmounts = new HashMap<>();
   private final Map<String, Long> lastSettledBatchIds = new TreeMap<>();
-  private final Predicate<FundsSource> isSettled = this::isSettled;
+  private final UnaryOperator<FundsSource> merger = this::getMergedSource;
   private int highestMerchant;
+  private long lastSettledAtMs;
 
-  public Ledger(MerchantAccounts accounts, LedgerImage image) {
+  /** The time of the current command, or 0 before format 4. */
+  private long timeMs;
+
+  public Ledger(ShardStorage storage, MerchantAccounts accounts, LedgerImage image) {
+    this.storage = storage;
     this.accounts = accounts;
+    this.books = new Books(storage, image);
+    this.cuts = new PayoutCuts(storage, image.getLastPayoutRunId());
     this.highestMerchant = image.getHighestMerchant();
-    for (AcquirerBalances stored : image.getBalancesList()) {
-      long[] balances = {
-        stored.getReceivable(), stored.getCash(), stored.getFees(), stored.getMerchantPayable()
-      };
-      Book book = getBook(stored.getAcquirer(), stored.getCurrency());
-      System.arraycopy(balances, 0, book.balances, 0, balances.length);
-    }
-    for (OpenBatch stored : image.getOpenBatchesList()) {
-      BatchTotal total = stored.getTotal();
-      FundsSource source =
-          new FundsSource(total.getCurrency(), stored.getAcquirer(), stored.getBatchId());
-      getBatch(source).total().mergeFrom(total);
-      resubmittedAmounts.put(source, stored.getResubmittedAmount());
-    }
+    this.lastSettledAtMs = image.getLastSettledAtMs();
     for (SettledBatch stored : image.getLastSettledBatchesList()) {
       lastSettledBatchIds.put(stored.getAcquirer(), stored.getBatchId());
     }
+    for (OpenBatch stored : image.getOpenBatchesList()) {
+      String currency = stored.getTotal().getCurrency();
+      getBatch(new FundsSource(currency, stored.getAcquirer(), stored.getBatchId()))
+          .image()
+          .mergeFrom(stored);
+    }
   }
 
-  /** Returns what the acquirer owes for an approved, settleable operation: negative for refunds. */
-  public static long getSignedAmount(Operation operation) {
-    return Operations.isRefund(operation.getKind())
-        ? -operation.getAmount()
-        : operation.getAmount();
+  public Books getBooks() {
+    return books;
+  }
+
+  public PayoutCuts getCuts() {
+    return cuts;
+  }
+
+  /** Precedes the postings of each command from format 4 on. */
+  public void advanceTime(long journalTimeMs) {
+    timeMs = journalTimeMs;
+    books.advanceTime(journalTimeMs);
   }
 
   /** Posts an approved, settleable operation. */
   public void postApproval(Operation operation) {
     Batch batch = getBatch(getSource(operation));
-    long amount = getSignedAmount(operation);
+    long amount = BalanceChanges.getGrossAmount(operation);
     addToTotal(batch.total(), amount);
     if (operation.getKind() == OperationKind.STRAY_REFUND) {
       // The stray charge was paid out to us and belongs to no merchant.
       batch.book().postTransfer(Account.RECEIVABLE, Account.CASH, amount);
-    } else {
-      batch.book().postTransfer(Account.RECEIVABLE, Account.MERCHANT_PAYABLE, amount);
-      accounts.addFunds(operation.getMerchant(), batch.sourceId(), amount, isSettled);
-      highestMerchant = Math.max(highestMerchant, operation.getMerchant());
+      return;
     }
+    long fee = BalanceChanges.computeFee(operation);
+    batch.book().postTransfer(Account.RECEIVABLE, Account.MERCHANT_PAYABLE, amount);
+    batch.book().postTransfer(Account.MERCHANT_PAYABLE, Account.MERCHANT_FEES, fee);
+    int sourceId = batch.sourceId();
+    if (batch.isLate()) {
+      lastSettledAtMs = timeMs;
+      sourceId = getUncoveredSourceId(batch.source());
+    }
+    addFunds(operation.getMerchant(), sourceId, amount - fee);
+  }
+
+  /** Posts an operation that has a {@link Posting}. Its funds are available at once. */
+  public void postBalanceChange(Operation operation) {
+    Posting posting = operation.getPosting();
+    books
+        .getBook(operation.getAcquirer(), operation.getCurrency())
+        .postTransfer(
+            posting.getType() == Posting.Type.ADJUSTMENT ? Account.ADJUSTMENTS : Account.CASH,
+            Account.MERCHANT_PAYABLE,
+            posting.getAmount());
+    addFunds(
+        operation.getMerchant(),
+        accounts.getSourceId(cuts.getOpenSource(operation.getCurrency())),
+        posting.getAmount());
+  }
+
+  /** Fixes what {@code run} covers. The caller gives every later posting a later time. */
+  public void addCut(PayoutRun run) {
+    accounts.applyUpdates();
+    cuts.closeRun(cuts.getLastRunId());
+    cuts.putCut(
+        PayoutCut.newBuilder()
+            .setRun(run)
+            .setTimeMs(timeMs)
+            .putAllLastSettledBatchIds(lastSettledBatchIds)
+            .setFirstUncoveredAtMs(
+                openBatches.values().stream()
+                    .mapToLong(batch -> batch.image().getFirstPostedAtMs())
+                    .reduce(timeMs, Math::min))
+            .setLastCoveredAtMs(lastSettledAtMs == 0 ? timeMs : lastSettledAtMs)
+            .build());
+  }
+
+  /** Returns what the last cut covers of the funds of the ascending {@code merchants}. */
+  public PayoutTotals readCoveredTotals(List<Integer> merchants) {
+    PayoutTotals.Builder totals = PayoutTotals.newBuilder();
+    accounts.scanFunds(
+        merchants,
+        (merchant, source, amount) -> {
+          if (amount != 0 && cuts.coversSource(source)) {
+            totals.addTotals(
+                PayoutTotals.Total.newBuilder()
+                    .setMerchant(merchant)
+                    .setCurrency(source.currency())
+                    .setAmount(amount));
+          }
+        });
+    return totals.build();
   }
 
   @Override
@@ -118,37 +171,53 @@ public final class Ledger implements SettlementPostings {
   @Override
   public void postSettlement(String acquirer, long batchId) {
     accounts.applyUpdates();
+    if (timeMs != 0 && batchId > lastSettledBatchIds.getOrDefault(acquirer, -1L)) {
+      lastSettledAtMs = timeMs;
+      LedgerKeys.writeNumber(
+          storage, LedgerKeys.SETTLEMENT_TIME.createKey(acquirer, batchId, 0), timeMs);
+    }
     lastSettledBatchIds.merge(acquirer, batchId, Math::max);
     for (Batch batch : new ArrayList<>(openBatches.values())) {
       if (isSettled(batch.source())) {
         long netAmount = batch.total().getChargeAmount() - batch.total().getRefundAmount();
         batch.book().postTransfer(Account.CASH, Account.RECEIVABLE, netAmount);
         openBatches.remove(batch.source());
-        resubmittedAmounts.remove(batch.source());
       }
     }
   }
 
   @Override
   public void postResubmission(
-      int merchant, long signedAmount, long previousBatchId, FundsSource target) {
+      Operation owner, long signedAmount, long previousBatchId, FundsSource target) {
     Batch batch = getBatch(target);
+    OpenBatch.Builder image = batch.image();
     addToTotal(batch.total(), signedAmount);
-    resubmittedAmounts.merge(target, signedAmount, Math::addExact);
+    image
+        .setResubmittedAmount(Math.addExact(image.getResubmittedAmount(), signedAmount))
+        .setFirstPostedAtMs(Math.min(image.getFirstPostedAtMs(), owner.getCreatedAtMs()));
     // The previous batch moves the amount to cash, although the acquirer did not pay it.
     batch.book().postTransfer(Account.RECEIVABLE, Account.CASH, signedAmount);
-    if (merchant != 0) {
-      int previousSourceId =
-          accounts.getSourceId(
-              new FundsSource(target.currency(), target.acquirer(), previousBatchId));
-      accounts.addFunds(merchant, previousSourceId, -signedAmount, isSettled);
-      accounts.addFunds(merchant, batch.sourceId(), signedAmount, isSettled);
+    if (owner.getMerchant() == 0) {
+      return;
+    }
+    FundsSource previous =
+        new FundsSource(
+            target.currency(), target.acquirer(), cuts.getFundsBatchId(owner, previousBatchId));
+    if (cuts.coversSource(previous)
+        && Operations.getDecidedAtMs(owner) <= cuts.getLastCut().getTimeMs()) {
+      return;
+    }
+    long netAmount = signedAmount - BalanceChanges.computeFee(owner);
+    addFunds(owner.getMerchant(), getUncoveredSourceId(previous), -netAmount);
+    addFunds(owner.getMerchant(), batch.sourceId(), netAmount);
+    if (timeMs != 0) {
+      cuts.putFundsBatchId(owner, target.batchId());
     }
   }
 
   @Override
   public void postFee(String acquirer, String currency, long amount) {
-    getBook(acquirer, currency).postTransfer(Account.FEES, Account.CASH, amount);
+    books.getBook(acquirer, currency).postTransfer(Account.ACQUIRER_FEES, Account.CASH, amount);
   }
 
   /** Returns whether {@code operation} is approved and in a batch that has settled. */
@@ -156,14 +225,26 @@ public final class Ledger implements SettlementPostings {
     return Operations.isPosted(operation) && isSettled(getSource(operation));
   }
 
+  /** Returns when the funds of the settled {@code approval} became available, or 0 if unknown. */
+  public long readSettlementTimeMs(Operation approval) {
+    long batchId = cuts.getFundsBatchId(approval, approval.getBatchId());
+    return LedgerKeys.readNumber(
+        storage, LedgerKeys.SETTLEMENT_TIME.createKey(approval.getAcquirer(), batchId, 0));
+  }
+
   /**
-   * Returns the currencies whose volume has reached {@code maxAmount}. The volume is what merchants
-   * are owed plus the unsettled refunds, which bounds each account and each batch's charges.
+   * Returns the currencies whose volume has reached {@code maxAmount}. The volume is what acquirers
+   * have owed for merchants plus the unsettled refunds, which bounds each account and each batch's
+   * charges.
    */
   public Set<String> findFullCurrencies(long maxAmount) {
     Map<String, Long> volumes = new HashMap<>();
-    books.forEach((key, book) ->
-        volumes.merge(key.currency(), -book.getBalance(Account.MERCHANT_PAYABLE), Long::sum));
+    for (AcquirerBalances book : books.listBalances()) {
+      if (!book.getAcquirer().isEmpty()) {
+        volumes.merge(
+            book.getCurrency(), -book.getMerchantPayable() - book.getMerchantFees(), Long::sum);
+      }
+    }
     openBatches.forEach((source, batch) ->
         volumes.merge(source.currency(), batch.total().getRefundAmount(), Long::sum));
     volumes.values().removeIf(volume -> volume < maxAmount);
@@ -187,23 +268,13 @@ public final class Ledger implements SettlementPostings {
   }
 
   public LedgerImage captureImage() {
-    LedgerImage.Builder image = LedgerImage.newBuilder().setHighestMerchant(highestMerchant);
-    books.forEach((key, book) ->
-        image
-            .addBalancesBuilder()
-            .setAcquirer(key.acquirer())
-            .setCurrency(key.currency())
-            .setReceivable(book.getBalance(Account.RECEIVABLE))
-            .setCash(book.getBalance(Account.CASH))
-            .setFees(book.getBalance(Account.FEES))
-            .setMerchantPayable(book.getBalance(Account.MERCHANT_PAYABLE)));
-    openBatches.forEach((source, batch) ->
-        image
-            .addOpenBatchesBuilder()
-            .setAcquirer(source.acquirer())
-            .setBatchId(source.batchId())
-            .setTotal(batch.total())
-            .setResubmittedAmount(resubmittedAmounts.getOrDefault(source, 0L)));
+    LedgerImage.Builder image =
+        LedgerImage.newBuilder()
+            .setHighestMerchant(highestMerchant)
+            .setLastPayoutRunId(cuts.getLastRunId())
+            .setLastSettledAtMs(lastSettledAtMs);
+    books.captureImage(image);
+    openBatches.values().forEach(batch -> image.addOpenBatches(batch.image().build()));
     lastSettledBatchIds.forEach((acquirer, batchId) ->
         image.addLastSettledBatchesBuilder().setAcquirer(acquirer).setBatchId(batchId));
     return image.build();
@@ -229,22 +300,34 @@ public final class Ledger implements SettlementPostings {
     return lastBatchId != null && source.batchId() <= lastBatchId;
   }
 
+  private void addFunds(int merchant, int sourceId, long amount) {
+    accounts.addFunds(merchant, sourceId, amount, merger);
+    highestMerchant = Math.max(highestMerchant, merchant);
+  }
+
+  private FundsSource getMergedSource(FundsSource source) {
+    return source.isAvailable() || isSettled(source) ? cuts.getMergedSource(source) : source;
+  }
+
+  /** A covered total never changes, so a late change of its batch belongs to the next run. */
+  private int getUncoveredSourceId(FundsSource source) {
+    return accounts.getSourceId(
+        cuts.coversSource(source) ? cuts.getOpenSource(source.currency()) : source);
+  }
+
   private Batch getBatch(FundsSource source) {
     Batch batch = openBatches.get(source);
     if (batch == null) {
-      Book book = getBook(source.acquirer(), source.currency());
-      batch =
-          new Batch(
-              source,
-              accounts.getSourceId(source),
-              book,
-              BatchTotal.newBuilder().setCurrency(source.currency()));
+      OpenBatch.Builder image =
+          OpenBatch.newBuilder()
+              .setAcquirer(source.acquirer())
+              .setBatchId(source.batchId())
+              .setFirstPostedAtMs(timeMs);
+      image.getTotalBuilder().setCurrency(source.currency());
+      Book book = books.getBook(source.acquirer(), source.currency());
+      batch = new Batch(source, accounts.getSourceId(source), isSettled(source), book, image);
       openBatches.put(source, batch);
     }
     return batch;
-  }
-
-  private Book getBook(String acquirer, String currency) {
-    return books.computeIfAbsent(new BookKey(acquirer, currency), unused -> new Book());
   }
 }

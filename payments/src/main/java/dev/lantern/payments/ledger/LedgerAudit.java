@@ -1,6 +1,7 @@
 package dev.lantern.payments.ledger;
 
 import dev.lantern.common.security.Sha256;
+import dev.lantern.payments.operation.BalanceChanges;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.proto.AcquirerBalances;
@@ -9,6 +10,7 @@ import dev.lantern.payments.proto.LedgerImage;
 import dev.lantern.payments.proto.OpenBatch;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.Posting;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -47,6 +49,8 @@ public final class LedgerAudit {
       addDifference("receivable", acquirer, currency, -book.getReceivable());
       addDifference("cash and fees", acquirer, currency, -book.getCash() - book.getFees());
       addDifference("merchant payable", acquirer, currency, -book.getMerchantPayable());
+      addDifference("merchant fees", acquirer, currency, -book.getMerchantFees());
+      addDifference("adjustments", acquirer, currency, -book.getAdjustments());
     }
     // A resubmitted record names the batch that did not settle it.
     for (OpenBatch batch : image.getOpenBatchesList()) {
@@ -63,27 +67,38 @@ public final class LedgerAudit {
   public void addRecord(byte[] record) {
     digest.update(record);
     Operation operation = Records.parseOperation(record);
-    if (!Operations.isPosted(operation)) {
+    if (!Operations.isPosted(operation) && !operation.hasPosting()) {
       return;
     }
     String acquirer = operation.getAcquirer();
     String currency = operation.getCurrency();
-    long amount = Ledger.getSignedAmount(operation);
-    boolean isSettled = operation.getBatchId() <= lastSettledBatchIds.getOrDefault(acquirer, -1L);
-    addDifference(isSettled ? "cash and fees" : "receivable", acquirer, currency, amount);
+    long amount = BalanceChanges.getGrossAmount(operation);
+    addDifference(getDebitedAccount(operation), acquirer, currency, amount);
     if (operation.getKind() == OperationKind.STRAY_REFUND) {
       addDifference("cash and fees", acquirer, currency, -amount);
     } else {
-      addDifference("merchant payable", acquirer, currency, -amount);
-      addMerchantDifference(operation.getMerchant(), currency, amount);
+      long fee = BalanceChanges.computeFee(operation);
+      addDifference("merchant fees", acquirer, currency, -fee);
+      addDifference("merchant payable", acquirer, currency, fee - amount);
+      addMerchantDifference(operation.getMerchant(), currency, amount - fee);
     }
+  }
+
+  private String getDebitedAccount(Operation operation) {
+    if (operation.hasPosting()) {
+      boolean isAdjustment = operation.getPosting().getType() == Posting.Type.ADJUSTMENT;
+      return isAdjustment ? "adjustments" : "cash and fees";
+    }
+    long lastBatchId = lastSettledBatchIds.getOrDefault(operation.getAcquirer(), -1L);
+    return operation.getBatchId() <= lastBatchId ? "cash and fees" : "receivable";
   }
 
   /** Offsets an approval that came after the audited moment, if its account is yet to be read. */
   public void excludeLaterApproval(Operation operation) {
     int merchant = operation.getMerchant();
     if (merchant >= nextMerchant && merchant <= image.getHighestMerchant()) {
-      addMerchantDifference(merchant, operation.getCurrency(), Ledger.getSignedAmount(operation));
+      addMerchantDifference(
+          merchant, operation.getCurrency(), BalanceChanges.computeNetAmount(operation));
     }
   }
 

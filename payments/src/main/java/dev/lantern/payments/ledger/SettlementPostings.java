@@ -2,6 +2,7 @@ package dev.lantern.payments.ledger;
 
 import dev.lantern.payments.account.FundsSource;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
+import dev.lantern.payments.proto.Operation;
 import java.util.List;
 
 /** The part of one shard's ledger that settlement reads and posts to. */
@@ -17,9 +18,11 @@ public interface SettlementPostings {
 
   /**
    * Moves an approval that its batch did not settle into the unsettled batch {@code target}, so
-   * that it is receivable, and pending for {@code merchant}, until that batch settles.
+   * that it is receivable, and pending for the merchant of {@code owner}, until that batch settles.
+   * Funds that a payout run has covered stay available.
    */
-  void postResubmission(int merchant, long signedAmount, long previousBatchId, FundsSource target);
+  void postResubmission(
+      Operation owner, long signedAmount, long previousBatchId, FundsSource target);
 
   /** Posts a fee that the acquirer withheld. Any one shard may post it, once. */
   void postFee(String acquirer, String currency, long amount);

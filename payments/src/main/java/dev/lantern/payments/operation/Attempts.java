@@ -24,7 +24,11 @@ public final class Attempts {
   public static Operation createRequest(Operation parent) {
     // No merchant can send this key, because an HTTP header cannot contain NUL.
     String key = "\0" + parent.getReference() + "-" + parent.getDeferral().getAttemptCount();
-    return Operation.newBuilder()
+    Operation.Builder request = Operation.newBuilder();
+    if (parent.hasFeeTerms()) {
+      request.setFeeTerms(parent.getFeeTerms());
+    }
+    return request
         .setKind(parent.getKind())
         .setMerchant(parent.getMerchant())
         .setIdempotencyKey(ByteString.copyFromUtf8(key))

@@ -139,6 +139,7 @@ public final class Operations {
       case CHECKOUT, CHECKOUT_UPDATE -> view.setState(state);
       case REFUND,
           CUSTOMER_CHANGE,
+          POSTING,
           PAYMENT_METHOD,
           KEY_CLAIM,
           STRAY_REFUND,
@@ -164,6 +165,7 @@ public final class Operations {
       case CANCEL -> Listing.PAYMENT_CANCELED;
       case REFUND -> isApproved ? Listing.REFUND_SUCCEEDED : Listing.REFUND_FAILED;
       case CHECKOUT -> Listing.PAYMENT_CREATED;
+      case POSTING -> BalanceChanges.isPayoutEvent(operation) ? Listing.PAYOUT_EVENTS : null;
       case CUSTOMER_CHANGE ->
           CustomerChanges.findEventType(operation) == null ? null : Listing.CUSTOMER_EVENTS;
       case CHECKOUT_UPDATE, PAYMENT_METHOD, KEY_CLAIM, STRAY_REFUND, TOMBSTONE, UNRECOGNIZED ->
@@ -239,6 +241,7 @@ public final class Operations {
           CHECKOUT,
           CHECKOUT_UPDATE,
           CUSTOMER_CHANGE,
+          POSTING,
           PAYMENT_METHOD,
           KEY_CLAIM,
           TOMBSTONE,

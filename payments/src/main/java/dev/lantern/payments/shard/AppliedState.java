@@ -64,7 +64,7 @@ final class AppliedState implements ShardState {
     this.listings = new MerchantListings(shard, storage, accounts);
     this.eventLog = new EventLog(storage, image.getEventLog());
     this.webhookOutbox = new WebhookOutbox(storage);
-    this.ledger = new Ledger(accounts, image.getLedger());
+    this.ledger = new Ledger(storage, accounts, image.getLedger());
     this.auditor = new LedgerAuditor(bulkReads, storage, operations, ledger);
     this.transitions = new OperationTransitions(this);
     this.adopter = new OperationAdopter(this);
@@ -76,6 +76,7 @@ final class AppliedState implements ShardState {
     epoch = entryEpoch;
     formatVersion = command.getFormatVersion();
     journalTimeMs = Math.max(journalTimeMs, command.getTimeMs());
+    advanceLedgerTime();
     switch (command.getKindCase()) {
       case INTENT -> {
         return transitions.applyIntent(command.getIntent());
@@ -99,6 +100,7 @@ final class AppliedState implements ShardState {
       case INVALID_KEY_HASH -> new InvalidKeyMarks(storage).addMark(command.getInvalidKeyHash());
       case RENEWED_REFERENCE -> transitions.applyRenewal(command.getRenewedReference());
       case SEALED_SEGMENT -> storage.applySeal(command.getSealedSegment());
+      case PAYOUT -> new PayoutTransitions(this).applyCommand(command.getPayout());
       case KIND_NOT_SET ->
           throw new IllegalStateException(
               "shard=" + shard + " index=" + journalIndex + " has a command of a newer format");
@@ -293,6 +295,13 @@ final class AppliedState implements ShardState {
 
   void incrementJournalTime() {
     journalTimeMs++;
+    advanceLedgerTime();
+  }
+
+  private void advanceLedgerTime() {
+    if (hasFormat4()) {
+      ledger.advanceTime(journalTimeMs);
+    }
   }
 
   AttemptOutcomes getAttemptOutcomes() {

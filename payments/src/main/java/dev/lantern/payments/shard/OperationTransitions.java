@@ -1,6 +1,7 @@
 package dev.lantern.payments.shard;
 
 import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.BalanceChanges;
 import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
@@ -164,6 +165,12 @@ final class OperationTransitions {
     if (Operations.isPosted(operation)) {
       state.getLedger().postApproval(operation);
       state.getAuditor().observeApproval(operation);
+    } else if (operation.hasPosting() && outcome == Outcome.APPROVED) {
+      state.getLedger().postBalanceChange(operation);
+      state.getAuditor().observeApproval(operation);
+      if (!BalanceChanges.isPayoutEvent(operation)) {
+        addToListing(operation, Listing.POSTINGS);
+      }
     }
     Listing event = Operations.findEventListing(operation);
     if (event != null) {

@@ -185,8 +185,12 @@ final class PaymentLifecycle {
     if (hasMaxRefundCount(state, formatVersion)) {
       return new Admission.Rejected(Rejection.TOO_MANY_REFUNDS);
     }
+    Operation.Builder admitted = request.toBuilder();
+    if (request.getKind() == OperationKind.CAPTURE && payment.hasFeeTerms()) {
+      admitted.setFeeTerms(payment.getFeeTerms());
+    }
     return new Admission.Admitted(
-        request.toBuilder()
+        admitted
             .setAmount(request.getAmount() > 0 ? request.getAmount() : remainingAmount)
             .setCurrency(payment.getCurrency())
             .setAcquirer(payment.getAcquirer())
@@ -304,6 +308,7 @@ final class PaymentLifecycle {
       case SALE,
           CHECKOUT,
           CHECKOUT_UPDATE,
+          POSTING,
           PAYMENT_METHOD,
           KEY_CLAIM,
           STRAY_REFUND,

@@ -104,6 +104,7 @@ final class PaymentShardLeader implements ShardLeader {
     leadership.registerHandler(WatchOperation.getDefaultInstance(), watchers::handleWatch);
     leadership.registerHandler(StartAudit.getDefaultInstance(), this::handleStartAudit);
     leadership.registerHandler(PollWebhookWork.getDefaultInstance(), this::handleWebhookPoll);
+    new PayoutService(state, this, proposer, reads).registerHandlers();
     registerQueries(new QueryService(state, leadership, inDoubtTracker, reads));
   }
 

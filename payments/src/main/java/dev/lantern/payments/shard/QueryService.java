@@ -30,6 +30,7 @@ final class QueryService {
   private final Leadership leadership;
   private final InDoubtTracker inDoubtTracker;
   private final MerchantReads reads;
+  private final TransactionReader transactions;
   private final KeyHash keyHash = new KeyHash();
 
   QueryService(
@@ -41,6 +42,7 @@ final class QueryService {
     this.state = state;
     this.leadership = leadership;
     this.inDoubtTracker = inDoubtTracker;
+    this.transactions = new TransactionReader(state);
     new CustomerService(state, leadership, reads).registerHandlers();
   }
 
@@ -218,21 +220,11 @@ final class QueryService {
         isEvent
             ? state.getLifecycle().createResultView(operation)
             : state.getLifecycle().createCurrentView(operation);
-    OperationView.Builder result = view.toBuilder().setIsSettled(isSettled(operation));
+    OperationView.Builder result = view.toBuilder();
+    transactions.addSettlement(result);
     if (view.hasCapture() && !isEvent) {
-      result.getCaptureBuilder().setIsSettled(isSettled(view.getCapture().getOperation()));
+      transactions.addSettlement(result.getCaptureBuilder());
     }
     return result.build();
-  }
-
-  private boolean isSettled(Operation operation) {
-    // A deferred capture or refund is posted by the attempt that decided it.
-    long postedReference = Attempts.getAttemptReference(operation);
-    Operation posted =
-        postedReference == operation.getReference()
-            ? operation
-            : state.getOperations().getOperation(postedReference);
-    return state.getLedger().hasSettled(posted)
-        && !state.getSettlement().isMissingFromReports(posted);
   }
 }

@@ -70,6 +70,7 @@ record RecordDependencies(AppliedState state) {
         references.add(request.getParentReference());
         yield true;
       }
+      case PAYOUT -> !command.getPayout().hasPayoutReturn();
       case RESULT -> references.add(command.getResult().getReference());
       case SETTLEMENT -> {
         SettlementCommand settlement =

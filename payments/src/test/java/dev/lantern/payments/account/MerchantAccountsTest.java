@@ -63,9 +63,9 @@ final class MerchantAccountsTest {
     assertThat(readFunds(1))
         .isEqualTo(
             Map.of(
-                FundsSource.ofAvailableFunds("usd"),
+                new FundsSource("usd", "", 0),
                 4_001L,
-                FundsSource.ofAvailableFunds("eur"),
+                new FundsSource("eur", "", 0),
                 300L,
                 new FundsSource("usd", "a", 2),
                 20L,
@@ -127,7 +127,8 @@ final class MerchantAccountsTest {
         merchant,
         accounts.getSourceId(source),
         amount,
-        held -> !held.isAvailable() && held.batchId() <= lastSettledBatchId);
+        held ->
+            held.batchId() <= lastSettledBatchId ? new FundsSource(held.currency(), "", 0) : held);
   }
 
   private Map<FundsSource, Long> readFunds(int merchant) {

@@ -38,14 +38,16 @@ public final class LedgerAdminApi {
       boolean coversBothSites,
       List<String> violations) {}
 
-  /** Minor units over all shards. Debits are positive, so the four sum to zero. */
+  /** Minor units over all shards. Debits are positive, so the six sum to zero. */
   public record AccountBalances(
       String acquirer,
       String currency,
       long receivable,
       long cash,
       long fees,
-      long merchantPayable) {}
+      long merchantPayable,
+      long merchantFees,
+      long adjustments) {}
 
   /**
    * A payment and what happened to it, oldest first.

@@ -114,7 +114,9 @@ final class LedgerChecker {
             book.getReceivable(),
             book.getCash(),
             book.getFees(),
-            book.getMerchantPayable()),
+            book.getMerchantPayable(),
+            book.getMerchantFees(),
+            book.getAdjustments()),
         (sum, part) ->
             new AccountBalances(
                 sum.acquirer(),
@@ -122,6 +124,8 @@ final class LedgerChecker {
                 sum.receivable() + part.receivable(),
                 sum.cash() + part.cash(),
                 sum.fees() + part.fees(),
-                sum.merchantPayable() + part.merchantPayable()));
+                sum.merchantPayable() + part.merchantPayable(),
+                sum.merchantFees() + part.merchantFees(),
+                sum.adjustments() + part.adjustments()));
   }
 }

@@ -172,7 +172,7 @@ public final class ShardBatches {
     shard
         .getLedger()
         .postResubmission(
-            owner.getMerchant(),
+            owner,
             Transactions.getSignedAmount(line),
             previousBatchId,
             new FundsSource(line.getCurrency(), acquirer, batchId));
