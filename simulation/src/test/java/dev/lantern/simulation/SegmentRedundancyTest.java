@@ -3,8 +3,10 @@ package dev.lantern.simulation;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
+import dev.lantern.replication.proto.HistoryMessage;
 import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.ShardMessage;
 import dev.lantern.simulation.machine.Machine;
@@ -12,8 +14,11 @@ import dev.lantern.simulation.machine.ReplicaMachine;
 import dev.lantern.testkit.SimulatedWorld;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Site a is destroyed while site b is stale. One log replica must then suffice (R4). */
 class SegmentRedundancyTest {
@@ -48,6 +53,27 @@ class SegmentRedundancyTest {
     assertEveryKeyIsReplayed();
   }
 
+  /** The other log replica is lost before it has served a segment to any background transfer. */
+  @ParameterizedTest(name = "incompleteIndex={0}")
+  @ValueSource(ints = {0, 1})
+  void keepsEveryApprovalWhileALogReplicaLacksSegments(int incompleteIndex) {
+    ReplicaMachine incompleteReplica = logReplicas.get(incompleteIndex);
+    ReplicaMachine completeReplica = logReplicas.get(1 - incompleteIndex);
+    cluster.dropMessages(message ->
+        isSentBy(incompleteReplica, message, SegmentRedundancyTest::isSegmentDownload)
+            || isSentBy(completeReplica, message, HistoryMessage::hasSegmentResponse));
+    finishPayments();
+    findMachines(Location.A).forEach(SegmentRedundancyTest::destroyMachine);
+    findMachines(Location.B).forEach(Machine::start);
+    waiter.requireCondition("site b leads", this::isInstalledInEpoch2);
+    world.runFor(SECONDS.toNanos(5));
+
+    destroyMachine(completeReplica);
+    cluster.dropMessages(_ -> false);
+
+    assertEveryKeyIsReplayed();
+  }
+
   @Test
   void keepsSegmentsWhoseListIsDamaged() throws IOException {
     finishPayments();
@@ -65,6 +91,23 @@ class SegmentRedundancyTest {
     cluster.dropMessages(_ -> false);
 
     assertEveryKeyIsReplayed();
+  }
+
+  private static boolean isSentBy(
+      ReplicaMachine machine, Message message, Predicate<HistoryMessage> selector) {
+    return message instanceof ShardMessage sent
+        && sent.getSender().getNode().equals(machine.getNode().name())
+        && selector.test(sent.getHistory());
+  }
+
+  private static boolean isSegmentDownload(HistoryMessage message) {
+    return message.getRangeRequest().getFileName().endsWith(".segment");
+  }
+
+  private boolean isInstalledInEpoch2() {
+    return cluster.getView().getEpoch() == 2
+        && cluster.getView().getShardsList().stream()
+            .allMatch(shard -> shard.getInstalledTerm() == shard.getTerm());
   }
 
   private void finishPayments() {

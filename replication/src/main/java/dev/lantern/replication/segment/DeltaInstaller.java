@@ -5,11 +5,13 @@ import com.google.protobuf.Message;
 import dev.lantern.replication.proto.Delta;
 import dev.lantern.replication.proto.DeltaFile;
 import dev.lantern.replication.proto.RecordChanges;
+import dev.lantern.replication.proto.SnapshotFile;
 import dev.lantern.replication.proto.TableChanges;
 import dev.lantern.replication.shard.DeltaFormat;
 import dev.lantern.replication.shard.History.DeltaContent;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.Queue;
 
@@ -38,6 +40,20 @@ final class DeltaInstaller {
     delta.getTableFilesList().forEach(file -> steps.add(() -> writeTables(file)));
     delta.getRecordFilesList().forEach(file -> steps.add(() -> writeRecords(file)));
     steps.add(() -> storage.startCheckpoint(delta.getEnd(), () -> image, onInstalled));
+    writeSegments(delta.getSegmentsList().iterator());
+  }
+
+  /** The downloaded segments are durable before the checkpoint that needs them. */
+  private void writeSegments(Iterator<SnapshotFile> segments) {
+    while (segments.hasNext()) {
+      String name = segments.next().getName();
+      if (content.files().get(name) instanceof ByteString file) {
+        storage
+            .getSegmentFiles()
+            .writeFile(name, file.toByteArray(), () -> writeSegments(segments));
+        return;
+      }
+    }
     runNextStep();
   }
 

@@ -9,6 +9,8 @@ import dev.lantern.replication.proto.Delta;
 import dev.lantern.replication.proto.DeltaFile;
 import dev.lantern.replication.proto.SnapshotFile;
 import dev.lantern.replication.proto.TableChanges;
+import dev.lantern.replication.segment.SegmentFormat;
+import dev.lantern.replication.storage.SegmentFiles;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -44,6 +46,13 @@ public final class DeltaFormat {
     return DeltaFile.newBuilder()
         .setStartIndex(startIndex)
         .setFile(SnapshotFile.newBuilder().setName(name).setByteCount(content.size()));
+  }
+
+  /** Verifies the checksums of a segment or of a delta's file, whichever {@code name} denotes. */
+  static boolean isIntact(String name, ByteString file) {
+    return name.endsWith(SegmentFiles.NAME_SUFFIX)
+        ? SegmentFormat.isIntact(file.toByteArray())
+        : isIntact(file);
   }
 
   static boolean isIntact(ByteString file) {

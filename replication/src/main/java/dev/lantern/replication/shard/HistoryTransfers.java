@@ -36,7 +36,7 @@ sealed interface HistoryTransfers permits StoreHistoryTransfers, TailArchiver {
       String requesterNode,
       SegmentList request,
       Function<String, OptionalLong> sizeFinder) {
-    SegmentList.Builder response = SegmentList.newBuilder();
+    SegmentList.Builder response = SegmentList.newBuilder().setHolder(context.getSelf());
     for (SnapshotFile file : request.getFilesList()) {
       sizeFinder
           .apply(file.getName())

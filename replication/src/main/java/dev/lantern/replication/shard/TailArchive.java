@@ -7,7 +7,6 @@ import dev.lantern.replication.proto.Delta;
 import dev.lantern.replication.proto.DeltaFile;
 import dev.lantern.replication.proto.DeltaList;
 import dev.lantern.replication.proto.SnapshotFile;
-import dev.lantern.replication.segment.SegmentFormat;
 import dev.lantern.replication.storage.SegmentFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -81,7 +80,7 @@ final class TailArchive {
     writeVerifiedFiles(files);
     DeltaList.Builder result = list.toBuilder();
     offered.getSegmentsList().stream()
-        .filter(segment -> !list.getSegmentsList().contains(segment))
+        .filter(segment -> files.containsKey(segment.getName()))
         .forEach(result::addSegments);
     int lastIndex = list.getDeltasCount() - 1;
     if (lastIndex >= 0
@@ -89,7 +88,7 @@ final class TailArchive {
         && DeltaFormat.countBytes(list.getDeltas(lastIndex)) < maxDeltaBytes) {
       result.setDeltas(lastIndex, extendDelta(list.getDeltas(lastIndex), offered));
     } else {
-      result.addDeltas(offered.toBuilder().clearSegments());
+      result.addDeltas(offered);
     }
     return writeList(result.build());
   }
@@ -129,7 +128,7 @@ final class TailArchive {
       if (isOwnFile(diskName) && diskName.endsWith(SegmentFiles.NAME_SUFFIX + SUFFIX)) {
         String name = diskName.substring(prefix.length(), diskName.length() - SUFFIX.length());
         ByteString file = readRange(name, 0, Integer.MAX_VALUE);
-        if (SegmentFormat.isIntact(file.toByteArray())) {
+        if (DeltaFormat.isIntact(name, file)) {
           list.addSegmentsBuilder().setName(name).setByteCount(file.size());
         }
       }
@@ -149,6 +148,7 @@ final class TailArchive {
         delta.toBuilder()
             .setEnd(next.getEnd())
             .setSealedEndSequence(next.getSealedEndSequence())
+            .addAllSegments(next.getSegmentsList())
             .clearTableFiles()
             .clearRecordFiles();
     delta.getRecordFilesList().stream()
@@ -206,11 +206,7 @@ final class TailArchive {
 
   /** The source's copy can be damaged, and this one could later be the last. */
   private static void verifyFile(String name, ByteString content) throws IOException {
-    boolean isIntact =
-        name.endsWith(SegmentFiles.NAME_SUFFIX)
-            ? SegmentFormat.isIntact(content.toByteArray())
-            : DeltaFormat.isIntact(content);
-    if (!isIntact || !FILE_NAME.matcher(name).matches()) {
+    if (!DeltaFormat.isIntact(name, content) || !FILE_NAME.matcher(name).matches()) {
       throw new IOException("The received file with name=" + name + " is not valid");
     }
   }

@@ -35,9 +35,10 @@ import org.slf4j.LoggerFactory;
  * tail.
  *
  * <p>A delta only saves time, and goes once the log no longer has its end. A segment can be the
- * only copy outside a lost site, and goes only when both sites have stored it (R2). The log
- * replicas copy each other's segments, since one that has missed a delta still trims its journal
- * after a skip.
+ * only copy outside a lost site, and goes only when both sites have stored it (R2). A skip discards
+ * the state from which the journal could produce the segments again. So the log replicas copy each
+ * other's segments, and a store that skips first downloads those that an in-sync log replica has
+ * not confirmed.
  */
 final class TailArchiver implements HistoryTransfers {
   private static final Logger LOG = LoggerFactory.getLogger(TailArchiver.class);
@@ -51,6 +52,7 @@ final class TailArchiver implements HistoryTransfers {
   private static final int DELETION_DELAY_TICKS = 400;
 
   private static final int CLEANUP_TICKS = 40;
+  private static final int CONFIRMATION_TICKS = 4;
   private static final int MAX_QUERIED_COUNT = 512;
 
   private interface DiskTask<T> {
@@ -63,6 +65,8 @@ final class TailArchiver implements HistoryTransfers {
 
   private final ShardContext context;
   private final TailArchive archive;
+  private final long maxDeltaBytes;
+  private final PeerCopies peerCopies;
   private final Executor diskThread;
   private final Map<String, ServedFile> filesByName = new HashMap<>();
   private final Map<String, Set<Location>> sitesBySegment = new HashMap<>();
@@ -87,11 +91,9 @@ final class TailArchiver implements HistoryTransfers {
   TailArchiver(ShardContext context, Journal journal) {
     this.context = context;
     this.diskThread = journal.getEnvironment().background();
-    this.archive =
-        new TailArchive(
-            journal.getEnvironment().disk(),
-            context.shard(),
-            TOTAL_DELTA_BYTES / context.loop().topology().getPaymentShardCount());
+    this.maxDeltaBytes = TOTAL_DELTA_BYTES / context.loop().topology().getPaymentShardCount();
+    this.archive = new TailArchive(journal.getEnvironment().disk(), context.shard(), maxDeltaBytes);
+    this.peerCopies = new PeerCopies(context);
     this.window = new TransferWindow(context.loop().scheduler().getMonotonicNanos());
     this.peerWindow = new TransferWindow(context.loop().scheduler().getMonotonicNanos());
     if (archive.hasFiles()) {
@@ -116,6 +118,8 @@ final class TailArchiver implements HistoryTransfers {
           peerWindow = new TransferWindow(context.loop().scheduler().getMonotonicNanos());
         }
         peerSegments = new ArrayDeque<>(message.getRetainedSegments().getFilesList());
+        HistoryTransfers.answerSegmentRequest(
+            context, senderNode, message.getRetainedSegments(), this::findFileSize);
       }
       case SEGMENT_REQUEST ->
           HistoryTransfers.answerSegmentRequest(
@@ -141,6 +145,9 @@ final class TailArchiver implements HistoryTransfers {
 
   @Override
   public void updateRole(ClusterView newView, ShardRole role) {
+    if (newView.getShardsCount() > 0 && !newView.equals(view)) {
+      peerCopies.updateConfiguration(newView.getShards(context.shard()));
+    }
     view = newView;
   }
 
@@ -156,6 +163,8 @@ final class TailArchiver implements HistoryTransfers {
     downloadNextDelta();
     if (++tickCount % CLEANUP_TICKS == 0 && !isWriting && download == null) {
       removeObsoleteFiles();
+    } else if (tickCount % CONFIRMATION_TICKS == 0) {
+      requestConfirmations();
     }
     downloadNextPeerSegment();
   }
@@ -164,13 +173,35 @@ final class TailArchiver implements HistoryTransfers {
   public Optional<Delta> findDelta(long index) {
     return list.getDeltasList().stream()
         .filter(delta -> delta.getEnd().getIndex() > index && isInLog(delta))
-        .findFirst();
+        .findFirst()
+        .filter(_ -> view.getShardsCount() > 0)
+        .flatMap(this::omitConfirmedFiles);
   }
 
   @Override
   public void close() {
     if (download != null) {
       download.close();
+    }
+  }
+
+  /** Yields nothing while the store would have to hold too many unconfirmed files in memory. */
+  private Optional<Delta> omitConfirmedFiles(Delta delta) {
+    List<SnapshotFile> unconfirmed =
+        peerCopies.selectUnconfirmed(delta.getSegmentsList()).stream()
+            // This copy can have come from a peer, and have another size than the leader's.
+            .map(file ->
+                file.toBuilder().setByteCount(findFileSize(file.getName()).orElse(0)).build())
+            .toList();
+    return unconfirmed.stream().mapToLong(SnapshotFile::getByteCount).sum() > maxDeltaBytes
+        ? Optional.empty()
+        : Optional.of(delta.toBuilder().clearSegments().addAllSegments(unconfirmed).build());
+  }
+
+  private void requestConfirmations() {
+    List<SnapshotFile> unconfirmed = peerCopies.selectUnconfirmed(list.getSegmentsList());
+    if (!unconfirmed.isEmpty()) {
+      sendToPeers(selectNextSegments(unconfirmed));
     }
   }
 
@@ -190,7 +221,7 @@ final class TailArchiver implements HistoryTransfers {
       if (delta.getEnd().getIndex() > lastIndex && isInLog(delta)) {
         List<SnapshotFile> files = new ArrayList<>(DeltaFormat.listFiles(delta));
         delta.getSegmentsList().stream()
-            .filter(segment -> !list.getSegmentsList().contains(segment))
+            .filter(segment -> !isRetained(segment.getName()))
             .forEach(files::add);
         download =
             new FileDownload(
@@ -248,12 +279,18 @@ final class TailArchiver implements HistoryTransfers {
         });
   }
 
+  private boolean isRetained(String name) {
+    return filesByName.get(name) instanceof ServedFile file
+        && file.deletionTick() == Long.MAX_VALUE;
+  }
+
   private void serveFile(SnapshotFile file, long deletionTick) {
     filesByName.put(file.getName(), new ServedFile(file.getByteCount(), deletionTick));
   }
 
   private void removeObsoleteFiles() {
     if (filesByName.values().removeIf(file -> file.deletionTick() <= tickCount)) {
+      peerCopies.retainFiles(filesByName.keySet());
       List<String> retainedNames = List.copyOf(filesByName.keySet());
       submitTask(
           () -> {
@@ -307,11 +344,15 @@ final class TailArchiver implements HistoryTransfers {
     }
   }
 
-  private void recordCopies(String storeNode, SegmentList response) {
+  private void recordCopies(String senderNode, SegmentList response) {
+    if (context.isLogReplica(senderNode)) {
+      peerCopies.recordCopies(response);
+      return;
+    }
     for (SnapshotFile file : response.getFilesList()) {
       sitesBySegment
           .computeIfAbsent(file.getName(), _ -> EnumSet.noneOf(Location.class))
-          .add(context.getLocation(storeNode));
+          .add(context.getLocation(senderNode));
     }
   }
 

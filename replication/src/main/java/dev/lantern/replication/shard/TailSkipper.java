@@ -5,8 +5,11 @@ import dev.lantern.replication.proto.Delta;
 import dev.lantern.replication.proto.HistoryMessage;
 import dev.lantern.replication.proto.RangeResponse;
 import dev.lantern.replication.proto.SegmentList;
+import dev.lantern.replication.proto.SnapshotFile;
 import dev.lantern.replication.shard.History.DeltaContent;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -126,16 +129,28 @@ final class TailSkipper {
           new FileDownload(
               context,
               source,
-              DeltaFormat.listFiles(delta),
+              listRequiredFiles(applier.findHistory().orElseThrow()),
               TransferWindow.createUnpaced(context.loop().scheduler().getMonotonicNanos()),
               files -> finishDownload(source, files));
     }
     updateFetcher();
   }
 
+  /** These include the segments whose only copy might otherwise be the source's (R2). */
+  private List<SnapshotFile> listRequiredFiles(History history) {
+    List<SnapshotFile> files = new ArrayList<>(DeltaFormat.listFiles(delta));
+    delta.getSegmentsList().stream()
+        .filter(segment -> history.findFileSize(segment.getName()).isEmpty())
+        .forEach(files::add);
+    return files;
+  }
+
   private void finishDownload(String source, Optional<Map<String, ByteString>> files) {
     download = null;
-    hasFailed = files.isEmpty() || !files.get().values().stream().allMatch(DeltaFormat::isIntact);
+    hasFailed =
+        files.isEmpty()
+            || !files.get().entrySet().stream()
+                .allMatch(file -> DeltaFormat.isIntact(file.getKey(), file.getValue()));
     if (!hasFailed) {
       content = new DeltaContent(delta, files.get());
     } else if (files.isPresent()) {
