@@ -16,6 +16,7 @@ import dev.lantern.gateway.admin.merchants.MerchantRoutes;
 import dev.lantern.gateway.admin.settlement.SettlementRoutes;
 import dev.lantern.gateway.api.ApiSettings;
 import dev.lantern.gateway.card.CardKeyWatcher;
+import dev.lantern.gateway.parameters.RequestFingerprinter;
 import dev.lantern.gateway.warmup.WarmUp;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.merchants.MerchantSynchronizer;
@@ -83,7 +84,7 @@ public final class GatewayProcess {
         new ApiSettings(
             new MerchantDirectory(),
             CardKeyWatcher.start(runtime.getSecrets()),
-            runtime.getSecrets().deriveKey("request fingerprint"),
+            runtime.getSecrets().deriveKey(RequestFingerprinter.KEY_PURPOSE),
             configuration.paymentShardCount(),
             !configuration.sandbox());
     port = new MerchantPort(runtime);

@@ -1,5 +1,7 @@
 package dev.lantern.cli.dev;
 
+import dev.lantern.cli.generator.GenerateLedgerCommand;
+import dev.lantern.cli.generator.ReplayKeysCommand;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.security.Secrets;
 import dev.lantern.sandbox.acquirer.AcquirerLogCommand;
@@ -23,6 +25,8 @@ import picocli.CommandLine.Parameters;
       FaultCommand.class,
       SoakCommand.class,
       CutoffCommand.class,
+      GenerateLedgerCommand.class,
+      ReplayKeysCommand.class,
       AcquirerLogCommand.class,
       InitAcquirersCommand.class,
       AcquirersCommand.class,

@@ -23,6 +23,9 @@ public final class RequestFingerprinter {
   /** A changed request goes undetected with probability 2^-64, and only the key's owner can try. */
   public static final int FINGERPRINT_BYTES = 8;
 
+  /** Names the key among those that are derived from the cluster's secrets. */
+  public static final String KEY_PURPOSE = "request fingerprint";
+
   private static final String ALGORITHM = "HmacSHA256";
   private static final VarHandle BIG_ENDIAN_INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);

@@ -8,6 +8,7 @@ import dev.lantern.replication.proto.SealedSegment;
 import dev.lantern.replication.storage.ForwardingShardStorage;
 import dev.lantern.replication.storage.SegmentFiles;
 import dev.lantern.replication.storage.ShardStorage;
+import dev.lantern.replication.storage.ShardStorage.RecordVisitor;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -220,11 +221,11 @@ public final class SegmentedStorage extends ForwardingShardStorage {
                 () -> onAdded.accept(false))));
   }
 
-  boolean hasUnbuiltSegments() {
+  public boolean hasUnbuiltSegments() {
     return !unbuiltSegments.isEmpty();
   }
 
-  long getSealedEnd() {
+  public long getSealedEnd() {
     return catalog.getSealedEnd();
   }
 

@@ -13,6 +13,9 @@ import java.nio.file.StandardOpenOption;
 
 /** The files of a sandbox cluster. */
 public record ClusterDirectory(Path root) {
+  /** Beside the configuration file of any cluster whose ledger began as a generated one. */
+  public static final String LEDGER_PLAN_FILE_NAME = "generated-ledger.json";
+
   public Path getManifestFile() {
     return root.resolve("cluster.json");
   }

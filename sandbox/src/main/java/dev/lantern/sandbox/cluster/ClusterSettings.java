@@ -37,6 +37,7 @@ public record ClusterSettings(
     // A directory of release 0.1.0 has neither of these settings, and gets 0.
     @JsonSetter(nulls = Nulls.AS_EMPTY) int edgeCount,
     @JsonSetter(nulls = Nulls.AS_EMPTY) int rsaKeyBits,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) long ledgerSize,
     WitnessLayout witnessLayout) {
   static final int MAX_EDGE_COUNT = 8;
 
@@ -58,6 +59,7 @@ public record ClusterSettings(
     require(
         Set.of(0, 2048, 3072, 4096).contains(rsaKeyBits),
         "--rsa-key-bits must be 0, 2048, 3072 or 4096");
+    require(ledgerSize >= 0, "--ledger-size must not be negative");
     requireRange("--shards", shardCount, 1, ClusterConfiguration.MAX_PAYMENT_SHARD_COUNT);
     requireRange("--replicas-per-site", replicasPerSite, 1, Math.min(3, storesPerSite));
     requireRange("--gateway-workers", gatewayWorkerCount, 1, 64);
@@ -104,6 +106,7 @@ public record ClusterSettings(
         /* directLinks= */ false,
         /* edgeCount= */ 2,
         /* rsaKeyBits= */ 0,
+        /* ledgerSize= */ 0,
         WitnessLayout.THIRD);
   }
 }

@@ -25,6 +25,12 @@ public final class ClusterSettingsOptions {
   private @Nullable Integer merchantCount;
 
   @Option(
+      names = "--ledger-size",
+      paramLabel = "N",
+      description = "Settled payments to generate before the first start. Default: 0.")
+  private @Nullable Long ledgerSize;
+
+  @Option(
       names = "--site-latency-ms",
       paramLabel = "MS",
       description =
@@ -189,6 +195,7 @@ public final class ClusterSettingsOptions {
     requireUnchanged("--shards", shardCount, stored.shardCount());
     requireUnchanged("--replicas-per-site", replicasPerSite, stored.replicasPerSite());
     requireUnchanged("--rsa-key-bits", rsaKeyBits, stored.rsaKeyBits());
+    requireUnchanged("--ledger-size", ledgerSize, stored.ledgerSize());
     return applyTo(stored);
   }
 
@@ -217,17 +224,18 @@ public final class ClusterSettingsOptions {
           requireNonNullElse(directLinks, base.directLinks()),
           requireNonNullElse(edgeCount, base.edgeCount()),
           requireNonNullElse(rsaKeyBits, base.rsaKeyBits()),
+          requireNonNullElse(ledgerSize, base.ledgerSize()),
           requireNonNullElse(witnessLayout, base.witnessLayout()));
     } catch (IllegalArgumentException e) {
       throw new OperationException(String.valueOf(e.getMessage()));
     }
   }
 
-  private static void requireUnchanged(String option, @Nullable Integer value, int storedValue) {
-    if (value != null && value != storedValue) {
+  private static void requireUnchanged(String option, @Nullable Number value, long storedValue) {
+    if (value != null && value.longValue() != storedValue) {
       throw new OperationException(
           "This cluster was created with %s %d, which cannot change to %d; use a new directory"
-              .formatted(option, storedValue, value));
+              .formatted(option, storedValue, value.longValue()));
     }
   }
 }

@@ -99,7 +99,7 @@ public final class SandboxCluster {
         throw new OperationException(
             "Port " + settings.basePort() + " is in use; choose another --base-port");
       }
-      writeConfiguration();
+      writeConfiguration(progress);
     }
     try {
       List<ManagedProcess> stoppedProcesses =
@@ -229,7 +229,7 @@ public final class SandboxCluster {
   }
 
   /** The settings are written last: a directory that has them is never initialized again. */
-  private void writeConfiguration() throws IOException {
+  private void writeConfiguration(Consumer<String> progress) throws IOException {
     Files.createDirectories(directory.getRunDirectory());
     Files.createDirectories(directory.getLogDirectory());
     ClusterConfiguration configuration =
@@ -250,6 +250,16 @@ public final class SandboxCluster {
       if (settings.rsaKeyBits() > 0) {
         SecretsInitializer.issueRsaMerchantCertificate(
             ConfigurationFile.read(directory.getConfigurationFile()), settings.rsaKeyBits());
+      }
+      if (settings.ledgerSize() > 0) {
+        progress.accept("Generating a ledger of " + settings.ledgerSize() + " payments");
+        runCommand(
+                "dev",
+                "generate-ledger",
+                "--payments=" + settings.ledgerSize(),
+                "--merchants=" + settings.merchantCount(),
+                "--merchants-file=" + directory.getMerchantsFile())
+            .requireSuccess();
       }
     }
     ClusterDirectory.writeJson(

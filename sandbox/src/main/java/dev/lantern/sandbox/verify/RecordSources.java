@@ -1,6 +1,8 @@
 package dev.lantern.sandbox.verify;
 
 import com.google.protobuf.Message;
+import dev.lantern.common.Json;
+import dev.lantern.sandbox.cluster.ClusterDirectory;
 import dev.lantern.sandbox.cluster.Launcher;
 import dev.lantern.sandbox.history.HistoryReader;
 import dev.lantern.sandbox.history.JsonLines;
@@ -10,7 +12,9 @@ import dev.lantern.sandbox.verify.proto.ExceptionRecord;
 import dev.lantern.sandbox.verify.proto.LedgerPayment;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 
 /** Where the checker's inputs come from. */
@@ -50,10 +54,22 @@ public final class RecordSources {
         "--dir=" + directory);
   }
 
-  /** Runs {@code lantern ledger export} against the sandbox in {@code directory}. */
+  /**
+   * Runs {@code lantern ledger export} against the sandbox in {@code directory}. It leaves out a
+   * generated ledger, which no merchant or acquirer has a record of.
+   */
   public static RecordSource<LedgerPayment> fromLedgerExport(Path directory) {
+    Path planFile = directory.resolve(ClusterDirectory.LEDGER_PLAN_FILE_NAME);
+    long fromMs =
+        Files.exists(planFile)
+            ? Json.MAPPER.readTree(planFile).required("end_time_ms").asLong()
+            : 0;
     return fromCommand(
-        LedgerPayment.getDefaultInstance(), "ledger", "export", "--dir=" + directory);
+        LedgerPayment.getDefaultInstance(),
+        "ledger",
+        "export",
+        "--from=" + Instant.ofEpochMilli(fromMs),
+        "--dir=" + directory);
   }
 
   /** Runs {@code lantern dev acquirer-log} against the sandbox in {@code directory}. */

@@ -122,6 +122,10 @@ public final class StorageEngine implements AutoCloseable {
   }
 
   private Path getShardPath(int shard) {
+    return getShardPath(directory, shard);
+  }
+
+  static Path getShardPath(Path directory, int shard) {
     return directory.resolve("shard-" + shard);
   }
 
