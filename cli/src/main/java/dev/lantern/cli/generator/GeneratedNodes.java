@@ -42,7 +42,9 @@ record GeneratedNodes(
           || Files.exists(node.dataDirectory().resolve(StoreProcess.SHARDS_DIRECTORY))
           || (Files.exists(witnessFile)
               && !ByteString.copyFrom(Files.readAllBytes(witnessFile))
-                  .equals(InitialState.createContent(configuration.toTopology(), configuration.replicasPerSite())))) {
+                  .equals(
+                      InitialState.createContent(
+                          configuration.toTopology(), configuration.replicasPerSite())))) {
         throw new OperationException(
             node.dataDirectory() + " holds data. A ledger can be generated only for a new cluster");
       }
@@ -81,7 +83,13 @@ record GeneratedNodes(
   void bindWitnesses() throws IOException {
     for (NodeConfiguration node : nodes) {
       if (node.role() == Role.WITNESS && Files.deleteIfExists(WitnessStateFile.getPath(node))) {
-        WitnessStateFile.createFile(node, InitialState.createPrefilledContent(configuration.toTopology(), configuration.replicasPerSite(), plan.endTimeMs(), OfflineReplica.TERM));
+        WitnessStateFile.createFile(
+            node,
+            InitialState.createPrefilledContent(
+                configuration.toTopology(),
+                configuration.replicasPerSite(),
+                plan.endTimeMs(),
+                OfflineReplica.TERM));
       }
     }
   }

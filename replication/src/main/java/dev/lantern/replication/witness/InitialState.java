@@ -35,9 +35,14 @@ public final class InitialState {
    * Returns the content of a witness file for a new cluster whose stores were all given the same
    * state, with {@code clusterId}, as if by the leaders of {@code term}.
    */
-  public static ByteString createPrefilledContent(Topology topology, int replicasPerSite, long clusterId, long term) {
+  public static ByteString createPrefilledContent(
+      Topology topology, int replicasPerSite, long clusterId, long term) {
     WitnessState.Builder state = createState(topology, replicasPerSite).toBuilder();
-    state.getViewBuilder().setClusterId(clusterId).getShardsBuilderList().forEach(shard -> shard.setTerm(term));
+    state
+        .getViewBuilder()
+        .setClusterId(clusterId)
+        .getShardsBuilderList()
+        .forEach(shard -> shard.setTerm(term));
     return encodeState(state.build());
   }
 
