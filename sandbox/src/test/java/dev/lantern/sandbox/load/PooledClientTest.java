@@ -9,6 +9,7 @@ import dev.lantern.sandbox.load.FakeGateway.Call;
 import io.netty.channel.Channel;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
@@ -171,6 +172,30 @@ class PooledClientTest {
 
       assertThat(report.getTotals().getErrorCount()).isZero();
       assertThat(seenSources).containsExactlyInAnyOrderElementsOf(sources);
+    }
+  }
+
+  @Test
+  void skipsArrivalsForSlowHandshakesOnlyInTheWarmUp() throws Exception {
+    profile.withRate(400).withWarmUp(Duration.ofSeconds(2)).withDrainTimeout(Duration.ofSeconds(1));
+    // Every second connection is accepted by the kernel, and never finishes its handshake.
+    try (ServerSocket silent = new ServerSocket(0, 1_000, InetAddress.getLoopbackAddress())) {
+      URI silentUrl = URI.create("https://localhost:" + silent.getLocalPort());
+      LoadReport report =
+          runLoad(
+              target ->
+                  new LoadTarget(
+                      List.of(target.urls().getFirst(), silentUrl),
+                      target.caCertificate(),
+                      target.merchantsFile(),
+                      List.of(),
+                      List.of()),
+              _ -> {});
+
+      long measuredCount = report.getTotals().getRequestCount();
+      assertThat(measuredCount).isGreaterThan(300);
+      assertThat(history.size() - measuredCount)
+          .isBetween(1L, 2L * LoadWorker.MAX_WARM_UP_CONNECTING_COUNT);
     }
   }
 
