@@ -20,6 +20,10 @@
       <artifactId>commons-csv</artifactId>
     </dependency>
     <dependency>
+      <groupId>commons-validator</groupId>
+      <artifactId>commons-validator</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.lantern</groupId>
       <artifactId>lantern-testkit</artifactId>
       <version>${project.version}</version>

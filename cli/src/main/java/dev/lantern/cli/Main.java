@@ -8,6 +8,7 @@ import dev.lantern.cli.load.HistoryCommand;
 import dev.lantern.cli.load.LoadCommand;
 import dev.lantern.cli.load.VerifyCommand;
 import dev.lantern.cli.merchant.MerchantCommand;
+import dev.lantern.cli.payout.PayoutCommands;
 import dev.lantern.cli.settlement.SettlementCommand;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.runtime.Location;
@@ -57,6 +58,7 @@ public final class Main {
           MerchantCommand.class,
           CardKeyCommand.class,
           SettlementCommand.class,
+          PayoutCommands.class,
           LedgerCommand.class,
           BackupCommand.class,
           DevCommand.class,

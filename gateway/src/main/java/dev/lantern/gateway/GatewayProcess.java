@@ -13,6 +13,7 @@ import dev.lantern.common.warmup.ClassPreloader;
 import dev.lantern.common.warmup.WarmUpRunner;
 import dev.lantern.gateway.admin.ledger.LedgerRoutes;
 import dev.lantern.gateway.admin.merchants.MerchantRoutes;
+import dev.lantern.gateway.admin.payouts.PayoutRoutes;
 import dev.lantern.gateway.admin.settlement.SettlementRoutes;
 import dev.lantern.gateway.api.ApiSettings;
 import dev.lantern.gateway.card.CardKeyWatcher;
@@ -149,6 +150,12 @@ public final class GatewayProcess {
         .getAdminServer()
         .setPreferenceCondition(() -> getLease().getValidEpoch() != Lease.NO_EPOCH);
     new LedgerRoutes(firstLoop, firstWorker.getShardClient(), runtime.getTopology())
+        .addRoutes(runtime.getAdminServer());
+    new PayoutRoutes(
+            firstLoop,
+            firstWorker.getShardClient(),
+            runtime.getConfiguration(),
+            apiSettings.merchants())
         .addRoutes(runtime.getAdminServer());
     SettlementRoutes.addRoutesAndMetrics(runtime, firstWorker.getPorts(), apiSettings.merchants());
     runtime

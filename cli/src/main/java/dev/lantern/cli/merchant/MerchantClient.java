@@ -2,6 +2,7 @@ package dev.lantern.cli.merchant;
 
 import static dev.lantern.gateway.admin.merchants.MerchantAdminApi.PATH;
 
+import dev.lantern.common.OperationException;
 import dev.lantern.common.admin.AdminClient;
 import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.common.config.ClusterConfiguration;
@@ -17,16 +18,26 @@ import dev.lantern.gateway.admin.merchants.MerchantAdminApi.Options;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.OptionsRequest;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.ProfileChange;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.ProfilesRequest;
+import dev.lantern.gateway.admin.payouts.PayoutAdminApi;
+import dev.lantern.gateway.admin.payouts.PayoutAdminApi.Billing;
+import dev.lantern.gateway.admin.payouts.PayoutAdminApi.BillingRequest;
+import dev.lantern.gateway.admin.payouts.PayoutAdminApi.BillingSettings;
 import dev.lantern.payments.merchants.ApiKeys;
+import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.merchants.MerchantIds;
+import dev.lantern.payments.merchants.MerchantRegistry;
 import dev.lantern.payments.merchants.RestrictedKeys;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 
 /** Calls the merchant routes of whichever gateway answers. */
 final class MerchantClient implements AutoCloseable {
@@ -93,6 +104,38 @@ final class MerchantClient implements AutoCloseable {
         MerchantAdminApi.PROFILES_PATH,
         new ProfilesRequest(createOperationId(), changes),
         Object.class);
+  }
+
+  Billing getBilling(String id) {
+    String segment = URLEncoder.encode(id.strip(), StandardCharsets.UTF_8);
+    return admin.get(PayoutAdminApi.BILLING_PATH + "/" + segment, Billing.class);
+  }
+
+  /** Throws if one of {@code changes} names a plan that does not exist. */
+  void requireFeePlans(List<Billing> changes) {
+    Set<String> names = new TreeSet<>();
+    changes.stream().map(Billing::feePlan).filter(Objects::nonNull).forEach(names::add);
+    names.remove(MerchantDirectory.DEFAULT_PLAN);
+    if (!names.isEmpty()) {
+      admin
+          .get(PayoutAdminApi.BILLING_PATH, BillingSettings.class)
+          .plans()
+          .forEach(plan -> names.remove(plan.name()));
+    }
+    if (!names.isEmpty()) {
+      throw new OperationException(
+          "The fee plans " + names + " do not exist; create them with 'lantern payout set-plan'");
+    }
+  }
+
+  void changeBilling(List<Billing> changes) {
+    changes.stream()
+        .gather(Gatherers.windowFixed(MerchantRegistry.MAX_CHUNK_SIZE))
+        .forEach(chunk ->
+            admin.post(
+                PayoutAdminApi.BILLING_PATH,
+                new BillingRequest(createOperationId(), null, null, chunk),
+                Object.class));
   }
 
   /** Posts to the route below the merchant whose path consists of {@code segments}. */

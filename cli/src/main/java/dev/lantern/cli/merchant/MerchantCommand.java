@@ -27,6 +27,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       MerchantImportCommand.class,
       ProfileImportCommand.class,
+      BillingCommands.Change.class,
+      BillingCommands.Import.class,
       MerchantConfigureCommand.class
     })
 public final class MerchantCommand {

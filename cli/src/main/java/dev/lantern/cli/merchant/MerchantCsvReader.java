@@ -1,11 +1,14 @@
 package dev.lantern.cli.merchant;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.lantern.cli.merchant.CsvTable.Column;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi;
+import dev.lantern.gateway.admin.payouts.PayoutAdminApi.Billing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the merchants to create from CSV. */
 final class MerchantCsvReader {
@@ -16,7 +19,12 @@ final class MerchantCsvReader {
   private static final Column EMAIL = new Column(false, "email", "emailaddress", "contactemail");
 
   /** One merchant. {@code rowNumber} counts from 1, as a spreadsheet does. */
-  record Row(@JsonIgnore long rowNumber, String reference, String name, String email) {}
+  record Row(
+      @JsonIgnore long rowNumber,
+      String reference,
+      String name,
+      String email,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Billing billing) {}
 
   private final Map<String, Long> rowNumbersByReference = new HashMap<>();
 
@@ -26,7 +34,7 @@ final class MerchantCsvReader {
   static List<Row> parseMerchants(String text) {
     return CsvTable.parseRows(
         text,
-        List.of(REFERENCE, NAME, EMAIL),
+        BillingColumns.appendTo(REFERENCE, NAME, EMAIL),
         MerchantAdminApi.MAX_IMPORT_SIZE,
         new MerchantCsvReader()::parseRow);
   }
@@ -41,6 +49,7 @@ final class MerchantCsvReader {
       throw new IllegalArgumentException(
           "reference '" + reference + "' is already in row " + earlierRowNumber);
     }
-    return new Row(row.getNumber(), reference, name, email);
+    return new Row(
+        row.getNumber(), reference, name, email, BillingColumns.parseBilling(row, reference));
   }
 }

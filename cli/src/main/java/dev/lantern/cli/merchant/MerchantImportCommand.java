@@ -9,13 +9,16 @@ import dev.lantern.common.cli.ClusterOptions;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.MerchantView;
 import dev.lantern.gateway.admin.merchants.MerchantAdminApi.NewMerchant;
+import dev.lantern.gateway.admin.payouts.PayoutAdminApi.Billing;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -28,7 +31,7 @@ import picocli.CommandLine.Option;
     name = "import",
     description = {
       "Create the merchants of a CSV file, all of them or none.",
-      "The columns are reference, name and, optionally, email."
+      "The columns are reference, name and, optionally, email and those of import-billing."
     })
 final class MerchantImportCommand implements Callable<Integer> {
   @Mixin private ClusterOptions cluster = new ClusterOptions();
@@ -66,6 +69,7 @@ final class MerchantImportCommand implements Callable<Integer> {
           rows.stream()
               .map(row -> new IssuedKey("", row.reference(), row.name(), client.generateKey(), ""))
               .toList();
+      client.requireFeePlans(rows.stream().map(Row::billing).filter(Objects::nonNull).toList());
       // Saved first: if this process dies after the commit, the keys must not be lost.
       reserveFile(outputFile);
       writeKeys(outputFile, keys);
@@ -77,8 +81,29 @@ final class MerchantImportCommand implements Callable<Integer> {
               .mapToObj(
                   index -> IssuedKey.forMerchant(merchants.get(index), keys.get(index).apiKey()))
               .toList());
+      importBilling(client, rows, merchants);
     }
     System.err.println("Imported " + rows.size() + " merchants; their keys are in " + outputFile);
+  }
+
+  private static void importBilling(
+      MerchantClient client, List<Row> rows, List<MerchantView> merchants) {
+    List<Billing> changes = new ArrayList<>();
+    for (int index = 0; index < rows.size(); index++) {
+      if (rows.get(index).billing() instanceof Billing billing) {
+        changes.add(
+            new Billing(merchants.get(index).id(), billing.feePlan(), billing.bankAccounts()));
+      }
+    }
+    try {
+      client.changeBilling(changes);
+    } catch (AdminException e) {
+      throw new OperationException(
+          e.getMessage()
+              + "\nThe merchants and their keys exist. For their plans and bank accounts, give the"
+              + " same file to 'lantern merchant import-billing'.",
+          e);
+    }
   }
 
   /** Creation is atomic, so only one of two simultaneous imports may write or delete the file. */

@@ -72,7 +72,7 @@ final class ProfileImportCommand implements Callable<Integer> {
     }
   }
 
-  private static UnaryOperator<String> createResolver(MerchantClient client) {
+  static UnaryOperator<String> createResolver(MerchantClient client) {
     Set<String> ids = new HashSet<>();
     Map<String, String> idsByReference = new HashMap<>();
     client.visitMerchants(merchant -> {

@@ -59,6 +59,10 @@ public final class Currencies {
     return isAmbiguous(code) || WITHDRAWN_CODES.contains(code) ? null : DEFINITIONS.get(code);
   }
 
+  public static boolean isKnown(String code) {
+    return DEFINITIONS.containsKey(code);
+  }
+
   /** Returns whether Stripe integrations disagree on the value of an amount in {@code code}. */
   public static boolean isAmbiguous(String code) {
     return AMBIGUOUS_CODES.contains(code);

@@ -9,6 +9,7 @@ import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationView;
+import dev.lantern.payments.proto.ReadTransactions;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -38,7 +39,7 @@ final class ListQuery {
           case PAYMENT_INTENT, CHARGE, PAYMENT_METHOD -> Listing.PAYMENTS;
           case CUSTOMER, SETUP_INTENT -> Listing.CUSTOMER_INDEX;
           case REFUND -> Listing.REFUNDS;
-          case BALANCE_TRANSACTION, EVENT -> Listing.PAYMENT_SUCCEEDED;
+          case BALANCE_TRANSACTION, PAYOUT, EVENT -> Listing.PAYMENT_SUCCEEDED;
         };
     this.parameters = new ListParameters(call, type, filterKeys);
     this.query = parameters.getQuery();
@@ -51,6 +52,16 @@ final class ListQuery {
             call,
             query.addAllListings(listings),
             page -> respondWithPage(page.getViewsList(), page.getHasMore())));
+  }
+
+  /**
+   * Answers with a page of the balance transactions in {@code listings} that pass {@code filter}.
+   */
+  void respondWithTransactions(
+      TransactionStore transactions, List<Listing> listings, ReadTransactions.Builder filter) {
+    resolveCursor(() ->
+        transactions.respondWithPage(
+            call, filter.setQuery(query.addAllListings(listings)), writer));
   }
 
   /** Answers with a page of the customers or SetupIntents in {@code index}. */

@@ -70,7 +70,7 @@ public final class MerchantApi {
     customers.addRoutes(router, store, cvcs);
     PaymentSubmitter payments =
         new PaymentSubmitter(
-            submissions, customers.cards(), new CardSelector(customers), cvcs, format);
+            submissions, customers.cards(), new CardSelector(customers), cvcs, format, merchants);
     new NewPaymentEndpoint(submissions, payments, format, isLiveMode).addRoutes(router);
     new RevisionEndpoints(submissions, store, payments, format, isLiveMode).addRoutes(router);
     new NewCardEndpoint(submissions, customers, cvcs).addRoutes(router);
@@ -79,7 +79,9 @@ public final class MerchantApi {
     new RefundEndpoints(submissions, store, format, isLiveMode).addRoutes(router);
     new AccountEndpoint(isLiveMode).addRoutes(router);
     this.browserAccess = new BrowserAccess(scheduler, router, submissions, format);
-    new BalanceEndpoints(store, isLiveMode).addRoutes(router);
+    TransactionStore transactions = new TransactionStore(queries, format, paymentShardCount);
+    new BalanceEndpoints(store, transactions, isLiveMode).addRoutes(router);
+    new PayoutEndpoints(transactions, isLiveMode).addRoutes(router);
     new EventEndpoints(store, format, new EventWriter(isLiveMode, customers.personalData()))
         .addRoutes(router);
   }

@@ -7,6 +7,8 @@ import dev.lantern.gateway.validation.Amounts;
 import dev.lantern.gateway.validation.CardUsageParameters;
 import dev.lantern.gateway.validation.PaymentParameters;
 import dev.lantern.gateway.validation.StatementDescriptors;
+import dev.lantern.payments.merchants.MerchantDirectory;
+import dev.lantern.payments.proto.FeeTerms;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Revision;
@@ -22,7 +24,8 @@ record PaymentSubmitter(
     StoredCards cards,
     CardSelector cardSelector,
     KeptCvcs cvcs,
-    ApiFormat format) {
+    ApiFormat format,
+    MerchantDirectory merchants) {
   /** Charges the card of the request, or else the one that an earlier request has set. */
   void submitAttempt(
       OperationRequest submission, PaymentParameters payment, @Nullable Revision revision) {
@@ -60,6 +63,10 @@ record PaymentSubmitter(
         cards
             .createOperation(card.method(), payment.details())
             .setKind(payment.isManualCapture() ? OperationKind.AUTHORIZATION : OperationKind.SALE);
+    if (merchants.findFeeTerms(submission.call().getMerchant(), payment.currency().code())
+        instanceof FeeTerms terms) {
+      operation.setFeeTerms(terms);
+    }
     submissions.submitOperation(
         submission,
         completeOperation(operation, payment, revision),

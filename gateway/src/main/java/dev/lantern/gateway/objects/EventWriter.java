@@ -68,6 +68,8 @@ public final class EventWriter {
           SETUP_FAILED,
           SETUP_CANCELED ->
           customerWriter.writeObject(json, event.getOperation(), Expansions.NONE);
+      case PAYOUT_CREATED, PAYOUT_PAID, PAYOUT_FAILED ->
+          PayoutWriter.writePayout(json, event.getOperation(), isLiveMode);
       case CHARGE_REFUNDED -> chargeWriter.writeRefundedCharge(json, view, includesLists);
       case CHARGE_SUCCEEDED, CHARGE_FAILED, CHARGE_CAPTURED, CHARGE_EXPIRED ->
           chargeWriter.writeCharge(

@@ -10,6 +10,7 @@ import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.proto.Posting;
 import java.util.Locale;
 import java.util.OptionalLong;
 
@@ -20,6 +21,8 @@ public enum ObjectType {
   PAYMENT_METHOD("pm_"),
   REFUND("re_"),
   BALANCE_TRANSACTION("txn_"),
+  /** Its id is derived from its run, merchant and currency, and holds no reference. */
+  PAYOUT("po_"),
   EVENT("evt_"),
   CUSTOMER(CardUsageParameters.CUSTOMER_ID_PREFIX),
   SETUP_INTENT("seti_");
@@ -64,6 +67,7 @@ public enum ObjectType {
       case PAYMENT_METHOD -> kind == OperationKind.PAYMENT_METHOD || Operations.isPayment(kind);
       case CUSTOMER -> CustomerChanges.hasType(operation, CustomerChange.Type.CUSTOMER_CREATED);
       case SETUP_INTENT -> CustomerChanges.hasType(operation, CustomerChange.Type.SETUP_CREATED);
+      case PAYOUT -> operation.getPosting().getType() == Posting.Type.PAYOUT;
       case REFUND -> kind == OperationKind.REFUND;
       case BALANCE_TRANSACTION -> {
         Listing event = Operations.findEventListing(operation);

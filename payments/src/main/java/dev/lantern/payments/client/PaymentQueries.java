@@ -235,7 +235,7 @@ public final class PaymentQueries {
   }
 
   /** Passes the responses on in the order of their shards. */
-  private <R extends Message> void callShards(
+  public <R extends Message> void callShards(
       int merchant,
       Map<Integer, ? extends Message> requestsByShard,
       R prototype,

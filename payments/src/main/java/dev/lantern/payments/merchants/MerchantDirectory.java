@@ -3,12 +3,17 @@ package dev.lantern.payments.merchants;
 import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.CardAcceptor;
 import dev.lantern.payments.merchants.proto.ApiKeyRecord;
+import dev.lantern.payments.merchants.proto.BillingSettingsChange;
 import dev.lantern.payments.merchants.proto.MerchantChanges;
 import dev.lantern.payments.merchants.proto.MerchantRecord;
+import dev.lantern.payments.proto.BankAccount;
+import dev.lantern.payments.proto.FeePlan;
+import dev.lantern.payments.proto.FeeTerms;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * MerchantSynchronizer} writes.
  */
 public final class MerchantDirectory {
+  /** The plan of each merchant that has no other. It is free until the operator sets it. */
+  public static final String DEFAULT_PLAN = "default";
+
   private volatile Table table = new Table();
   private @Nullable Table loadingTable = new Table();
   private volatile boolean isLoaded;
@@ -56,6 +64,26 @@ public final class MerchantDirectory {
     return merchant == null ? CardAcceptor.getDefaultInstance() : merchant.details().getAcceptor();
   }
 
+  /** Returns what {@code merchant} now pays for a payment in {@code currency}; null if no plan. */
+  public @Nullable FeeTerms findFeeTerms(Merchant merchant, String currency) {
+    String name = merchant.details().getBilling().getFeePlan();
+    FeeSchedule schedule = table.feeSchedules.get(name.isEmpty() ? DEFAULT_PLAN : name);
+    return schedule == null ? null : schedule.getTerms(currency);
+  }
+
+  public boolean hasFeePlan(String name) {
+    return name.equals(DEFAULT_PLAN) || table.feeSchedules.containsKey(name);
+  }
+
+  public List<FeePlan> listFeePlans() {
+    return new TreeMap<>(table.feeSchedules).values().stream().map(FeeSchedule::getPlan).toList();
+  }
+
+  /** Returns the operator's accounts, from which payouts are made. */
+  public List<BankAccount> getDebtorAccounts() {
+    return table.debtorAccounts;
+  }
+
   /** Returns at most {@code limit} merchants with numbers above {@code afterNumber}, in order. */
   public List<Merchant> listMerchants(int afterNumber, int limit) {
     Table currentTable = table;
@@ -71,6 +99,7 @@ public final class MerchantDirectory {
       loadingTable = new Table();
     }
     Table targetTable = loadingTable == null ? table : loadingTable;
+    changes.getBillingSettingsList().forEach(targetTable::putBillingSettings);
     changes.getMerchantsList().forEach(targetTable::putMerchant);
     if (!changes.getHasMore()) {
       table = targetTable;
@@ -83,6 +112,15 @@ public final class MerchantDirectory {
     private final Map<ByteString, Merchant> merchantsByKeyHash = new ConcurrentHashMap<>();
     private final Map<Integer, Merchant> merchantsByNumber = new ConcurrentHashMap<>();
     private final NavigableSet<Integer> numbers = new ConcurrentSkipListSet<>();
+    private final Map<String, FeeSchedule> feeSchedules = new ConcurrentHashMap<>();
+    private volatile List<BankAccount> debtorAccounts = List.of();
+
+    private void putBillingSettings(BillingSettingsChange change) {
+      change
+          .getFeePlansList()
+          .forEach(plan -> feeSchedules.put(plan.getName(), new FeeSchedule(plan)));
+      debtorAccounts = BankAccounts.applyChanges(debtorAccounts, change.getDebtorAccountsList());
+    }
 
     /** Adds before it removes, so that a key in both versions never fails a concurrent lookup. */
     private void putMerchant(MerchantRecord record) {

@@ -15,6 +15,8 @@ import com.google.protobuf.ByteString;
 import dev.lantern.payments.merchants.MerchantTables.UniqueIndex;
 import dev.lantern.payments.merchants.proto.AcceptorChange;
 import dev.lantern.payments.merchants.proto.ApiKeyRecord;
+import dev.lantern.payments.merchants.proto.BillingChange;
+import dev.lantern.payments.merchants.proto.ChangeBilling;
 import dev.lantern.payments.merchants.proto.ChangeCursor;
 import dev.lantern.payments.merchants.proto.ChangeLogEntry;
 import dev.lantern.payments.merchants.proto.ChunkResult;
@@ -31,6 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.ToIntFunction;
 
 /**
  * The replicated merchants: a pure function of the committed {@link MerchantCommand}s.
@@ -93,6 +97,7 @@ public final class MerchantRegistry {
         switch (command.getChangeCase()) {
           case UPDATE -> updateMerchant(command);
           case CHANGE_ACCEPTORS -> changeAcceptors(command);
+          case CHANGE_BILLING -> changeBilling(command);
           default -> stageMerchants(command);
         };
     tables.putChunk(
@@ -104,6 +109,7 @@ public final class MerchantRegistry {
       progress.setState(OPERATION_STATE_CANCELLED);
     } else if (command.hasUpdate()
         || command.hasChangeAcceptors()
+        || command.hasChangeBilling()
         || command.getCreate().getIsLastChunk()) {
       progress.setState(OPERATION_STATE_PUBLISHED);
       publishChunks(operationId, chunkIndex + 1, term);
@@ -127,6 +133,9 @@ public final class MerchantRegistry {
       StoredChunk chunk =
           tables.findChunk(change.getOperationId(), change.getChunkIndex()).orElseThrow();
       page.addAllMerchants(chunk.getResult().getMerchantsList());
+      if (chunk.getResult().hasBillingSettings()) {
+        page.addBillingSettings(chunk.getResult().getBillingSettings());
+      }
       cursor.setSequence(cursor.getSequence() + 1).setTerm(change.getTerm());
     }
     return page.setCursor(cursor).setHasMore(cursor.getSequence() < lastSequence).build();
@@ -183,23 +192,46 @@ public final class MerchantRegistry {
   }
 
   private ChunkResult changeAcceptors(MerchantCommand command) {
-    List<AcceptorChange> changes = command.getChangeAcceptors().getChangesList();
+    return changeMerchants(
+        command,
+        command.getChangeAcceptors().getChangesList(),
+        AcceptorChange::getNumber,
+        (merchant, change) ->
+            merchant.toBuilder()
+                .setAcceptor(AcceptorChanges.applyChange(merchant.getAcceptor(), change))
+                .build());
+  }
+
+  private ChunkResult changeBilling(MerchantCommand command) {
+    ChangeBilling change = command.getChangeBilling();
+    ChunkResult result =
+        changeMerchants(
+            command,
+            change.getMerchantsList(),
+            BillingChange::getNumber,
+            BankAccounts::applyChange);
+    return change.hasSettings()
+        ? result.toBuilder().setBillingSettings(change.getSettings()).build()
+        : result;
+  }
+
+  private <T> ChunkResult changeMerchants(
+      MerchantCommand command,
+      List<T> changes,
+      ToIntFunction<T> getNumber,
+      BiFunction<MerchantRecord, T, MerchantRecord> applyChange) {
     Map<Integer, MerchantRecord> merchants = new TreeMap<>();
     for (int index = 0; index < changes.size(); index++) {
-      AcceptorChange change = changes.get(index);
+      T change = changes.get(index);
       MerchantRecord merchant =
           merchants.computeIfAbsent(
-              change.getNumber(),
+              getNumber.applyAsInt(change),
               number ->
                   findPublishedMerchant(number).map(StoredMerchant::getMerchant).orElse(null));
       if (merchant == null) {
         return rejectChunk(REJECTION_REASON_UNKNOWN_MERCHANT, index);
       }
-      merchants.put(
-          change.getNumber(),
-          merchant.toBuilder()
-              .setAcceptor(AcceptorChanges.applyChange(merchant.getAcceptor(), change))
-              .build());
+      merchants.put(merchant.getNumber(), applyChange.apply(merchant, change));
     }
     ChunkResult.Builder result = ChunkResult.newBuilder();
     merchants.values().forEach(merchant -> result.addMerchants(storeMerchant(merchant, command)));

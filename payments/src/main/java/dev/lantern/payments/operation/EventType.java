@@ -4,6 +4,7 @@ import dev.lantern.payments.proto.Listing;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.proto.Posting;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -27,6 +28,9 @@ public enum EventType {
   CHARGE_FAILED("charge.failed", 2),
   CHARGE_CAPTURED("charge.captured", 3),
   CHARGE_REFUND_UPDATED("charge.refund.updated", 3),
+  PAYOUT_CREATED("payout.created", 0),
+  PAYOUT_PAID("payout.paid", 1),
+  PAYOUT_FAILED("payout.failed", 0),
   CUSTOMER_CREATED("customer.created", 0),
   CUSTOMER_UPDATED("customer.updated", 0),
   CUSTOMER_DELETED("customer.deleted", 0),
@@ -83,6 +87,7 @@ public enum EventType {
       case REFUND_UPDATED, CHARGE_REFUND_UPDATED ->
           List.of(Listing.REFUND_SUCCEEDED, Listing.REFUND_FAILED);
       case CHARGE_SUCCEEDED -> List.of(Listing.PAYMENT_SUCCEEDED, Listing.PAYMENT_AUTHORIZED);
+      case PAYOUT_CREATED, PAYOUT_PAID, PAYOUT_FAILED -> List.of(Listing.PAYOUT_EVENTS);
       case CUSTOMER_CREATED,
           CUSTOMER_UPDATED,
           CUSTOMER_DELETED,
@@ -128,6 +133,8 @@ public enum EventType {
       case CHARGE_FAILED ->
           Operations.isPayment(operation.getKind()) && operation.getOutcome() == Outcome.DECLINED;
       case CHARGE_CAPTURED, CHARGE_EXPIRED -> Operations.findSubsetListing(operation) != null;
+      case PAYOUT_CREATED, PAYOUT_PAID -> operation.getPosting().getType() == Posting.Type.PAYOUT;
+      case PAYOUT_FAILED -> operation.getPosting().getType() == Posting.Type.PAYOUT_FAILURE;
       default ->
           operation.getKind() != OperationKind.CUSTOMER_CHANGE
               || CustomerChanges.findEventType(operation) == this;

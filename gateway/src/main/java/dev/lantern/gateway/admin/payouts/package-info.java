@@ -1,0 +1,2 @@
+/** The admin routes of fee plans, bank accounts, payouts, statements and the trial balance. */
+package dev.lantern.gateway.admin.payouts;
