@@ -105,5 +105,9 @@ final class LedgerGenerator {
       workers.forEach(worker -> worker.submitTask(generator -> generator.applyChunk(chunk.join())));
     }
     workers.forEach(worker -> worker.submitTask(generator -> generator.settleDay(day)));
+    // The last day is left to the cluster's first check.
+    if (endNumber < plan.paymentCount()) {
+      workers.forEach(worker -> worker.submitTask(ShardGenerator::checkLedger));
+    }
   }
 }

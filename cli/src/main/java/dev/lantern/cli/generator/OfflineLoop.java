@@ -2,6 +2,7 @@ package dev.lantern.cli.generator;
 
 import com.google.protobuf.Message;
 import dev.lantern.common.OperationException;
+import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Address;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Network;
@@ -40,6 +41,11 @@ final class OfflineLoop implements Scheduler, Network {
   private final RandomGenerator random = new SplittableRandom(0);
   private volatile long nowNanos;
   private long timerCount;
+  private final Rpc rpc = new Rpc(this, this);
+
+  Rpc getRpc() {
+    return rpc;
+  }
 
   /** Runs the queued tasks, and the timers of the next {@code durationNanos}. */
   void advanceClock(long durationNanos) {

@@ -10,7 +10,10 @@ import dev.lantern.payments.acquirer.proto.DeclineReason;
 import dev.lantern.payments.acquirer.proto.NetworkDecline;
 import dev.lantern.payments.batch.RunningTotals;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.AuditReport;
+import dev.lantern.payments.proto.AuditScope;
 import dev.lantern.payments.proto.Decision;
+import dev.lantern.payments.proto.GetAuditReport;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ResultCommand;
 import dev.lantern.payments.proto.ShardCommand;
@@ -55,6 +58,7 @@ final class ShardGenerator {
   private final ClusterConfiguration configuration;
   private final LedgerPlan plan;
   private final OfflineReplica replica;
+  private final Rpc rpc;
   private final ShardState state;
   private final SegmentedStorage storage;
   private final Map<String, RunningTotals> dayTotalsByAcquirer = new HashMap<>();
@@ -73,6 +77,7 @@ final class ShardGenerator {
             (loop, hotStorage) ->
                 PaymentShard.createStateMachine(
                     shard, hotStorage, createEnvironment(loop, loadedState::complete)));
+    this.rpc = replica.getLoop().getRpc();
     this.state = loadedState.join();
     this.storage = (SegmentedStorage) state.getStorage();
   }
@@ -124,6 +129,32 @@ final class ShardGenerator {
     dayTotalsByAcquirer.clear();
   }
 
+  /** Audits the records since the last call, as an operator's daily ledger check does. */
+  void checkLedger() {
+    long auditId = state.getNextSequence() + state.getJournalTimeMs();
+    applyCommand(
+        PaymentChunk.createCommand(state.getJournalTimeMs())
+            .setAuditId(auditId)
+            .setAuditScope(AuditScope.newBuilder().setFirstSequence(Long.MAX_VALUE)));
+    AuditReport.Builder report = AuditReport.newBuilder();
+    while (report.getStatus() != AuditReport.Status.FINISHED) {
+      rpc.openCall(
+              shard,
+              GetAuditReport.newBuilder().setAuditId(auditId).build(),
+              AuditReport.getDefaultInstance(),
+              response -> report.clear().mergeFrom(response))
+          .sendTo(rpc.getLocalAddress());
+      replica.getLoop().advanceClock(SEGMENT_READ_NANOS);
+    }
+    if (report.getViolationsCount() > 0) {
+      throw new IllegalStateException(
+          "shard=" + shard + " failed its audit: " + report.getViolationsList());
+    }
+    applyCommand(
+        PaymentChunk.createCommand(state.getJournalTimeMs())
+            .setAuditCheckpoint(report.getCheckpoint()));
+  }
+
   /** Returns the position of the last entry. */
   LogPosition closeShard() {
     applyPlannedSeal();
@@ -137,7 +168,7 @@ final class ShardGenerator {
     SettlementState.Loader loader = ShardSettlement.createLoader(loop, configuration.acquirers());
     return new PaymentShard.Environment(
         loop,
-        new Rpc(loop, loop),
+        loop.getRpc(),
         new BulkReadQueue(loop),
         configuration.toTopology(),
         configuration.acquirers(),

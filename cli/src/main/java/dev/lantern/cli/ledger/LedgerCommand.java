@@ -19,10 +19,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URLEncoder;
 import java.time.Duration;
-import java.time.OffsetDateTime;
-import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,55 +34,58 @@ public final class LedgerCommand {
   private static final int BUFFER_BYTES = 256 * 1024;
   private static final long PROGRESS_INTERVAL = 1_000_000;
 
-  /** A check reads every record on every replica. */
-  private static final Duration CHECK_TIMEOUT = Duration.ofHours(24);
+  /** A full check reads every record on every replica. The client notices a silent gateway. */
+  private static final Duration CHECK_TIMEOUT = Duration.ofDays(90);
 
   private long reportedPaymentCount;
 
   @Command(
       name = "export",
       description = "Print every payment, or those of a period, as JSON Lines.")
-  void exportLedger(
-      @Mixin ClusterOptions cluster,
-      @Option(
-              names = "--from",
-              paramLabel = "TIME",
-              description = "Only payments created at or after this UTC date or ISO 8601 time.")
-          @Nullable String from,
-      @Option(
-              names = "--to",
-              paramLabel = "TIME",
-              description = "Only payments created before this UTC date or ISO 8601 time.")
-          @Nullable String to)
-      throws IOException {
-    long fromMs = parseTimeMs("--from", from);
-    long toMs = parseTimeMs("--to", to);
-    if (to != null && toMs <= fromMs) {
-      throw new OperationException("--to=" + to + " must be later than --from=" + from);
-    }
+  void exportLedger(@Mixin ClusterOptions cluster, @Mixin PeriodOptions period) throws IOException {
     // System.out would hide a full disk or a closed pipe.
     OutputStream output =
         new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
     try (AdminClient client = cluster.createAdminClient(Role.GATEWAY)) {
-      LedgerExport.writePayments(client, fromMs, toMs, output, this::reportProgress);
+      LedgerExport.writePayments(
+          client, period.parseFromMs(), period.parseToMs(), output, this::reportProgress);
     }
     output.flush();
   }
 
   @Command(
       name = "check",
-      description = "Verify that the postings balance and that all replicas hold the same ledger.")
+      description = {
+        "Verify that the postings balance and that all replicas hold the same ledger.",
+        "It reads the records that no earlier check has read, and compares every balance. An interrupted check resumes. With --from or --to, it reads that period's records again."
+      })
   void checkLedger(
       @Mixin ClusterOptions cluster,
+      @Mixin PeriodOptions period,
+      @Option(names = "--full", description = "Read every record, in one pass.") boolean isFull,
+      @Option(
+              names = "--parallel-shards",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "Shards to audit at once. More can delay payments. Default: 1.")
+          int parallelShardCount,
       @Option(names = "--json", description = "Print the result, with balances, as JSON.")
           boolean isJson) {
+    long toMs = period.parseToMs();
+    long fromMs = Math.max(period.parseFromMs(), toMs > 0 ? 1 : 0);
+    if ((isFull && fromMs > 0) || parallelShardCount < 1) {
+      throw new OperationException(
+          "--full excludes --from and --to, and --parallel-shards must be positive");
+    }
+    String query =
+        new LedgerAdminApi.CheckOptions(isFull, fromMs, toMs, parallelShardCount).formatQuery();
     System.err.println("Auditing every in-sync replica of every shard");
     CheckResult result;
     try (AdminClient client = cluster.createAdminClient(Role.GATEWAY)) {
       result =
           client
               .withRequestTimeout(CHECK_TIMEOUT)
-              .post(LedgerAdminApi.CHECK_PATH, Map.of(), CheckResult.class);
+              .post(LedgerAdminApi.CHECK_PATH + query, Map.of(), CheckResult.class);
     }
     if (isJson) {
       System.out.println(Json.MAPPER.writeValueAsString(result));
@@ -99,9 +101,10 @@ public final class LedgerCommand {
       throw new OperationException("The check failed for shards " + failedShards);
     }
     System.err.println(
-        result.shards().stream().allMatch(ShardCheck::coversBothSites)
-            ? "The postings balance, and both sites hold the same ledger"
-            : "The postings balance, but the standby is not in sync and was not compared");
+        (toMs > 0 ? "The period's records are consistent" : "The postings balance")
+            + (result.shards().stream().allMatch(ShardCheck::coversBothSites)
+                ? ", and both sites hold the same ledger"
+                : ", but the standby is not in sync and was not compared"));
   }
 
   @Command(name = "show", description = "Print one payment's timeline as JSON.")
@@ -124,26 +127,6 @@ public final class LedgerCommand {
     }
   }
 
-  /** Returns 0 for an absent option, and at least 1 otherwise. */
-  private static long parseTimeMs(String option, @Nullable String text) {
-    if (text == null) {
-      return 0;
-    }
-    try {
-      return Math.max(
-          1,
-          OffsetDateTime.parse(text.contains("T") ? text : text + "T00:00Z")
-              .toInstant()
-              .toEpochMilli());
-    } catch (DateTimeParseException | ArithmeticException _) {
-      throw new OperationException(
-          option
-              + "="
-              + text
-              + " must be a date such as 2027-01-31, or a time such as 2027-01-31T18:00Z");
-    }
-  }
-
   private void reportProgress(long paymentCount) {
     if (paymentCount - reportedPaymentCount >= PROGRESS_INTERVAL) {
       reportedPaymentCount += PROGRESS_INTERVAL;
@@ -153,10 +136,11 @@ public final class LedgerCommand {
 
   private static void printShard(ShardCheck shard) {
     System.out.printf(
-        "shard %d: %s, %,d records at journal index %d on %s%n",
+        "shard %d: %s, %,d records (%,d read) at journal index %d on %s%n",
         shard.shard(),
         shard.violations().isEmpty() ? "ok" : "FAILED",
         shard.recordCount(),
+        Objects.requireNonNullElse(shard.readRecordCount(), shard.recordCount()),
         shard.journalIndex(),
         String.join(", ", shard.replicas()));
     shard.violations().forEach(violation -> System.out.println("  " + violation));

@@ -2,15 +2,13 @@ package dev.lantern.payments.ledger;
 
 import dev.lantern.common.security.Sha256;
 import dev.lantern.payments.operation.BalanceChanges;
-import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.proto.AcquirerBalances;
 import dev.lantern.payments.proto.Balance;
 import dev.lantern.payments.proto.LedgerImage;
 import dev.lantern.payments.proto.OpenBatch;
 import dev.lantern.payments.proto.Operation;
-import dev.lantern.payments.proto.OperationKind;
-import dev.lantern.payments.proto.Posting;
+import dev.lantern.payments.proto.RecordSums;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,36 +25,46 @@ public final class LedgerAudit {
   private final Ledger ledger;
   private final LedgerImage image;
   private final MessageDigest digest = Sha256.createDigest();
-  private final Map<String, Long> lastSettledBatchIds = new HashMap<>();
+  private final PostingSums sums;
+
+  /** Otherwise only a checksum of the merchants' earlier postings is known. */
+  private final boolean hasAllRecords;
 
   /** Postings minus balances, by account. Every value must end as 0. */
   private final Map<AccountKey, Long> accountDifferences = new LinkedHashMap<>();
 
   private final Map<MerchantKey, Long> merchantDifferences = new HashMap<>();
+
+  /** The checksum of the merchants' balances, negated. */
+  private long balanceChecksum;
+
   private int nextMerchant = 1;
 
-  /** Captures the balances to audit. The caller then adds the records of the same moment. */
-  public LedgerAudit(Ledger ledger) {
+  /**
+   * Captures the balances to audit. The caller then adds the records of the same moment that {@code
+   * earlier} does not cover.
+   */
+  public LedgerAudit(Ledger ledger, RecordSums earlier) {
     this.ledger = ledger;
     this.image = ledger.captureImage();
-    image
-        .getLastSettledBatchesList()
-        .forEach(batch -> lastSettledBatchIds.put(batch.getAcquirer(), batch.getBatchId()));
+    this.sums = new PostingSums(image, earlier);
+    this.hasAllRecords = earlier.getRecordCount() == 0;
     digest.update(image.toByteArray());
     for (AcquirerBalances book : image.getBalancesList()) {
       String acquirer = book.getAcquirer();
       String currency = book.getCurrency();
-      addDifference("receivable", acquirer, currency, -book.getReceivable());
-      addDifference("cash and fees", acquirer, currency, -book.getCash() - book.getFees());
-      addDifference("merchant payable", acquirer, currency, -book.getMerchantPayable());
-      addDifference("merchant fees", acquirer, currency, -book.getMerchantFees());
-      addDifference("adjustments", acquirer, currency, -book.getAdjustments());
+      addDifference(PostingSums.RECEIVABLE, acquirer, currency, -book.getReceivable());
+      addDifference(PostingSums.CASH, acquirer, currency, -book.getCash() - book.getFees());
+      addDifference(PostingSums.MERCHANT_PAYABLE, acquirer, currency, -book.getMerchantPayable());
+      addDifference(PostingSums.MERCHANT_FEES, acquirer, currency, -book.getMerchantFees());
+      addDifference(PostingSums.ADJUSTMENTS, acquirer, currency, -book.getAdjustments());
     }
     // A resubmitted record names the batch that did not settle it.
     for (OpenBatch batch : image.getOpenBatchesList()) {
       String currency = batch.getTotal().getCurrency();
-      addDifference("receivable", batch.getAcquirer(), currency, batch.getResubmittedAmount());
-      addDifference("cash and fees", batch.getAcquirer(), currency, -batch.getResubmittedAmount());
+      addDifference(
+          PostingSums.RECEIVABLE, batch.getAcquirer(), currency, batch.getResubmittedAmount());
+      addDifference(PostingSums.CASH, batch.getAcquirer(), currency, -batch.getResubmittedAmount());
     }
   }
 
@@ -67,30 +75,17 @@ public final class LedgerAudit {
   public void addRecord(byte[] record) {
     digest.update(record);
     Operation operation = Records.parseOperation(record);
-    if (!Operations.isPosted(operation) && !operation.hasPosting()) {
-      return;
-    }
-    String acquirer = operation.getAcquirer();
-    String currency = operation.getCurrency();
-    long amount = BalanceChanges.getGrossAmount(operation);
-    addDifference(getDebitedAccount(operation), acquirer, currency, amount);
-    if (operation.getKind() == OperationKind.STRAY_REFUND) {
-      addDifference("cash and fees", acquirer, currency, -amount);
-    } else {
-      long fee = BalanceChanges.computeFee(operation);
-      addDifference("merchant fees", acquirer, currency, -fee);
-      addDifference("merchant payable", acquirer, currency, fee - amount);
-      addMerchantDifference(operation.getMerchant(), currency, amount - fee);
-    }
+    recordMerchantDifference(
+        operation.getMerchant(), operation.getCurrency(), sums.addRecord(operation));
   }
 
-  private String getDebitedAccount(Operation operation) {
-    if (operation.hasPosting()) {
-      boolean isAdjustment = operation.getPosting().getType() == Posting.Type.ADJUSTMENT;
-      return isAdjustment ? "adjustments" : "cash and fees";
-    }
-    long lastBatchId = lastSettledBatchIds.getOrDefault(operation.getAcquirer(), -1L);
-    return operation.getBatchId() <= lastBatchId ? "cash and fees" : "receivable";
+  public RecordSums getSums() {
+    return sums.toMessage();
+  }
+
+  /** Returns whether the records so far have the {@code expected} sums of an earlier moment. */
+  public boolean matchesSums(RecordSums expected) {
+    return new PostingSums(image, expected).toMessage().equals(getSums());
   }
 
   /** Offsets an approval that came after the audited moment, if its account is yet to be read. */
@@ -120,8 +115,13 @@ public final class LedgerAudit {
     return nextMerchant > image.getHighestMerchant();
   }
 
-  /** Names each account whose balance is not the sum of its postings. */
+  /** Names each account whose balance is not the sum of its postings. Call it once. */
   public List<String> findViolations() {
+    RecordSums postings = getSums();
+    for (RecordSums.Account account : postings.getAccountsList()) {
+      addDifference(
+          account.getName(), account.getAcquirer(), account.getCurrency(), account.getAmount());
+    }
     List<String> violations = new ArrayList<>();
     accountDifferences.forEach((key, difference) -> {
       if (difference != 0) {
@@ -135,6 +135,8 @@ public final class LedgerAudit {
           "%d merchant balances differ from their postings, such as %s"
               .formatted(
                   merchantDifferences.size(), merchantDifferences.entrySet().iterator().next()));
+    } else if (postings.getMerchantChecksum() + balanceChecksum != 0) {
+      violations.add("a merchant balance differs from its postings; a full check names it");
     }
     return violations;
   }
@@ -152,6 +154,14 @@ public final class LedgerAudit {
   }
 
   private void addMerchantDifference(int merchant, String currency, long amount) {
+    balanceChecksum += PostingSums.weighAmount(merchant, currency, amount);
+    recordMerchantDifference(merchant, currency, amount);
+  }
+
+  private void recordMerchantDifference(int merchant, String currency, long amount) {
+    if (!hasAllRecords || amount == 0) {
+      return;
+    }
     merchantDifferences.compute(
         new MerchantKey(merchant, currency),
         (key, previous) -> {

@@ -94,7 +94,8 @@ final class AppliedState implements ShardState {
         }
         operations.skipSequences(command.getSkippedSequenceCount());
       }
-      case AUDIT_ID -> auditor.startAudit(command.getAuditId(), journalIndex);
+      case AUDIT_ID -> auditor.startAudit(command, journalIndex);
+      case AUDIT_CHECKPOINT -> auditor.getCheckpoints().applyCommit(command.getAuditCheckpoint());
       case WEBHOOK_PROGRESS -> webhookOutbox.applyProgress(command.getWebhookProgress());
       case REJECTED_KEY_HASH -> RejectionFences.markRejected(storage, command.getRejectedKeyHash());
       case INVALID_KEY_HASH -> new InvalidKeyMarks(storage).addMark(command.getInvalidKeyHash());

@@ -96,7 +96,7 @@ final class OperationAdopter {
           lifecycle.getRevisions().findSlot(intent.getRevision()), intent.getReference());
     }
     adoptionCount++;
-    state.getAuditor().excludeLaterRecord(intent);
+    state.getAuditor().excludeLaterRecord(intent, state.hasFormat4());
     lifecycle.recordIntent(intent);
     state.getTransitions().listIntent(intent);
     return intent;
@@ -123,7 +123,7 @@ final class OperationAdopter {
               .setCreatedAtMs(state.getJournalTimeMs())
               .setIntentEpoch(state.getEpoch())
               .build();
-      state.getAuditor().excludeLaterRecord(root);
+      state.getAuditor().excludeLaterRecord(root, state.hasFormat4());
       state.getTransitions().listIntent(root);
       state.getTransitions().decideOperation(root, Outcome.APPROVED, Decision.getDefaultInstance());
     }

@@ -4,13 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Cancellable;
-import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.AbandonAttempt;
-import dev.lantern.payments.proto.AuditStarted;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.DecisionSource;
 import dev.lantern.payments.proto.ExportOperations;
@@ -24,11 +22,9 @@ import dev.lantern.payments.proto.ReadEvents;
 import dev.lantern.payments.proto.ReadOperations;
 import dev.lantern.payments.proto.RecordOutcome;
 import dev.lantern.payments.proto.ShardCommand;
-import dev.lantern.payments.proto.StartAudit;
 import dev.lantern.payments.proto.WatchOperation;
 import dev.lantern.payments.webhook.WebhookOutbox;
 import dev.lantern.payments.webhook.proto.PollWebhookWork;
-import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.shard.Leadership;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -102,7 +98,7 @@ final class PaymentShardLeader implements ShardLeader {
     leadership.registerHandler(RecordOutcome.getDefaultInstance(), outcomes::handleRecordOutcome);
     leadership.registerHandler(AbandonAttempt.getDefaultInstance(), outcomes::handleAbandonAttempt);
     leadership.registerHandler(WatchOperation.getDefaultInstance(), watchers::handleWatch);
-    leadership.registerHandler(StartAudit.getDefaultInstance(), this::handleStartAudit);
+    new AuditService(state, this, proposer, topology).registerHandlers();
     leadership.registerHandler(PollWebhookWork.getDefaultInstance(), this::handleWebhookPoll);
     new PayoutService(state, this, proposer, reads).registerHandlers();
     registerQueries(new QueryService(state, leadership, inDoubtTracker, reads));
@@ -233,20 +229,6 @@ final class PaymentShardLeader implements ShardLeader {
                   WebhookOutbox.raiseDueTimes(poll.getProgress(), proposer.readJournalClock())),
           unused -> respond.run());
     }
-  }
-
-  private void handleStartAudit(StartAudit request, Consumer<Message> responder) {
-    proposer.proposeCommand(
-        ShardCommand.newBuilder().setAuditId(request.getAuditId()),
-        unused -> {
-          List<String> stores =
-              leadership.getClusterView().getShards(state.getShard()).getInSyncList().stream()
-                  .map(Member::getNode)
-                  .filter(node -> topology.getNode(node).role() == Role.STORE)
-                  .distinct()
-                  .toList();
-          responder.accept(AuditStarted.newBuilder().addAllNodes(stores).build());
-        });
   }
 
   private void sweepOperations() {

@@ -83,6 +83,7 @@ record RecordDependencies(AppliedState state) {
       }
       case SKIPPED_SEQUENCE_COUNT -> command.getSkippedSequenceCount() == 0;
       case AUDIT_ID,
+          AUDIT_CHECKPOINT,
           WEBHOOK_PROGRESS,
           REJECTED_KEY_HASH,
           INVALID_KEY_HASH,

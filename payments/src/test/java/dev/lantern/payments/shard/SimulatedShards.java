@@ -233,11 +233,12 @@ final class SimulatedShards {
 
   /** Audits {@code shard}, and returns each store's report. */
   List<AuditReport> auditShard(int shard) {
+    return auditShard(shard, StartAudit.newBuilder());
+  }
+
+  List<AuditReport> auditShard(int shard, StartAudit.Builder request) {
     long auditId = world.getRandom().nextLong();
-    callLeader(
-        shard,
-        StartAudit.newBuilder().setAuditId(auditId).build(),
-        AuditStarted.getDefaultInstance());
+    callLeader(shard, request.setAuditId(auditId).build(), AuditStarted.getDefaultInstance());
     runForSeconds(1);
     List<AuditReport> reports = new ArrayList<>();
     for (String store : STORES) {

@@ -33,6 +33,11 @@ public final class ShardFiles {
         Path replica = Files.createDirectories(StorageEngine.getShardPath(targetDirectory, shard));
         Path target = replica.resolve(database.getDirectory().getFileName());
         database.linkCheckpoint(target);
+        for (Path segment : database.getSegments().listFiles()) {
+          if (!Files.exists(target.resolve(segment.getFileName()))) {
+            Files.createLink(target.resolve(segment.getFileName()), segment);
+          }
+        }
         for (Path path : List.of(target, replica, targetDirectory)) {
           DurableFiles.syncPath(path);
         }

@@ -12,7 +12,7 @@ public final class LedgerAdminApi {
   /** GET: {@link Statistics}. */
   public static final String STATISTICS_PATH = "/v1/ledger/statistics";
 
-  /** POST: {@link CheckResult}. */
+  /** POST with the query of {@link CheckOptions}: {@link CheckResult}. */
   public static final String CHECK_PATH = "/v1/ledger/check";
 
   /** GET with {@code id}, or with {@code merchant} and {@code key}: {@link Timeline}. */
@@ -26,14 +26,34 @@ public final class LedgerAdminApi {
       Map<String, Long> inDoubtByAcquirer,
       List<Integer> unreachableShards) {}
 
+  /**
+   * Which records a check reads. By default, those that no earlier check has read.
+   *
+   * @param isFull whether it reads all records in one pass, and relies on no earlier check
+   * @param fromMs above 0, the start of a period whose records it reads again
+   * @param toMs the end of that period, or 0 for none
+   */
+  public record CheckOptions(boolean isFull, long fromMs, long toMs, int parallelShardCount) {
+    public String formatQuery() {
+      return "?full=%b&from_ms=%d&to_ms=%d&parallel_shards=%d"
+          .formatted(isFull, fromMs, toMs, parallelShardCount);
+    }
+  }
+
   /** The ledger is consistent if no shard has a violation. */
   public record CheckResult(List<ShardCheck> shards, List<AccountBalances> balances) {}
 
-  /** One shard, as {@code replicas} stored it at {@code journalIndex}. */
+  /**
+   * One shard, as {@code replicas} stored it at {@code journalIndex}.
+   *
+   * @param recordCount the records up to where the check ended
+   * @param readRecordCount those that it read. A gateway of release 0.3.0 does not state it.
+   */
   public record ShardCheck(
       int shard,
       long journalIndex,
       long recordCount,
+      @Nullable Long readRecordCount,
       List<String> replicas,
       boolean coversBothSites,
       List<String> violations) {}

@@ -25,6 +25,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** The ledger routes of a gateway's admin port. They need no lease, and work from either site. */
 public final class LedgerRoutes {
@@ -34,6 +36,7 @@ public final class LedgerRoutes {
 
   private final ShardCalls calls;
   private final TimelineReader timelineReader;
+  private final AtomicReference<@Nullable LedgerChecker> lastChecker = new AtomicReference<>();
 
   /** Uses {@code shardClient} on its own {@code loop}: a worker loop, since pages are large. */
   public LedgerRoutes(NodeLoop loop, ShardClient shardClient, Topology topology) {
@@ -51,9 +54,24 @@ public final class LedgerRoutes {
         "application/octet-stream",
         (request, body) -> writeExportPages(createFirstRequest(request), body));
     server.addRoute("GET", LedgerAdminApi.STATISTICS_PATH, request -> readStatistics());
-    server.addRoute(
-        "POST", LedgerAdminApi.CHECK_PATH, request -> new LedgerChecker(calls).checkLedger());
+    server.addRoute("POST", LedgerAdminApi.CHECK_PATH, this::checkLedger);
     server.addRoute("GET", LedgerAdminApi.TIMELINE_PATH, timelineReader::readTimeline);
+  }
+
+  /** Replaces any earlier check, which continues even if its client has gone. */
+  private LedgerAdminApi.CheckResult checkLedger(AdminRequest request) {
+    LedgerChecker checker =
+        new LedgerChecker(
+            calls,
+            new LedgerAdminApi.CheckOptions(
+                request.findQueryParameter("full").orElse("").equals("true"),
+                parseNumber(request, "from_ms"),
+                parseNumber(request, "to_ms"),
+                Math.clamp(parseNumber(request, "parallel_shards"), 1, calls.getShards().size())));
+    if (lastChecker.getAndSet(checker) instanceof LedgerChecker previous) {
+      previous.cancelCheck();
+    }
+    return checker.checkLedger();
   }
 
   /** Keeps one page of each shard in flight, so a slow reader slows the export and nothing else. */
@@ -81,16 +99,17 @@ public final class LedgerRoutes {
 
   private static ExportOperations createFirstRequest(AdminRequest request) {
     return ExportOperations.newBuilder()
-        .setFromTimeMs(parseTimeMs(request, "from_ms"))
-        .setToTimeMs(parseTimeMs(request, "to_ms"))
+        .setFromTimeMs(parseNumber(request, "from_ms"))
+        .setToTimeMs(parseNumber(request, "to_ms"))
         .build();
   }
 
-  private static long parseTimeMs(AdminRequest request, String name) {
+  private static long parseNumber(AdminRequest request, String name) {
     String value = request.findQueryParameter(name).orElse("0");
     if (!value.matches("\\d{1,18}")) {
       throw new AdminException(
-          HTTP_BAD_REQUEST, "Query parameter " + name + " must be a Unix time in milliseconds");
+          HTTP_BAD_REQUEST,
+          "Query parameter " + name + " must be a whole number of at most 18 digits");
     }
     return Long.parseLong(value);
   }
