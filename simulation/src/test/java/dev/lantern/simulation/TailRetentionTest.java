@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a takeover from a tail, the new leader's follower catches up without a snapshot (R4). */
 class TailRetentionTest {
@@ -32,7 +31,6 @@ class TailRetentionTest {
   }
 
   @Test
-  @ExpectedToFail("After a skip, the leader and the log replicas have no entries before its end")
   void servesAFollowerThatStartsAfterItsLeaderHasSkippedTheTail() {
     StaleSite site = findStaleSite(0, stale -> stale.getMissingEntryCount() <= 0);
     site.cluster.useSmallSegments();

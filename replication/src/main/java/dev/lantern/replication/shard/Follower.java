@@ -21,6 +21,8 @@ final class Follower implements ShardRole {
   private boolean isBaseAdvancing;
   private long leaderStartIndex;
   private int silentTicks;
+  private boolean isCopyingTail;
+  private boolean hasTailCopyFailed;
 
   Follower(ShardContext context, @Nullable Applier applier) {
     this.context = context;
@@ -47,6 +49,20 @@ final class Follower implements ShardRole {
         && context.replicatedLog().getCommitIndex() < leaderStartIndex;
   }
 
+  /**
+   * Returns whether this store's log ends before the leader's starts, and the log replicas may have
+   * the rest. They do after the leader has skipped a tail.
+   */
+  boolean isCopyingTail() {
+    return isCopyingTail;
+  }
+
+  /** Makes the leader order a snapshot. */
+  void abandonTailCopy() {
+    hasTailCopyFailed |= isCopyingTail;
+    isCopyingTail = false;
+  }
+
   boolean isLeaderSilent() {
     return silentTicks >= ReplicationSettings.FAILURE_TIMEOUT_TICKS;
   }
@@ -71,6 +87,11 @@ final class Follower implements ShardRole {
       return false;
     }
     boolean needsSnapshot = applier != null && applier.needsSnapshot();
+    isCopyingTail =
+        applier != null
+            && !needsSnapshot
+            && !hasTailCopyFailed
+            && context.log().getLastIndex() < leaderStartIndex;
     EntryRange range = append.getRange();
     boolean isPaced = applier != null && pacer.shouldPace(append);
     if (needsSnapshot
@@ -90,7 +111,8 @@ final class Follower implements ShardRole {
           leaderNode,
           createResult(append)
               .setRejection(context.replicatedLog().getSummary())
-              .setNeedsSnapshot(needsSnapshot));
+              .setNeedsSnapshot(needsSnapshot)
+              .setIsCopyingTail(isCopyingTail));
       return false;
     }
     context.replicatedLog().recordBase(append.getBase());

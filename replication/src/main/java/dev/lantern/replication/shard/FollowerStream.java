@@ -256,6 +256,9 @@ final class FollowerStream {
       restartStream(agreedIndex);
     } else if (!isLogReplica) {
       isAwaitingSnapshot = true;
+      if (result.getIsCopyingTail()) {
+        return;
+      }
       SnapshotNeeded.Builder needed =
           SnapshotNeeded.newBuilder()
               .setStartIndex(context.log().getStart().getIndex())

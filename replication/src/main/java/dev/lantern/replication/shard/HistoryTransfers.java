@@ -28,6 +28,11 @@ sealed interface HistoryTransfers permits StoreHistoryTransfers, TailArchiver {
     return false;
   }
 
+  /** Returns through which index a log replica trims its journal, if R4 allows {@code index}. */
+  default long limitTrimIndex(long index) {
+    return index;
+  }
+
   void close();
 
   /** Tells the requester which of the requested segments are here, if any is. */

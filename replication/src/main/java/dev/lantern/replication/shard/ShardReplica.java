@@ -111,8 +111,12 @@ final class ShardReplica {
       boolean canApply = applier != null && !applier.isSuspended();
       tailCopier.handleTick(
           configuration,
-          follower.isBeforeLeaderStart() || (canApply && follower.isLeaderSilent()),
+          follower.isBeforeLeaderStart()
+              || (canApply && (follower.isLeaderSilent() || follower.isCopyingTail())),
           history.hasDeltaAhead());
+      if (view.getShardsCount() > 0 && tailCopier.isExhausted(configuration)) {
+        follower.abandonTailCopy();
+      }
       startElectionIfAppointed();
     }
     if (snapshots != null) {
@@ -335,7 +339,7 @@ final class ShardReplica {
       if (!(role instanceof Follower follower && follower.isBaseAdvancing())) {
         baseIndex = Math.min(baseIndex, configuration.getBase().getIndex());
       }
-      return Math.min(baseIndex, context.replicatedLog().getCommitIndex());
+      return history.limitTrimIndex(Math.min(baseIndex, context.replicatedLog().getCommitIndex()));
     }
     if (view.getShardsCount() == 0 || applier.isSuspended() || isSiteAbsent()) {
       return 0;

@@ -9,8 +9,10 @@ import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.Delta;
 import dev.lantern.replication.proto.DeltaList;
 import dev.lantern.replication.proto.HistoryMessage;
+import dev.lantern.replication.proto.Member;
 import dev.lantern.replication.proto.RangeRequest;
 import dev.lantern.replication.proto.SegmentList;
+import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.SnapshotFile;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -53,6 +55,10 @@ final class TailArchiver implements HistoryTransfers {
 
   private static final int CLEANUP_TICKS = 40;
   private static final int CONFIRMATION_TICKS = 4;
+
+  /** Ten minutes, in which the stores of a stale site can follow the first one's skip. */
+  private static final int MAX_RETENTION_TICKS = 12_000;
+
   private static final int MAX_QUERIED_COUNT = 512;
 
   private interface DiskTask<T> {
@@ -87,6 +93,7 @@ final class TailArchiver implements HistoryTransfers {
   private long tickCount;
   private long queryId;
   private int queryOffset;
+  private int retentionTicks;
 
   TailArchiver(ShardContext context, Journal journal) {
     this.context = context;
@@ -178,6 +185,21 @@ final class TailArchiver implements HistoryTransfers {
         .flatMap(this::omitConfirmedFiles);
   }
 
+  /** Called on each tick. Only the log replicas have what precedes a leader's skip. */
+  @Override
+  public long limitTrimIndex(long index) {
+    if (list.getDeltasCount() == 0 || index <= list.getDeltas(0).getStart().getIndex()) {
+      retentionTicks = 0;
+      return index;
+    }
+    retentionTicks = Math.min(retentionTicks + 1, MAX_RETENTION_TICKS);
+    boolean isNeeded =
+        retentionTicks < MAX_RETENTION_TICKS
+            && context.canRetainForCatchUp()
+            && !isLeaderSiteInSync();
+    return isNeeded ? 0 : index;
+  }
+
   @Override
   public void close() {
     if (download != null) {
@@ -203,6 +225,18 @@ final class TailArchiver implements HistoryTransfers {
     if (!unconfirmed.isEmpty()) {
       sendToPeers(selectNextSegments(unconfirmed));
     }
+  }
+
+  private boolean isLeaderSiteInSync() {
+    if (view.getShardsCount() == 0 || !view.getShards(context.shard()).hasLeader()) {
+      return false;
+    }
+    ShardConfiguration shard = view.getShards(context.shard());
+    Location site = context.getLocation(shard.getLeader().getNode());
+    List<String> members = shard.getInSyncList().stream().map(Member::getNode).toList();
+    return shard.getReplicasList().stream()
+        .filter(node -> context.getLocation(node) == site)
+        .allMatch(members::contains);
   }
 
   /** An adoption of survivors can abandon the history of a delta, and then its end with it. */

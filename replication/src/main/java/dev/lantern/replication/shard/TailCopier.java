@@ -10,10 +10,12 @@ import java.util.Set;
 /**
  * Keeps a store that the leader cannot reach current by copying committed entries from the log
  * replicas, so that a long cut between the sites does not make a slow takeover (R4). A log replica
- * copies in the same way, from any member, what a rebuilt leader no longer has.
+ * copies in the same way, from any member, what a rebuilt leader no longer has. So does a store
+ * whose leader has skipped the tail.
  */
 final class TailCopier {
   private static final int GAP_BACKOFF_TICKS = 100;
+  private static final int STALL_TIMEOUT_TICKS = 40;
 
   private final ShardContext context;
   private final Fetcher fetcher;
@@ -57,6 +59,13 @@ final class TailCopier {
     if (!fetcher.isBusy() && --idleTicks <= 0) {
       fetchEntries();
     }
+  }
+
+  /** Returns whether the log replicas lack the entries that follow this log, or do not respond. */
+  boolean isExhausted(ShardConfiguration configuration) {
+    return !configuration.hasBase()
+        || idleTicks > ReplicationSettings.HEARTBEAT_TICKS
+        || fetcher.getStallTicks() >= STALL_TIMEOUT_TICKS;
   }
 
   /** Payments wait for the candidate's copy, which this one would slow down. */
