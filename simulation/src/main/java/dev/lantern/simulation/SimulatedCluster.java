@@ -8,6 +8,7 @@ import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
+import dev.lantern.payments.erasure.ErasureContext;
 import dev.lantern.payments.settlement.ShardSettlement;
 import dev.lantern.payments.shard.BulkReadQueue;
 import dev.lantern.payments.shard.MerchantReadQueue;
@@ -359,7 +360,8 @@ final class SimulatedCluster {
                     topology,
                     storeProfiles,
                     ShardSettlement.createLoader(loop.scheduler(), storeProfiles),
-                    getUsage(node)));
+                    getUsage(node),
+                    ErasureContext.createDefault()));
 
     return new CheckedStateMachine(
             stateMachine,

@@ -6,6 +6,7 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.common.warmup.ClassPreloader;
 import dev.lantern.common.warmup.WarmUpRunner;
+import dev.lantern.payments.erasure.ErasureContext;
 import dev.lantern.payments.merchants.SystemShard;
 import dev.lantern.payments.settlement.ShardSettlement;
 import dev.lantern.payments.shard.BulkReadQueue;
@@ -31,6 +32,7 @@ public final class StoreProcess {
 
   private final NodeRuntime runtime;
   private final StorageEngine storageEngine;
+  private final ErasureContext erasure;
   private final Map<Scheduler, BulkReadQueue> bulkReadsByLoop = new ConcurrentHashMap<>();
   private final Map<Scheduler, MerchantReadQueue> merchantReadsByLoop = new ConcurrentHashMap<>();
   private final Map<Integer, AcquirerUsage> usageByShard = new ConcurrentHashMap<>();
@@ -39,6 +41,8 @@ public final class StoreProcess {
   private StoreProcess(NodeRuntime runtime, StorageEngine storageEngine) {
     this.runtime = runtime;
     this.storageEngine = storageEngine;
+    this.erasure =
+        new ErasureContext(runtime.getConfiguration().getErasure(), new ConcurrentHashMap<>());
   }
 
   /** Attaches a store to {@code runtime}. */
@@ -88,7 +92,8 @@ public final class StoreProcess {
             runtime.getTopology(),
             acquirers,
             ShardSettlement.createLoader(loop.scheduler(), acquirers),
-            usageByShard);
+            usageByShard,
+            erasure);
     return PaymentShard.createStateMachine(shard, storage, environment);
   }
 }

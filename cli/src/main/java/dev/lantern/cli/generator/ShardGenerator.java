@@ -225,7 +225,7 @@ final class ShardGenerator {
         >= (plannedSegment == null ? 1L : 2L) * sequenceCount) {
       applyPlannedSeal();
       CompletableFuture<SealedSegment> segment = new CompletableFuture<>();
-      if (!storage.planSegment(state.getNextSequence(), segment::complete)) {
+      if (!storage.planSegment(state.getNextSequence(), 0, segment::complete)) {
         return;
       }
       plannedSegment = segment;

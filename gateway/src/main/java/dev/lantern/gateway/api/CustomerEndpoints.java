@@ -114,15 +114,21 @@ final class CustomerEndpoints {
   private void deleteCustomer(ApiCall call) {
     call.getParameters().requireKnownKeys(Set.of());
     ObjectId id = ObjectId.fromPath(ObjectType.CUSTOMER, call);
-    calls.serveChange(
-        calls.createRequest(call, ObjectType.CUSTOMER, Expansions.NONE),
+    Merchant merchant = call.getMerchant();
+    DataEraser eraser = services.eraser();
+    OperationRequest request = calls.createRequest(call, ObjectType.CUSTOMER, Expansions.NONE);
+    CustomerCalls.ChangeFlow flow =
         () ->
             readCustomer(call, id)
-                .thenApply(records ->
-                    CustomerStore.createNextChange(
-                            SavedCards.requireCustomer(records, id),
-                            CustomerChange.Type.CUSTOMER_DELETED)
-                        .build()));
+                .thenCompose(records ->
+                    eraser.prepareDeletion(merchant, SavedCards.requireCustomer(records, id)));
+    // A concurrent request can have bound another card before the deletion.
+    calls.respondWithChange(
+        request,
+        calls
+            .commitChange(request, calls.skipIfRepeated(request, flow))
+            .thenCompose(deleted ->
+                eraser.eraseCardNumbers(merchant, id.getReference()).thenApply(_ -> deleted)));
   }
 
   private void listCustomers(ApiCall call) {

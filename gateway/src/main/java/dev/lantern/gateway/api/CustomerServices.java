@@ -16,6 +16,7 @@ record CustomerServices(
     StoredCards cards,
     SavedCards savedCards,
     CardResolver resolver,
+    DataEraser eraser,
     PersonalData personalData,
     LookupHasher hasher,
     CustomerWriter writer) {
@@ -41,16 +42,18 @@ record CustomerServices(
         cards,
         savedCards,
         new CardResolver(store, cards, savedCards, personalData),
+        new DataEraser(store, cards, savedCards, personalData, settings.paymentShardCount()),
         personalData,
         hasher,
         writer);
   }
 
-  /** Adds the routes of Customers, saved cards and SetupIntents. */
+  /** Adds the routes of Customers, saved cards, SetupIntents and redaction jobs. */
   void addRoutes(Router router, OperationStore operations, KeptCvcs cvcs) {
     CardVerifier verifier = new CardVerifier(this, cvcs);
     new CustomerEndpoints(this, verifier, operations).addRoutes(router);
     new SavedCardEndpoints(this, verifier).addRoutes(router);
     new SetupIntentEndpoints(this, verifier, operations).addRoutes(router);
+    new RedactionJobEndpoints(this).addRoutes(router);
   }
 }

@@ -15,6 +15,8 @@ import dev.lantern.payments.operation.CustomerChanges;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.CustomerChange;
 import dev.lantern.payments.proto.CustomerRecords;
+import dev.lantern.payments.proto.EraseData;
+import dev.lantern.payments.proto.EraseDataResponse;
 import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.Operation;
@@ -89,7 +91,8 @@ final class CustomerStore {
                 .setObjectCreatedAtMs(CustomerChanges.getObjectCreatedAtMs(latest))
                 .clearSave()
                 .clearDecline())
-        .setEncryptedCard(latest.getEncryptedCard());
+        .setEncryptedCard(latest.getEncryptedCard())
+        .setDetails(latest.getDetails());
   }
 
   /** Returns the exception that a step threw. */
@@ -155,6 +158,18 @@ final class CustomerStore {
         response -> completeUnlessLost(result, response, response.getMayBeLost()),
         () -> failStep(result, RefusalReason.SHARD_TIMEOUT));
     return result;
+  }
+
+  /** Completes once {@code shard} has committed the whole erasure. */
+  CompletableFuture<Void> eraseData(int shard, EraseData request) {
+    CompletableFuture<EraseDataResponse> result = new CompletableFuture<>();
+    queries.eraseData(
+        shard, request, result::complete, () -> failStep(result, RefusalReason.SHARD_TIMEOUT));
+    return result.thenCompose(response ->
+        response.getNextSequence() == 0
+            ? CompletableFuture.completedFuture(null)
+            : eraseData(
+                shard, request.toBuilder().setFirstSequence(response.getNextSequence()).build()));
   }
 
   /** Completes with whether the leader of {@code term} still leads the shard of the reference. */

@@ -37,7 +37,7 @@ final class ListQuery {
     this.order =
         switch (type) {
           case PAYMENT_INTENT, CHARGE, PAYMENT_METHOD -> Listing.PAYMENTS;
-          case CUSTOMER, SETUP_INTENT -> Listing.CUSTOMER_INDEX;
+          case CUSTOMER, SETUP_INTENT, REDACTION_JOB -> Listing.CUSTOMER_INDEX;
           case REFUND -> Listing.REFUNDS;
           case BALANCE_TRANSACTION, PAYOUT, EVENT -> Listing.PAYMENT_SUCCEEDED;
         };

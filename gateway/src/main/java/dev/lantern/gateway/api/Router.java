@@ -12,6 +12,9 @@ import java.util.function.Consumer;
 public final class Router {
   private static final String VERSION_PREFIX = "/v1/";
 
+  /** Its collections have a path of two segments. */
+  private static final String PRIVACY_PREFIX = "/v1/privacy/";
+
   /**
    * An endpoint, and the path's id, which is empty if the route has none.
    *
@@ -39,7 +42,8 @@ public final class Router {
   Match findRoute(String method, String path) {
     String template = path;
     String pathId = "";
-    int idStart = path.indexOf('/', VERSION_PREFIX.length()) + 1;
+    String prefix = path.startsWith(PRIVACY_PREFIX) ? PRIVACY_PREFIX : VERSION_PREFIX;
+    int idStart = path.indexOf('/', prefix.length()) + 1;
     if (idStart > 0) {
       int slashIndex = path.indexOf('/', idStart);
       int idEnd = slashIndex < 0 ? path.length() : slashIndex;

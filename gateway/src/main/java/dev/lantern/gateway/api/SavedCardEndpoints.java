@@ -5,6 +5,7 @@ import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PaymentMethodWriter;
 import dev.lantern.gateway.objects.PersonalData;
 import dev.lantern.gateway.parameters.Parameters;
+import dev.lantern.gateway.proto.PaymentMethodDetails;
 import dev.lantern.gateway.proto.SavedCard;
 import dev.lantern.gateway.validation.CardUsageParameters;
 import dev.lantern.gateway.validation.CustomerParameters;
@@ -19,7 +20,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** The endpoints that attach, detach, update, retrieve and list PaymentMethods. */
 final class SavedCardEndpoints {
@@ -93,47 +93,49 @@ final class SavedCardEndpoints {
 
   private void detachCard(ApiCall call) {
     call.getParameters().requireKnownKeys(Set.of());
-    changeCard(
-        call,
-        CustomerChange.Type.CARD_DETACHED,
-        card ->
-            SavedCard.newBuilder()
-                .setMethod(card.getMethod().toBuilder().clearCustomerReference()));
+    OperationRequest request = createRequest(call);
+    calls.serveChange(
+        request,
+        calls.skipIfRepeated(
+            request,
+            () ->
+                readAttachedCard(call)
+                    .thenCompose(
+                        card -> services.eraser().prepareDetachment(call.getMerchant(), card))));
   }
 
   private void updateCard(ApiCall call) {
-    changeCard(
-        call,
-        CustomerChange.Type.CARD_UPDATED,
-        card ->
-            card.toBuilder()
-                .setMethod(
-                    CustomerParameters.mergeMethod(
-                        call.getParameters(),
-                        card.getMethod(),
-                        services.scheduler().getWallClockMillis())));
-  }
-
-  private void changeCard(
-      ApiCall call, CustomerChange.Type type, Function<SavedCard, SavedCard.Builder> editor) {
-    Merchant merchant = call.getMerchant();
     calls.serveChange(
         createRequest(call),
         () ->
-            services
-                .cards()
-                .findCard(merchant, getPathId(call), /* isConfirmed= */ true)
-                .thenCompose(card -> readOwner(merchant, card))
-                .thenApply(records -> {
-                  Operation latest = records.getCard();
-                  if (!CustomerChanges.isAttachedCard(latest)) {
-                    throw SavedCards.createStateError("it is not attached to a customer");
-                  }
-                  SavedCard edited = editor.apply(personalData.readCard(latest)).build();
-                  return CustomerStore.createNextChange(latest, type)
-                      .setEncryptedCard(personalData.encryptContent(edited))
+            readAttachedCard(call)
+                .thenApply(latest -> {
+                  SavedCard card = personalData.readCard(latest);
+                  PaymentMethodDetails method =
+                      CustomerParameters.mergeMethod(
+                          call.getParameters(),
+                          card.getMethod(),
+                          services.scheduler().getWallClockMillis());
+                  return CustomerStore.createNextChange(latest, CustomerChange.Type.CARD_UPDATED)
+                      .setEncryptedCard(
+                          personalData.encryptContent(card.toBuilder().setMethod(method).build()))
                       .build();
                 }));
+  }
+
+  /** Completes with the latest change of the card in the path. */
+  private CompletableFuture<Operation> readAttachedCard(ApiCall call) {
+    Merchant merchant = call.getMerchant();
+    return services
+        .cards()
+        .findCard(merchant, getPathId(call), /* isConfirmed= */ true)
+        .thenCompose(card -> readOwner(merchant, card))
+        .thenApply(records -> {
+          if (!CustomerChanges.isAttachedCard(records.getCard())) {
+            throw SavedCards.createStateError("it is not attached to a customer");
+          }
+          return records.getCard();
+        });
   }
 
   private void retrieveCard(ApiCall call) {

@@ -4,6 +4,7 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.api.OperationStore.ObjectId;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.gateway.objects.PersonalData;
+import dev.lantern.gateway.proto.ObjectDetails;
 import dev.lantern.gateway.proto.PaymentMethodDetails;
 import dev.lantern.gateway.proto.SavedCard;
 import dev.lantern.gateway.proto.SetupDetails;
@@ -196,12 +197,20 @@ final class SavedCards {
             .setMethod(details.toBuilder().setCustomerReference(customerReference))
             .setNetworkTransactionId(networkTransactionId)
             .build();
+    // What identifies the card in events and replays once its content is erased.
+    PaymentMethodDetails.Builder identity =
+        PaymentMethodDetails.newBuilder()
+            .setBrand(details.getBrand())
+            .setStoredReference(details.getStoredReference())
+            .setStoredAtMs(details.getStoredAtMs())
+            .setIdSecret(details.getIdSecret());
     return CustomerStore.createChange(
             customerReference,
             CustomerChange.newBuilder()
                 .setType(CustomerChange.Type.CARD_ATTACHED)
                 .setCardReference(details.getStoredReference()))
-        .setEncryptedCard(personalData.encryptContent(card));
+        .setEncryptedCard(personalData.encryptContent(card))
+        .setDetails(ObjectDetails.newBuilder().setPaymentMethod(identity).build().toByteString());
   }
 
   /** Leaves {@code save} in place while its request is open. */
@@ -239,8 +248,10 @@ final class SavedCards {
     }
     return findHolder(merchant, consent.cardReference())
         .thenCompose(holder -> {
-          // A restore can have lost the card or its binding.
-          if (holder.isEmpty() || holder.get().ownerReference() != customerReference) {
+          // A restore can have lost the card or its binding, and a redaction its number.
+          if (holder.isEmpty()
+              || holder.get().isErased()
+              || holder.get().ownerReference() != customerReference) {
             return dismissSave(merchant, customerReference, anyRepetition);
           }
           Operation.Builder attachment =

@@ -389,11 +389,15 @@ final class SetupIntentEndpoints {
   }
 
   private boolean hasWrongSecret(ApiCall call, Operation latest) {
-    return call.getParameters().findText(SetupParameters.CLIENT_SECRET) instanceof String secret
-        && !MessageDigest.isEqual(
+    if (!(call.getParameters().findText(SetupParameters.CLIENT_SECRET) instanceof String secret)) {
+      return false;
+    }
+    SetupDetails setup = personalData.readSetup(latest);
+    // A redaction erases the secret.
+    return setup.getClientSecretSuffix().isEmpty()
+        || !MessageDigest.isEqual(
             secret.getBytes(StandardCharsets.UTF_8),
-            CustomerWriter.formatClientSecret(latest, personalData.readSetup(latest))
-                .getBytes(StandardCharsets.UTF_8));
+            CustomerWriter.formatClientSecret(latest, setup).getBytes(StandardCharsets.UTF_8));
   }
 
   private Operation setContent(Operation.Builder change, SetupDetails.Builder setup) {

@@ -38,6 +38,10 @@ final class StoredCards {
       return holder.getReference();
     }
 
+    boolean isErased() {
+      return holder.getEncryptedCard().isEmpty();
+    }
+
     /** Returns whether the card came with a payment, so that it pays again only once attached. */
     boolean isFromPayment() {
       return holder.getKind() != OperationKind.PAYMENT_METHOD;
@@ -145,6 +149,9 @@ final class StoredCards {
   }
 
   CardParameters decryptCard(StoredCard card) {
+    if (card.isErased()) {
+      throw SavedCards.createStateError("it has expired or was erased; collect the card again");
+    }
     try {
       return toParameters(cipher.decryptNumber(card.holder().getEncryptedCard()), card.method());
     } catch (GeneralSecurityException e) {

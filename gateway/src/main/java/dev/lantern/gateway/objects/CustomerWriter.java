@@ -2,6 +2,7 @@ package dev.lantern.gateway.objects;
 
 import dev.lantern.gateway.proto.Contact;
 import dev.lantern.gateway.proto.CustomerDetails;
+import dev.lantern.gateway.proto.RedactionJob;
 import dev.lantern.gateway.proto.SetupDetails;
 import dev.lantern.gateway.request.ApiError;
 import dev.lantern.gateway.validation.ContactFields;
@@ -12,7 +13,7 @@ import dev.lantern.payments.proto.CustomerChange;
 import dev.lantern.payments.proto.Operation;
 import tools.jackson.core.JsonGenerator;
 
-/** Writes a Customer, a saved PaymentMethod or a SetupIntent as one of its changes left it. */
+/** Writes a Customer, saved PaymentMethod, SetupIntent or redaction job as a change left it. */
 public final class CustomerWriter {
   private final boolean isLiveMode;
   private final PersonalData personalData;
@@ -44,6 +45,8 @@ public final class CustomerWriter {
           methodWriter.writePaymentMethod(json, personalData.readCard(change).getMethod());
       case SETUP_CREATED, SETUP_UPDATED, SETUP_SUCCEEDED, SETUP_FAILED, SETUP_CANCELED ->
           writeSetup(json, change, expansions);
+      case REDACTION_CREATED, REDACTION_STARTED, REDACTION_SUCCEEDED, REDACTION_CANCELED ->
+          writeRedactionJob(json, change);
       case CARD_BOUND, SAVE_REQUESTED, SAVE_DISMISSED, UNRECOGNIZED ->
           throw new IllegalArgumentException(
               "reference=" + change.getReference() + " changes no object of the API");
@@ -116,6 +119,30 @@ public final class CustomerWriter {
     ObjectFields.writeNullableString(json, "description", setup.getDescription());
     ObjectFields.writeMetadata(json, setup.getMetadataList());
     json.writeEndObject();
+  }
+
+  private void writeRedactionJob(JsonGenerator json, Operation change) {
+    RedactionJob job = personalData.readRedactionJob(change);
+    startObject(json, ObjectType.REDACTION_JOB, change);
+    json.writeStringProperty("status", getRedactionStatus(change))
+        .writeStringProperty("validation_behavior", job.getValidationBehavior())
+        .writeObjectPropertyStart("objects");
+    for (RedactionJob.Collection collection : job.getCollectionsList()) {
+      json.writeArrayPropertyStart(collection.getName());
+      collection.getIdsList().forEach(json::writeString);
+      json.writeEndArray();
+    }
+    json.writeEndObject().writeEndObject();
+  }
+
+  /** Returns the status of the redaction job whose latest change is {@code change}. */
+  public static String getRedactionStatus(Operation change) {
+    return switch (change.getCustomerChange().getType()) {
+      case REDACTION_STARTED -> "redacting";
+      case REDACTION_SUCCEEDED -> "succeeded";
+      case REDACTION_CANCELED -> "canceled";
+      default -> "ready";
+    };
   }
 
   public static String formatClientSecret(Operation change, SetupDetails setup) {

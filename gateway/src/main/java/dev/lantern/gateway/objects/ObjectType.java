@@ -25,7 +25,8 @@ public enum ObjectType {
   PAYOUT("po_"),
   EVENT("evt_"),
   CUSTOMER(CardUsageParameters.CUSTOMER_ID_PREFIX),
-  SETUP_INTENT("seti_");
+  SETUP_INTENT("seti_"),
+  REDACTION_JOB("prj_");
 
   private final String idPrefix;
   private final String label = name().toLowerCase(Locale.ROOT);
@@ -36,7 +37,7 @@ public enum ObjectType {
 
   /** Returns the value of the object's {@code object} property. */
   public String getLabel() {
-    return label;
+    return this == REDACTION_JOB ? "privacy." + label : label;
   }
 
   public String formatId(long reference) {
@@ -68,6 +69,8 @@ public enum ObjectType {
       case CUSTOMER -> CustomerChanges.hasType(operation, CustomerChange.Type.CUSTOMER_CREATED);
       case SETUP_INTENT -> CustomerChanges.hasType(operation, CustomerChange.Type.SETUP_CREATED);
       case PAYOUT -> operation.getPosting().getType() == Posting.Type.PAYOUT;
+      case REDACTION_JOB ->
+          CustomerChanges.hasType(operation, CustomerChange.Type.REDACTION_CREATED);
       case REFUND -> kind == OperationKind.REFUND;
       case BALANCE_TRANSACTION -> {
         Listing event = Operations.findEventListing(operation);

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.gateway.card.CardCipher;
 import dev.lantern.gateway.proto.CustomerDetails;
+import dev.lantern.gateway.proto.RedactionJob;
 import dev.lantern.gateway.proto.SavedCard;
 import dev.lantern.gateway.proto.SetupDetails;
 import dev.lantern.payments.operation.Records;
@@ -33,8 +34,17 @@ public final class PersonalData {
         : customer;
   }
 
+  /** An erased change still has the card's id and brand. */
   public SavedCard readCard(Operation change) {
-    return decryptContent(change, SavedCard.getDefaultInstance());
+    return change.getEncryptedCard().isEmpty()
+        ? SavedCard.newBuilder()
+            .setMethod(ObjectFields.parseDetails(change.getDetails()).getPaymentMethod())
+            .build()
+        : decryptContent(change, SavedCard.getDefaultInstance());
+  }
+
+  public RedactionJob readRedactionJob(Operation change) {
+    return decryptContent(change, RedactionJob.getDefaultInstance());
   }
 
   public SetupDetails readSetup(Operation change) {

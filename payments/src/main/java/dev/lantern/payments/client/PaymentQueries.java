@@ -7,6 +7,8 @@ import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Balance;
 import dev.lantern.payments.proto.CustomerRecords;
+import dev.lantern.payments.proto.EraseData;
+import dev.lantern.payments.proto.EraseDataResponse;
 import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.GetBalance;
@@ -168,6 +170,18 @@ public final class PaymentQueries {
       shardClient.callForMerchant(
           query.getMerchant(), shard, query, notFound, TIMEOUT_NANOS, onRecords, onTimeout);
     }
+  }
+
+  public void eraseData(
+      int shard, EraseData request, Consumer<EraseDataResponse> onErased, Runnable onTimeout) {
+    shardClient.callForMerchant(
+        request.getMerchant(),
+        shard,
+        request,
+        EraseDataResponse.getDefaultInstance(),
+        TIMEOUT_NANOS,
+        onErased,
+        onTimeout);
   }
 
   /** Passes the term that leads {@code shard} after this call to {@code onTerm}; 0 on a timeout. */

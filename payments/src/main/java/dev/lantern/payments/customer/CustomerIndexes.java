@@ -61,7 +61,8 @@ public final class CustomerIndexes {
   }
 
   private static List<CustomerIndex> listIndexes(Operation latest) {
-    if (CustomerChanges.hasType(latest, CustomerChange.Type.CUSTOMER_DELETED)) {
+    if (CustomerChanges.hasType(latest, CustomerChange.Type.CUSTOMER_DELETED)
+        || CustomerChanges.isRedactionJob(latest)) {
       return List.of();
     }
     boolean isSetup = CustomerChanges.isSetup(latest);

@@ -65,12 +65,17 @@ public final class CustomerTable {
       return getCardOwner(target) == 0;
     }
     if (change.getType() == CustomerChange.Type.CUSTOMER_CREATED
-        || change.getType() == CustomerChange.Type.SETUP_CREATED) {
+        || change.getType() == CustomerChange.Type.SETUP_CREATED
+        || change.getType() == CustomerChange.Type.REDACTION_CREATED) {
       return target == 0;
     }
     Operation latest = findObject(request.getMerchant(), target);
     if (latest == null) {
       return false;
+    }
+    if (CustomerChanges.isRedactionJob(request)) {
+      return CustomerChanges.isOpenRedactionJob(latest)
+          && latest.getReference() == change.getPreviousReference();
     }
     if (CustomerChanges.isSetup(request)) {
       return CustomerChanges.isOpenSetup(latest)

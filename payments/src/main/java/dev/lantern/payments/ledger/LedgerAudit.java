@@ -9,6 +9,7 @@ import dev.lantern.payments.proto.LedgerImage;
 import dev.lantern.payments.proto.OpenBatch;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.RecordSums;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -73,7 +74,10 @@ public final class LedgerAudit {
   }
 
   public void addRecord(byte[] record) {
-    digest.update(record);
+    // Replicas rewrite their files without erased data at different times.
+    ByteBuffer retained = ByteBuffer.allocate(record.length);
+    Records.appendRetainedBytes(record, retained);
+    digest.update(retained.flip());
     Operation operation = Records.parseOperation(record);
     recordMerchantDifference(
         operation.getMerchant(), operation.getCurrency(), sums.addRecord(operation));

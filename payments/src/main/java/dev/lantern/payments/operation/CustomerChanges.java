@@ -64,6 +64,18 @@ public final class CustomerChanges {
         || hasType(change, CustomerChange.Type.SETUP_CANCELED);
   }
 
+  public static boolean isRedactionJob(Operation change) {
+    return isOpenRedactionJob(change)
+        || hasType(change, CustomerChange.Type.REDACTION_SUCCEEDED)
+        || hasType(change, CustomerChange.Type.REDACTION_CANCELED);
+  }
+
+  /** Returns whether another change may follow {@code latest} in its redaction job. */
+  public static boolean isOpenRedactionJob(Operation latest) {
+    return hasType(latest, CustomerChange.Type.REDACTION_CREATED)
+        || hasType(latest, CustomerChange.Type.REDACTION_STARTED);
+  }
+
   /** Returns the type of the only event of {@code change}, or null if it has none. */
   public static @Nullable EventType findEventType(Operation change) {
     return switch (change.getCustomerChange().getType()) {
@@ -77,7 +89,16 @@ public final class CustomerChanges {
       case SETUP_SUCCEEDED -> EventType.SETUP_SUCCEEDED;
       case SETUP_FAILED -> EventType.SETUP_FAILED;
       case SETUP_CANCELED -> EventType.SETUP_CANCELED;
-      case CARD_BOUND, SAVE_REQUESTED, SAVE_DISMISSED, SETUP_UPDATED, UNRECOGNIZED -> null;
+      case CARD_BOUND,
+          SAVE_REQUESTED,
+          SAVE_DISMISSED,
+          SETUP_UPDATED,
+          REDACTION_CREATED,
+          REDACTION_STARTED,
+          REDACTION_SUCCEEDED,
+          REDACTION_CANCELED,
+          UNRECOGNIZED ->
+          null;
     };
   }
 

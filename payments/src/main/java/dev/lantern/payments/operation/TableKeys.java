@@ -39,6 +39,24 @@ public enum TableKeys {
   INVALID_KEY_SLOT(22),
   /** The number of the next mark, under 0. */
   INVALID_KEY_COUNT(23),
+  /** One entry, under 0. */
+  ERASURE_STATE(32),
+  /** By sequence number. */
+  ERASURE_MARK(33),
+  /** Empty, by the sequence number of a payment whose mark holds its card. */
+  CARD_HOLD(34),
+  /** By a sequence number divided by 16,384. */
+  ERASURE_BUCKET(35),
+  /**
+   * The key of the latest change's copy, by an owner's reference and a change's sequence number.
+   */
+  OWNED_CHANGE(36),
+  /** Empty, by a customer's reference and the sequence number of a stored card. */
+  CUSTOMER_CARD(37),
+  /** Empty, by a customer's reference and the sequence number of an object that names it. */
+  CUSTOMER_USE(38),
+  /** An end sequence and a time, by the reference of an owner whose changes are being erased. */
+  ERASURE_TASK(39),
   /** The latest change, by the reference of a customer or a SetupIntent. */
   CUSTOMER_OBJECT(40),
   /** By the customer's reference. */

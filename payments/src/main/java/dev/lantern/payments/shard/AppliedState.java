@@ -6,6 +6,8 @@ import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.account.MerchantAccounts;
 import dev.lantern.payments.account.MerchantListings;
+import dev.lantern.payments.erasure.ErasureTable;
+import dev.lantern.payments.erasure.ShardErasure;
 import dev.lantern.payments.ledger.Ledger;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.proto.Decision;
@@ -16,18 +18,23 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.proto.ShardImage;
+import dev.lantern.payments.resolution.proto.VoidEntry;
+import dev.lantern.payments.settlement.proto.SettlementImage;
 import dev.lantern.payments.webhook.WebhookOutbox;
 import dev.lantern.replication.segment.SegmentedStorage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What every replica derives from a payment shard's journal, and each command's entry point. */
 final class AppliedState implements ShardState {
   private final int shard;
   private final SegmentedStorage storage;
+  private final ShardErasure erasure;
   private final OperationTable operations;
   private final PaymentLifecycle lifecycle;
   private final AttemptOutcomes attemptOutcomes = new AttemptOutcomes(this);
@@ -56,7 +63,9 @@ final class AppliedState implements ShardState {
     this.storage = storage;
     this.journalTimeMs = image.getJournalTimeMs();
     this.recoveryId = image.getRecoveryId();
-    this.operations = new OperationTable(shard, scheduler, storage, image);
+    ErasureTable erasures = new ErasureTable(storage);
+    this.erasure = new ShardErasure(storage, erasures, this::streamUnresolvedReferences);
+    this.operations = new OperationTable(shard, scheduler, storage, erasures, image);
     this.lifecycle =
         new PaymentLifecycle(
             storage, operations, payment -> getSettlement().findLostCapture(payment));
@@ -100,7 +109,13 @@ final class AppliedState implements ShardState {
       case REJECTED_KEY_HASH -> RejectionFences.markRejected(storage, command.getRejectedKeyHash());
       case INVALID_KEY_HASH -> new InvalidKeyMarks(storage).addMark(command.getInvalidKeyHash());
       case RENEWED_REFERENCE -> transitions.applyRenewal(command.getRenewedReference());
-      case SEALED_SEGMENT -> storage.applySeal(command.getSealedSegment());
+      case SEALED_SEGMENT -> {
+        storage.applySeal(command.getSealedSegment());
+        erasure.getTable().handleSeal(command.getSealedSegment());
+      }
+      case ERASURE ->
+          skipSequences(
+              erasure.applyCommand(command.getErasure(), journalTimeMs, getNextSequence()));
       case PAYOUT -> new PayoutTransitions(this).applyCommand(command.getPayout());
       case KIND_NOT_SET ->
           throw new IllegalStateException(
@@ -316,6 +331,25 @@ final class AppliedState implements ShardState {
   /** Returns the id of the last recovery whose gap is applied. */
   long getRecoveryId() {
     return recoveryId;
+  }
+
+  ShardErasure getErasure() {
+    return erasure;
+  }
+
+  /** Returns the references of the pending operations and of the queued voids. */
+  LongStream streamUnresolvedReferences() {
+    Stream<Operation> pending =
+        Stream.concat(
+            getOpenOperations().stream().map(OpenOperation::getIntent),
+            getDeferredOperations().getOperations().stream());
+    List<VoidEntry> voids =
+        settlement.captureImage() instanceof SettlementImage image
+            ? image.getVoidsList()
+            : List.of();
+    return LongStream.concat(
+        pending.mapToLong(Operation::getReference),
+        voids.stream().mapToLong(VoidEntry::getReference));
   }
 
   OperationTable getOperations() {

@@ -14,7 +14,12 @@ import java.util.stream.Stream;
 record CreationTimeSearch(AppliedState state) {
   /** Returns the first sequence number whose operation was created at or after {@code timeMs}. */
   long findFirstSequence(long timeMs) {
-    long lowSequence = 1;
+    return findFirstSequence(1, timeMs);
+  }
+
+  /** The same, without reading below {@code minSequence}. */
+  long findFirstSequence(long minSequence, long timeMs) {
+    long lowSequence = minSequence;
     long highSequence = state.getNextSequence();
     long firstSequence = highSequence;
     while (lowSequence < highSequence) {

@@ -110,7 +110,9 @@ final class ExportPageReader {
       page.setNextSequence(Math.min(sequence, page.getNextSequence()));
       return false;
     }
-    page.addOperations(UnsafeByteOperations.unsafeWrap(record));
+    page.addOperations(
+        UnsafeByteOperations.unsafeWrap(
+            state.getErasure().getTable().filterRecord(sequence, record)));
     recordBytes += record.length;
     return true;
   }

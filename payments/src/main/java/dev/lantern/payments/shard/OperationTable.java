@@ -3,6 +3,7 @@ package dev.lantern.payments.shard;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.payments.erasure.ErasureTable;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.TableKeys;
@@ -28,6 +29,7 @@ final class OperationTable {
   private final int shard;
   private final Scheduler scheduler;
   private final ShardStorage storage;
+  private final ErasureTable erasures;
   private final SequenceMap<OpenOperation> openOperations = new SequenceMap<>();
   private final Map<String, int[]> openCountsByAcquirer = new HashMap<>();
   private final DeferredOperations deferredOperations = new DeferredOperations();
@@ -37,7 +39,13 @@ final class OperationTable {
   private long readCount;
   private long excessReadBytes;
 
-  OperationTable(int shard, Scheduler scheduler, ShardStorage storage, ShardImage image) {
+  OperationTable(
+      int shard,
+      Scheduler scheduler,
+      ShardStorage storage,
+      ErasureTable erasures,
+      ShardImage image) {
+    this.erasures = erasures;
     this.shard = shard;
     this.scheduler = scheduler;
     this.storage = storage;
@@ -99,7 +107,7 @@ final class OperationTable {
         operation == null
             ? 0
             : operation.getDetails().size() + operation.getEncryptedCard().size());
-    return operation;
+    return operation == null ? null : erasures.filterOperation(operation);
   }
 
   /** Adds a read of {@code byteCount} bytes to {@link #getReadBytes}. */
@@ -201,7 +209,9 @@ final class OperationTable {
   void storeFinalOperation(Operation operation) {
     closeOperation(operation);
     deferredOperations.removeOperation(operation.getReference());
-    storage.putRecord(References.getSequence(operation.getReference()), operation.toByteArray());
+    storage.putRecord(
+        References.getSequence(operation.getReference()),
+        erasures.filterOperation(operation).toByteArray());
   }
 
   private void closeOperation(Operation operation) {

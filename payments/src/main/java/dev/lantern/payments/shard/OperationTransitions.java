@@ -85,6 +85,7 @@ final class OperationTransitions {
     if (!intent.getIdempotencyKey().isEmpty()) {
       operations.indexKey(keySlot, intent.getReference());
     }
+    state.getErasure().recordIntent(intent);
     listIntent(intent);
     if (!Operations.isExternal(kind)) {
       return decideOperation(intent, Outcome.APPROVED, Decision.getDefaultInstance());

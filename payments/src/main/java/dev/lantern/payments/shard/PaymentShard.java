@@ -7,6 +7,7 @@ import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
+import dev.lantern.payments.erasure.ErasureContext;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.proto.GetAuditReport;
 import dev.lantern.payments.proto.ShardCommand;
@@ -45,7 +46,8 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
       Topology topology,
       List<AcquirerProfile> acquirers,
       SettlementState.Loader settlementLoader,
-      Map<Integer, AcquirerUsage> usageByShard) {
+      Map<Integer, AcquirerUsage> usageByShard,
+      ErasureContext erasure) {
     /** Creates an environment whose acquirer usage nobody reads. */
     public Environment(
         Scheduler scheduler,
@@ -62,7 +64,8 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
           topology,
           acquirers,
           settlementLoader,
-          new HashMap<>());
+          new HashMap<>(),
+          ErasureContext.createDefault());
     }
   }
 
@@ -88,6 +91,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
             new SegmentedStorage(environment.scheduler(), storage, Records::appendRetainedBytes),
             MessageTypes.parseMessage(ShardImage.getDefaultInstance(), image),
             environment.settlementLoader());
+    environment.erasure().tablesByShard().put(shard, state.getErasure().getTable());
     this.prefetcher = new IntentPrefetcher(state.getOperations());
     this.history =
         Optional.of(
@@ -190,6 +194,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
     stopLeading();
     auditHandler.cancel();
     cvcVault.cancel();
+    environment.erasure().tablesByShard().remove(state.getShard());
     state.getAuditor().cancelAudit();
     state.getStorage().stop();
   }

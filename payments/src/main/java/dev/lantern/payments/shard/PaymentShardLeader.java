@@ -11,6 +11,7 @@ import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.AbandonAttempt;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.DecisionSource;
+import dev.lantern.payments.proto.EraseData;
 import dev.lantern.payments.proto.ExportOperations;
 import dev.lantern.payments.proto.FindOperation;
 import dev.lantern.payments.proto.FindOperationResponse;
@@ -54,6 +55,7 @@ final class PaymentShardLeader implements ShardLeader {
   private final LostCancellationSearch cancellationSearch;
   private final AcquirerUsageTracker usageTracker;
   private final SegmentSealer sealer;
+  private final ErasureScheduler erasureScheduler;
   private Cancellable sweepTimer;
   private boolean isStopped;
 
@@ -93,6 +95,7 @@ final class PaymentShardLeader implements ShardLeader {
         new LostCancellationSearch(scheduler, state, leadership, settlement, expirer);
     this.usageTracker = new AcquirerUsageTracker(state, environment, proposer);
     this.sealer = new SegmentSealer(scheduler, state, leadership, proposer);
+    this.erasureScheduler = new ErasureScheduler(environment, state, leadership, proposer);
     this.sweepTimer = scheduler.schedule(0, this::sweepOperations);
     leadership.registerHandler(BeginIntent.getDefaultInstance(), intents::handleBeginIntent);
     leadership.registerHandler(RecordOutcome.getDefaultInstance(), outcomes::handleRecordOutcome);
@@ -101,6 +104,9 @@ final class PaymentShardLeader implements ShardLeader {
     new AuditService(state, this, proposer, topology).registerHandlers();
     leadership.registerHandler(PollWebhookWork.getDefaultInstance(), this::handleWebhookPoll);
     new PayoutService(state, this, proposer, reads).registerHandlers();
+    leadership.registerHandler(
+        EraseData.getDefaultInstance(),
+        new RedactionService(state, leadership, proposer, reads)::handleErase);
     registerQueries(new QueryService(state, leadership, inDoubtTracker, reads));
   }
 
@@ -153,6 +159,7 @@ final class PaymentShardLeader implements ShardLeader {
     cancellationSearch.stop();
     usageTracker.stop();
     sealer.stop();
+    erasureScheduler.stop();
     settlement.stop();
   }
 

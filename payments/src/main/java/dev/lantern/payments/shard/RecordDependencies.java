@@ -89,6 +89,7 @@ record RecordDependencies(AppliedState state) {
           INVALID_KEY_HASH,
           RENEWED_REFERENCE,
           SEALED_SEGMENT,
+          ERASURE,
           KIND_NOT_SET ->
           true;
     };

@@ -8,6 +8,8 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.Revision;
 import dev.lantern.replication.storage.ShardStorage;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Finds the revisions of a PaymentIntent. Each has a second slot in the key index, under its root
@@ -45,6 +47,18 @@ final class RevisionIndex {
       }
     }
     return latest;
+  }
+
+  /** Returns {@code root} and its revisions, oldest first. */
+  List<Operation> listRevisions(Operation root) {
+    List<Operation> revisions = new ArrayList<>(List.of(root));
+    int latestNumber = findLatestRevision(root).getRevision().getNumber();
+    for (int number = 1; number <= latestNumber; number++) {
+      if (probeRevision(root.getReference(), number).operation() instanceof Operation found) {
+        revisions.add(found);
+      }
+    }
+    return revisions;
   }
 
   /** Returns the slot that holds {@code revision}, or else the free one. */

@@ -46,7 +46,13 @@ final class SegmentSealer {
     if (!isSealing
         && ClusterFormat.hasFormat4(leadership.getClusterView())
         && !leadership.isAtCapacity()) {
-      isSealing = state.getStorage().planSegment(limitSequence, this::proposeSeal);
+      isSealing =
+          state
+              .getStorage()
+              .planSegment(
+                  limitSequence,
+                  state.getErasure().getTable().getState().getFlushSequence(),
+                  this::proposeSeal);
     }
     limitSequence = state.getNextSequence();
   }

@@ -12,6 +12,7 @@ import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.PaymentClient;
 import dev.lantern.payments.client.PaymentQueries;
 import dev.lantern.payments.client.SubmissionResult;
+import dev.lantern.payments.erasure.ErasureContext;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.AuditReport;
@@ -356,7 +357,8 @@ final class SimulatedShards {
         topology,
         List.of(),
         loader,
-        usageByShard);
+        usageByShard,
+        ErasureContext.createDefault());
   }
 
   private void publishView() {

@@ -43,9 +43,10 @@ final class SegmentBuilder {
    * Starts the segment after {@code sealedEnd}, unless it would reach {@code limitSequence}.
    * Returns whether {@code onBuilt} will run.
    */
-  boolean planSegment(long sealedEnd, long limitSequence, Consumer<Result> onBuilt) {
+  boolean planSegment(
+      long sealedEnd, long limitSequence, long flushSequence, Consumer<Result> onBuilt) {
     int sequenceCount = hotStorage.getSegmentFiles().getMaxSequenceCount();
-    if (sealedEnd + sequenceCount > limitSequence) {
+    if (sealedEnd + sequenceCount > limitSequence && flushSequence <= sealedEnd) {
       return false;
     }
     long[] firstSequence = {limitSequence};
@@ -55,14 +56,18 @@ final class SegmentBuilder {
           firstSequence[0] = sequence - sequence % BLOCK_SLOT_COUNT;
           return false;
         });
-    if (firstSequence[0] + sequenceCount > limitSequence) {
+    long endSequence = firstSequence[0] + sequenceCount;
+    if (endSequence > limitSequence && flushSequence > firstSequence[0]) {
+      endSequence = Math.min(endSequence, flushSequence);
+    }
+    if (endSequence > limitSequence) {
       return false;
     }
     SealedSegment range =
         SealedSegment.newBuilder()
             .setPreviousEndSequence(sealedEnd)
             .setFirstSequence(firstSequence[0])
-            .setEndSequence(firstSequence[0] + sequenceCount)
+            .setEndSequence(endSequence)
             .build();
     new Build(range, MAX_SEGMENT_BYTES, _ -> true, onBuilt).readSlice();
     return true;

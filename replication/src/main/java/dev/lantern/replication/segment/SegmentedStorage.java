@@ -38,7 +38,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SegmentedStorage extends ForwardingShardStorage {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentedStorage.class);
-  private static final byte LATE_RECORD_PREFIX = 0x3F;
+  public static final byte LATE_RECORD_PREFIX = 0x3F;
 
   private final ChangeRecorder storage;
   private final RetainedBytes retainedBytes;
@@ -149,12 +149,15 @@ public final class SegmentedStorage extends ForwardingShardStorage {
 
   /**
    * Builds the next segment, if a whole one lies below {@code limitSequence}, for a leader to
-   * propose. Returns whether {@code onPlanned} will run.
+   * propose. A segment of any length may end at {@code flushSequence}. Returns whether {@code
+   * onPlanned} will run.
    */
-  public boolean planSegment(long limitSequence, Consumer<SealedSegment> onPlanned) {
+  public boolean planSegment(
+      long limitSequence, long flushSequence, Consumer<SealedSegment> onPlanned) {
     return builder.planSegment(
         catalog.getSealedEnd(),
         limitSequence,
+        flushSequence,
         result -> {
           plannedSegment = result;
           onPlanned.accept(result.segment());
@@ -279,8 +282,13 @@ public final class SegmentedStorage extends ForwardingShardStorage {
     }
   }
 
-  /** Returns false if {@code visitor} ended the scan. */
-  private boolean scanLateRecords(long firstSequence, long endSequence, RecordVisitor visitor) {
+  /** Overwrites a record that {@link #scanLateRecords} has visited. */
+  public void replaceLateRecord(long sequence, byte[] record) {
+    storage.putEntry(createLateKey(sequence), record);
+  }
+
+  /** Visits the records in the general table. Returns false if {@code visitor} ended the scan. */
+  public boolean scanLateRecords(long firstSequence, long endSequence, RecordVisitor visitor) {
     boolean[] isContinuing = {true};
     if (firstSequence < endSequence) {
       storage.scanEntries(

@@ -121,7 +121,7 @@ class SealedSegmentsTest {
     assertThat(follower.findFile(segment)).hasSameBinaryContentAs(leader.findFile(segment));
     assertThat(listRecords(follower.hot, 0).keySet())
         .isEqualTo(expectedRecords.tailMap(GAP_END + 64 + SEQUENCE_COUNT).keySet());
-    assertThat(leader.storage.planSegment(GAP_END + 18_000, _ -> {})).isFalse();
+    assertThat(leader.storage.planSegment(GAP_END + 18_000, 0, _ -> {})).isFalse();
     assertThatThrownBy(() -> leader.storage.putRecord(5, new byte[0]))
         .hasMessageContaining("has a");
     assertThatThrownBy(() -> leader.storage.putRecord(97, new byte[0]))
@@ -226,12 +226,12 @@ class SealedSegmentsTest {
             .setDetails(ByteString.copyFromUtf8("name"))
             .setAcquirer("a");
     replica.storage.putRecord(1, edit.apply(sale).build().toByteArray());
-    return loop.<SealedSegment>awaitResult(done -> replica.storage.planSegment(GAP_END, done))
+    return loop.<SealedSegment>awaitResult(done -> replica.storage.planSegment(GAP_END, 0, done))
         .getDigest();
   }
 
   private SealedSegment planSegment() {
-    return loop.awaitResult(done -> leader.storage.planSegment(2 * GAP_END, done));
+    return loop.awaitResult(done -> leader.storage.planSegment(2 * GAP_END, 0, done));
   }
 
   private void applySeal(SealedSegment segment) {
