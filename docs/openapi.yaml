@@ -527,6 +527,67 @@ paths:
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
 
+  /v1/privacy/redaction_jobs:
+    post:
+      operationId: createRedactionJob
+      summary: Select objects whose personal data is to be erased
+      parameters:
+        - $ref: "#/components/parameters/OptionalKey"
+      requestBody:
+        required: true
+        content:
+          application/x-www-form-urlencoded:
+            schema: {$ref: "#/components/schemas/RedactionJobRequest"}
+          application/json:
+            schema: {$ref: "#/components/schemas/RedactionJobRequest"}
+      responses:
+        "200": {$ref: "#/components/responses/RedactionJob"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/privacy/redaction_jobs/{id}:
+    get:
+      operationId: retrieveRedactionJob
+      summary: Retrieve a redaction job
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200": {$ref: "#/components/responses/RedactionJob"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/privacy/redaction_jobs/{id}/run:
+    post:
+      operationId: runRedactionJob
+      summary: Erase the personal data of the objects, irreversibly
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/OptionalKey"
+      responses:
+        "200": {$ref: "#/components/responses/RedactionJob"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/privacy/redaction_jobs/{id}/cancel:
+    post:
+      operationId: cancelRedactionJob
+      summary: Cancel a job that has not run
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/OptionalKey"
+      responses:
+        "200": {$ref: "#/components/responses/RedactionJob"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
   /v1/refunds:
     post:
       operationId: createRefund
@@ -881,6 +942,11 @@ components:
           schema: {$ref: "#/components/schemas/SetupIntentRequest"}
 
   responses:
+    RedactionJob:
+      description: The redaction job.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/RedactionJob"}
     Customer:
       description: The Customer.
       content:
@@ -1432,14 +1498,40 @@ components:
         statement_descriptor_suffix: {$ref: "#/components/schemas/Text"}
         shipping: {$ref: "#/components/schemas/Shipping"}
         metadata: {$ref: "#/components/schemas/Metadata"}
+    RedactionObjects:
+      type: object
+      description: 1 to 10 ids in total.
+      properties:
+        charges: {type: array, items: {type: string}}
+        customers: {type: array, items: {type: string}}
+        payment_intents: {type: array, items: {type: string}}
+        payment_methods: {type: array, items: {type: string}}
+        setup_intents: {type: array, items: {type: string}}
+    RedactionJobRequest:
+      type: object
+      required: [objects]
+      properties:
+        objects: {$ref: "#/components/schemas/RedactionObjects"}
+        validation_behavior: {enum: [error, fix], description: Has no effect.}
+    RedactionJob:
+      type: object
+      required: [id, object, created, livemode, status, validation_behavior, objects]
+      properties:
+        id: {type: string}
+        object: {const: privacy.redaction_job}
+        created: {type: integer}
+        livemode: {type: boolean}
+        status: {enum: [ready, redacting, succeeded, canceled]}
+        validation_behavior: {enum: [error, fix]}
+        objects: {$ref: "#/components/schemas/RedactionObjects"}
     Card:
       type: object
       required: [brand, last4, exp_month, exp_year, funding]
       properties:
         brand: {enum: [visa, mastercard, amex, discover, diners, jcb, unionpay, unknown]}
-        last4: {type: string, pattern: "^[0-9]{4}$"}
-        exp_month: {type: integer, minimum: 1, maximum: 12}
-        exp_year: {type: integer, minimum: 2000}
+        last4: {type: string, pattern: "^([0-9]{4}|\\[redacted\\])$"}
+        exp_month: {type: [integer, "null"], minimum: 1, maximum: 12, description: Null once redacted.}
+        exp_year: {type: [integer, "null"], minimum: 2000}
         funding: {const: unknown}
         fingerprint: {type: string, description: Equal for equal numbers of one merchant.}
     PaymentMethod:

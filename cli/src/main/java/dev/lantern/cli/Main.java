@@ -61,6 +61,7 @@ public final class Main {
           PayoutCommands.class,
           LedgerCommand.class,
           BackupCommand.class,
+          ErasureCommand.class,
           DevCommand.class,
           LoadCommand.class,
           VerifyCommand.class,

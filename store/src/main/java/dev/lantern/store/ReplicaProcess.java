@@ -10,11 +10,14 @@ import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.shard.ReplicaNode;
 import dev.lantern.replication.shard.ReplicationSettings;
 import dev.lantern.replication.shard.StateMachineFactory;
+import dev.lantern.store.erasure.ErasurePasses;
+import dev.lantern.store.erasure.ErasureRoutes;
 import dev.lantern.store.storage.StorageEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -32,7 +35,10 @@ public final class ReplicaProcess {
 
   /** Attaches a log replica to {@code runtime}. */
   public static void startLogReplica(NodeRuntime runtime) throws IOException {
-    reportSettings(runtime, startReplicas(runtime, openNodeJournal(runtime), null), _ -> {});
+    Journal journal = openNodeJournal(runtime);
+    reportSettings(runtime, startReplicas(runtime, journal, null), _ -> {});
+    ErasurePasses.start(runtime, journal, () -> {});
+    new ErasureRoutes(runtime, Map.of()).addRoutes();
   }
 
   /** {@code addShardSettings} adds what the node's shards report. It runs on the control loop. */

@@ -12,12 +12,15 @@ import dev.lantern.payments.settlement.ShardSettlement;
 import dev.lantern.payments.shard.BulkReadQueue;
 import dev.lantern.payments.shard.MerchantReadQueue;
 import dev.lantern.payments.shard.PaymentShard;
+import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.shard.ReplicaNode;
 import dev.lantern.replication.shard.StateMachine;
 import dev.lantern.replication.storage.ShardStorage;
 import dev.lantern.store.backup.BackupRoutes;
 import dev.lantern.store.backup.StoreRestorer;
+import dev.lantern.store.erasure.ErasurePasses;
+import dev.lantern.store.erasure.ErasureRoutes;
 import dev.lantern.store.storage.StorageEngine;
 import dev.lantern.store.warmup.LeaderWarmUp;
 import dev.lantern.store.warmup.RoleObserver;
@@ -55,9 +58,8 @@ public final class StoreProcess {
     storageEngine.registerMetrics(runtime.getMetrics());
     runtime.addShutdownHook(storageEngine::close);
     StoreProcess process = new StoreProcess(runtime, storageEngine);
-    ReplicaNode node =
-        ReplicaProcess.startReplicas(
-            runtime, ReplicaProcess.openStoreJournal(runtime, storageEngine), process::openShard);
+    Journal journal = ReplicaProcess.openStoreJournal(runtime, storageEngine);
+    ReplicaNode node = ReplicaProcess.startReplicas(runtime, journal, process::openShard);
     ReplicaProcess.reportSettings(
         runtime,
         node,
@@ -66,6 +68,8 @@ public final class StoreProcess {
                 .putAllUsageByShard(process.usageByShard)
                 .putAllStoredGatewayValues(process.storedGatewayValues));
     new BackupRoutes(runtime, node).addRoutes();
+    ErasurePasses.start(runtime, journal, storageEngine::compactErasableRows);
+    new ErasureRoutes(runtime, process.erasure.tablesByShard()).addRoutes();
     RoleObserver roles = new RoleObserver();
     WarmUpRunner.startThread(
         () ->

@@ -203,7 +203,8 @@ final class SavedCards {
             .setBrand(details.getBrand())
             .setStoredReference(details.getStoredReference())
             .setStoredAtMs(details.getStoredAtMs())
-            .setIdSecret(details.getIdSecret());
+            .setIdSecret(details.getIdSecret())
+            .setIsRedacted(true);
     return CustomerStore.createChange(
             customerReference,
             CustomerChange.newBuilder()

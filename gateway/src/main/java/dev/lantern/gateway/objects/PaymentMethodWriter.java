@@ -48,20 +48,21 @@ public final class PaymentMethodWriter {
     json.writeEndObject();
   }
 
-  public static String formatLastFourDigits(PaymentMethodDetails method) {
-    return method.getIsRedacted()
-        ? "[redacted]"
-        : Integer.toString(10_000 + method.getLastFourDigits()).substring(1);
-  }
-
   /** Starts the property {@code card}, and writes the card's summary. */
   static void startCard(JsonGenerator json, PaymentMethodDetails method) {
     json.writeObjectPropertyStart("card")
-        .writeStringProperty("brand", method.getBrand().name().toLowerCase(Locale.ROOT))
-        .writeStringProperty("last4", formatLastFourDigits(method))
-        .writeNumberProperty("exp_month", method.getExpiryMonth())
-        .writeNumberProperty("exp_year", method.getExpiryYear())
-        .writeStringProperty("funding", "unknown");
+        .writeStringProperty("brand", method.getBrand().name().toLowerCase(Locale.ROOT));
+    if (method.getIsRedacted()) {
+      json.writeStringProperty("last4", "[redacted]")
+          .writeNullProperty("exp_month")
+          .writeNullProperty("exp_year");
+    } else {
+      json.writeStringProperty(
+              "last4", Integer.toString(10_000 + method.getLastFourDigits()).substring(1))
+          .writeNumberProperty("exp_month", method.getExpiryMonth())
+          .writeNumberProperty("exp_year", method.getExpiryYear());
+    }
+    json.writeStringProperty("funding", "unknown");
     if (!method.getFingerprint().isEmpty()) {
       json.writeStringProperty("fingerprint", method.getFingerprint());
     }

@@ -111,6 +111,14 @@ public final class Journal {
   private long removedBeforeSequence;
   private long spareRequestSequence;
 
+  /**
+   * The segments before the first are not retained, and the open one ends if it precedes the
+   * second.
+   */
+  private long expiredBeforeSequence;
+
+  private long minOpenSequence;
+
   /** Confined to the background thread. */
   private boolean isLoadScheduled;
 
@@ -159,6 +167,17 @@ public final class Journal {
       clusterRecord = record;
       addClusterRecord();
     }
+  }
+
+  /**
+   * Removes the segments before {@code sequence} as soon as no shard needs them, so that erased
+   * data leaves a quiet journal too. Ends the open segment, and returns the number of the next one.
+   */
+  public synchronized long expireSegments(long sequence) {
+    expiredBeforeSequence = Math.min(sequence, openSegment.sequence());
+    minOpenSequence = openSegment.sequence() + 1;
+    files.stopRecyclingThrough(minOpenSequence);
+    return minOpenSequence;
   }
 
   /** Returns the shards whose log has ever advanced and has not been discarded. */
@@ -235,7 +254,9 @@ public final class Journal {
   }
 
   synchronized void trimLog(LogIndex index, long throughIndex) {
-    index.trimThrough(throughIndex, openSegment.sequence() - settings.retainedSegmentCount());
+    index.trimThrough(
+        throughIndex,
+        Math.max(expiredBeforeSequence, openSegment.sequence() - settings.retainedSegmentCount()));
   }
 
   /** Runs {@code onDurable} on the writer thread when every record added so far is fsynced. */
@@ -329,7 +350,9 @@ public final class Journal {
     openBlock = openBlock.selectBlockFor(openFrameOffset, settings.segmentBytes());
     writeDueNanos += writtenFrame.getLength() * MAX_WRITE_NANOS_PER_BYTE;
     // Ending the segment early frees the disk space of a log replica that has become idle.
-    if (openFrameOffset >= settings.segmentBytes() || rewoundSequence < oldestSequence) {
+    if (openFrameOffset >= settings.segmentBytes()
+        || rewoundSequence < oldestSequence
+        || openSegment.sequence() < minOpenSequence) {
       startSegment();
     }
     return closed;

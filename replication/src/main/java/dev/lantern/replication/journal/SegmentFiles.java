@@ -32,6 +32,8 @@ final class SegmentFiles {
   /** Set by the background thread, cleared by the writer thread. */
   private volatile boolean hasSpareFile;
 
+  private volatile long lastUnrecycledSequence;
+
   /** Background thread: the zeros written so far. */
   private long preallocatedBytes;
 
@@ -55,11 +57,17 @@ final class SegmentFiles {
     }
   }
 
+  /** A reused file keeps old bytes beyond its last frame, which only a deletion removes. */
+  void stopRecyclingThrough(long sequence) {
+    lastUnrecycledSequence = sequence;
+  }
+
   /** Background thread: removes the segments before {@code sequence}, oldest first. */
   void removeSegmentsBefore(long sequence) throws IOException {
     while (segments.getFirst().sequence() < sequence) {
-      String fileName = segments.removeFirst().getFileName();
-      if (hasSpareFile) {
+      SegmentHeader segment = segments.removeFirst();
+      String fileName = segment.getFileName();
+      if (hasSpareFile || segment.sequence() <= lastUnrecycledSequence) {
         disk.deleteFile(fileName);
       } else {
         disk.renameFile(fileName, SPARE_FILE);

@@ -95,7 +95,7 @@ public final class SegmentFormat {
     return Arrays.copyOf(file.array(), file.position());
   }
 
-  static byte[] @Nullable [] decodeFile(byte[] file) {
+  public static byte[] @Nullable [] decodeFile(byte[] file) {
     RangeReader reader =
         (offset, byteCount) -> {
           requireValid(byteCount <= file.length - offset, "it ends within offset=" + offset);

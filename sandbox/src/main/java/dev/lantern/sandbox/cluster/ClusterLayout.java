@@ -3,6 +3,7 @@ package dev.lantern.sandbox.cluster;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.Endpoint;
+import dev.lantern.common.config.ErasureSettings;
 import dev.lantern.common.config.NodeConfiguration;
 import dev.lantern.common.config.ServiceAddress;
 import dev.lantern.common.config.SiteConfiguration;
@@ -128,6 +129,7 @@ final class ClusterLayout {
   }
 
   ClusterConfiguration createClusterConfiguration(List<AcquirerProfile> acquirers) {
+    String lifetime = Math.ceilDiv(settings.erasureSeconds(), 4) + "s";
     return new ClusterConfiguration(
         /* sandbox= */ true,
         directory.getSecretsDirectory(),
@@ -138,7 +140,9 @@ final class ClusterLayout {
             Location.B, new SiteConfiguration(getSiteEndpoint(Location.B))),
         nodes,
         acquirers,
-        /* erasure= */ null);
+        settings.erasureSeconds() == 0
+            ? null
+            : new ErasureSettings(lifetime, lifetime, settings.erasureSeconds() + "s"));
   }
 
   /** Returns the nodes as those of {@code site} see them with direct links. */

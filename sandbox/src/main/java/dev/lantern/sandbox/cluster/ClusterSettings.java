@@ -38,6 +38,7 @@ public record ClusterSettings(
     @JsonSetter(nulls = Nulls.AS_EMPTY) int edgeCount,
     @JsonSetter(nulls = Nulls.AS_EMPTY) int rsaKeyBits,
     @JsonSetter(nulls = Nulls.AS_EMPTY) long ledgerSize,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int erasureSeconds,
     WitnessLayout witnessLayout) {
   static final int MAX_EDGE_COUNT = 8;
 
@@ -59,6 +60,7 @@ public record ClusterSettings(
     require(
         Set.of(0, 2048, 3072, 4096).contains(rsaKeyBits),
         "--rsa-key-bits must be 0, 2048, 3072 or 4096");
+    requireRange("--erasure-seconds", erasureSeconds, 0, 86_400);
     require(ledgerSize >= 0, "--ledger-size must not be negative");
     requireRange("--shards", shardCount, 1, ClusterConfiguration.MAX_PAYMENT_SHARD_COUNT);
     requireRange("--replicas-per-site", replicasPerSite, 1, Math.min(3, storesPerSite));
@@ -107,6 +109,7 @@ public record ClusterSettings(
         /* edgeCount= */ 2,
         /* rsaKeyBits= */ 0,
         /* ledgerSize= */ 0,
+        /* erasureSeconds= */ 0,
         WitnessLayout.THIRD);
   }
 }

@@ -31,6 +31,13 @@ public final class ClusterSettingsOptions {
   private @Nullable Long ledgerSize;
 
   @Option(
+      names = "--erasure-seconds",
+      paramLabel = "S",
+      description =
+          "The erasure deadline. Cards and tokens then last a quarter of it. Default: 0, for days.")
+  private @Nullable Integer erasureSeconds;
+
+  @Option(
       names = "--site-latency-ms",
       paramLabel = "MS",
       description =
@@ -225,6 +232,7 @@ public final class ClusterSettingsOptions {
           requireNonNullElse(edgeCount, base.edgeCount()),
           requireNonNullElse(rsaKeyBits, base.rsaKeyBits()),
           requireNonNullElse(ledgerSize, base.ledgerSize()),
+          requireNonNullElse(erasureSeconds, base.erasureSeconds()),
           requireNonNullElse(witnessLayout, base.witnessLayout()));
     } catch (IllegalArgumentException e) {
       throw new OperationException(String.valueOf(e.getMessage()));

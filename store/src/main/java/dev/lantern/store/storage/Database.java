@@ -55,6 +55,7 @@ final class Database implements AutoCloseable {
   private final List<ColumnFamilyHandle> families = new ArrayList<>();
   private final RocksDB rocks;
   private final ReadOptions latest = new ReadOptions();
+  private final ErasureCompactor compactor = new ErasureCompactor(this);
   private final KeyIndex index;
   private final SegmentDirectory segments;
 
@@ -109,6 +110,10 @@ final class Database implements AutoCloseable {
 
   SegmentDirectory getSegments() {
     return segments;
+  }
+
+  ErasureCompactor getCompactor() {
+    return compactor;
   }
 
   RocksDB getRocks() {
@@ -307,6 +312,7 @@ final class Database implements AutoCloseable {
   private void closeRocks() {
     latest.close();
     rocks.cancelAllBackgroundWork(true);
+    compactor.close();
     families.forEach(ColumnFamilyHandle::close);
     rocks.close();
   }

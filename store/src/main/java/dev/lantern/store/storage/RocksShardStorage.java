@@ -135,6 +135,13 @@ final class RocksShardStorage implements ShardStorage {
     });
   }
 
+  /** Blocks until the compaction ends, so it needs a thread of its own. */
+  void compactErasableRows() throws IOException {
+    for (Database openDatabase : thread.callAndWait(() -> List.copyOf(openDatabases))) {
+      openDatabase.getCompactor().compactRows();
+    }
+  }
+
   /** Blocks on the storage thread, so it must not be called from there or from the loop. */
   List<Path> listDataFiles() throws IOException {
     return thread.callAndWait(

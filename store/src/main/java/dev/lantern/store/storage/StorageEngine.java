@@ -90,6 +90,13 @@ public final class StorageEngine implements AutoCloseable {
     }
   }
 
+  /** Rewrites the table files that can hold erased data. It blocks until all have been replaced. */
+  public void compactErasableRows() throws IOException {
+    for (RocksShardStorage storage : storagesByShard.values()) {
+      storage.compactErasableRows();
+    }
+  }
+
   public void registerMetrics(PrometheusRegistry registry) {
     GaugeWithCallback.builder()
         .name("lantern_storage_bytes")
