@@ -28,7 +28,8 @@ public final class OpenApiDocument {
   /** Fails unless the document describes the status, the headers and the body of the response. */
   void checkResponse(HttpResponse<String> response) {
     String method = response.request().method().toLowerCase(Locale.ROOT);
-    String template = response.uri().getPath().replaceFirst("^(/v1/[a-z_]+)/[^/]+", "$1/{id}");
+    String template =
+        response.uri().getPath().replaceFirst("^(/v1/(?:privacy/)?+[a-z_]+)/[^/]+", "$1/{id}");
     JsonNode operation = document.path("paths").path(template).path(method);
     JsonNode responses = operation.path("responses");
     String status = Integer.toString(response.statusCode());

@@ -89,16 +89,17 @@ public final class ErasureTable {
     if (firstSequence >= state.getErasedEnd()) {
       return 0;
     }
-    long revision = countBelow(state.getCardHorizon(), firstSequence, endSequence);
+    long markRevision = 0;
+    boolean hasTokens = false;
     long lastNumber = (endSequence - 1) >> BUCKET_BITS;
     for (long number = firstSequence >> BUCKET_BITS; number <= lastNumber; number++) {
       ErasureBucket bucket = getBucket(number);
-      revision += bucket.getChangeCount();
-      if (bucket.getHasTokens()) {
-        revision += countBelow(state.getTokenHorizon(), firstSequence, endSequence);
-      }
+      markRevision = Math.max(markRevision, bucket.getMarkRevision());
+      hasTokens |= bucket.getHasTokens();
     }
-    return revision;
+    return markRevision
+        + countBelow(state.getCardHorizon(), firstSequence, endSequence)
+        + (hasTokens ? countBelow(state.getTokenHorizon(), firstSequence, endSequence) : 0);
   }
 
   /** Erases the records that the seal of {@code segment} has moved to the general table. */
@@ -117,14 +118,14 @@ public final class ErasureTable {
   void eraseCard(long sequence, long timeMs) {
     ErasureMark mark = getMark(sequence);
     if (mark.getCardErasedAtMs() == 0) {
-      storeErasure(sequence, mark.toBuilder().setCardErasedAtMs(timeMs));
+      storeErasure(sequence, mark.toBuilder().setCardErasedAtMs(timeMs), timeMs);
     }
   }
 
   void redactRecord(long sequence, long timeMs) {
     ErasureMark mark = getMark(sequence);
     if (mark.getRedactedAtMs() == 0) {
-      storeErasure(sequence, mark.toBuilder().setRedactedAtMs(timeMs));
+      storeErasure(sequence, mark.toBuilder().setRedactedAtMs(timeMs), timeMs);
     }
   }
 
@@ -134,7 +135,8 @@ public final class ErasureTable {
   }
 
   void releaseCard(long sequence, long timeMs) {
-    storeErasure(sequence, getMark(sequence).toBuilder().clearIsHeld().setReleasedAtMs(timeMs));
+    storeErasure(
+        sequence, getMark(sequence).toBuilder().clearIsHeld().setReleasedAtMs(timeMs), timeMs);
   }
 
   void addToken(long sequence) {
@@ -183,14 +185,14 @@ public final class ErasureTable {
     storeState(state.toBuilder().setFlushSequence(flushSequence).setFlushTimeMs(timeMs));
   }
 
-  private void storeErasure(long sequence, ErasureMark.Builder mark) {
+  private void storeErasure(long sequence, ErasureMark.Builder mark, long timeMs) {
     storeMark(sequence, mark);
-    if (sequence >= state.getErasedEnd()) {
-      storeState(state.toBuilder().setErasedEnd(sequence + 1));
-    }
+    storeState(
+        state.toBuilder()
+            .setErasedEnd(Math.max(state.getErasedEnd(), sequence + 1))
+            .setMarkRevision(Math.max(state.getMarkRevision() + 1, timeMs)));
     long number = sequence >> BUCKET_BITS;
-    ErasureBucket bucket = getBucket(number);
-    storeBucket(number, bucket.toBuilder().setChangeCount(bucket.getChangeCount() + 1));
+    storeBucket(number, getBucket(number).toBuilder().setMarkRevision(state.getMarkRevision()));
     eraseLateRecords(sequence, sequence + 1);
   }
 
