@@ -58,6 +58,7 @@ record AdminPayoutCluster(AdminClient client) implements PayoutCluster {
           RunRecord.newBuilder()
               .setRun(record.getRun())
               .addAllOrders(record.getOrdersList().subList(start, end))
+              .setRecoveryId(record.getRecoveryId())
               .setHasMore(end < record.getOrdersCount())
               .build();
       client.post(PayoutAdminApi.REPLAY_PATH, EncodedMessage.fromMessage(part), Object.class);

@@ -20,11 +20,13 @@ public final class Books {
   private final Map<BookKey, Book> books = new LinkedHashMap<>();
   private long nextSnapshotAtMs;
   private long historyStartMs;
+  private long lastEmptyAtMs;
 
   Books(ShardStorage storage, LedgerImage image) {
     this.storage = storage;
     this.nextSnapshotAtMs = image.getNextSnapshotAtMs();
     this.historyStartMs = image.getHistoryStartMs();
+    this.lastEmptyAtMs = image.getLastEmptyAtMs();
     for (AcquirerBalances stored : image.getBalancesList()) {
       books.put(new BookKey(stored.getAcquirer(), stored.getCurrency()), new Book(stored));
     }
@@ -39,6 +41,9 @@ public final class Books {
   public BookSnapshot readSnapshot(long timeMs) {
     if (timeMs < historyStartMs) {
       return BookSnapshot.newBuilder().setHistoryStartMs(historyStartMs).build();
+    }
+    if (timeMs <= lastEmptyAtMs) {
+      return BookSnapshot.getDefaultInstance();
     }
     // Nothing was posted between timeMs and the first snapshot from then on.
     BookSnapshot[] snapshot = {captureSnapshot()};
@@ -63,8 +68,12 @@ public final class Books {
       historyStartMs = hourStartMs + HOUR_MS;
     }
     nextSnapshotAtMs = hourStartMs + HOUR_MS;
-    storage.putEntry(
-        LedgerKeys.BOOK_SNAPSHOT.createKey(hourStartMs), captureSnapshot().toByteArray());
+    if (books.isEmpty()) {
+      lastEmptyAtMs = hourStartMs;
+    } else {
+      storage.putEntry(
+          LedgerKeys.BOOK_SNAPSHOT.createKey(hourStartMs), captureSnapshot().toByteArray());
+    }
   }
 
   Book getBook(String acquirer, String currency) {
@@ -83,6 +92,7 @@ public final class Books {
     image
         .addAllBalances(listBalances())
         .setNextSnapshotAtMs(nextSnapshotAtMs)
+        .setLastEmptyAtMs(lastEmptyAtMs)
         .setHistoryStartMs(historyStartMs);
   }
 

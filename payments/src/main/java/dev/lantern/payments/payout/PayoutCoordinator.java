@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -43,6 +44,8 @@ public final class PayoutCoordinator implements PayoutCluster {
   /** With a commit of 30 ms, this limits a run to about 30,000 merchants a second. */
   private static final int MAX_OPEN_STEP_COUNT = 2;
 
+  private static final OptionalLong NO_REPLAY = OptionalLong.empty();
+
   private record AccountKey(int merchant, String currency) {}
 
   private final ShardCaller shards;
@@ -58,8 +61,15 @@ public final class PayoutCoordinator implements PayoutCluster {
 
   @Override
   public PayoutState readState() {
-    PayoutState.Builder state = PayoutState.newBuilder().setFinishedRunId(Integer.MAX_VALUE);
-    for (PayoutStatus status : readStatuses()) {
+    List<PayoutStatus> statuses = readStatuses();
+    PayoutState.Builder state =
+        PayoutState.newBuilder()
+            .setFinishedRunId(Integer.MAX_VALUE)
+            .setRecoveryId(statuses.getFirst().getRecoveryId());
+    for (PayoutStatus status : statuses) {
+      if (status.getRecoveryId() != state.getRecoveryId()) {
+        throw new OperationException("A recovery is in progress. Repeat the command");
+      }
       PayoutCut cut = status.getLastCut();
       if (cut.getRun().getId() > state.getLastRun().getId()) {
         state.setLastRun(cut.getRun());
@@ -87,7 +97,7 @@ public final class PayoutCoordinator implements PayoutCluster {
     if (proposal.getId() != run.getId()) {
       run = startRun(proposal, state);
     }
-    cutShards(run, false);
+    cutShards(run, NO_REPLAY);
     Queue<Runnable> openSteps = new ArrayDeque<>();
     List<Merchant> page = merchants.listMerchants(0, MERCHANTS_PER_STEP);
     while (!page.isEmpty()) {
@@ -95,11 +105,11 @@ public final class PayoutCoordinator implements PayoutCluster {
       if (openSteps.size() == MAX_OPEN_STEP_COUNT) {
         openSteps.remove().run();
       }
-      openSteps.add(startPosting(run.getId(), orders, false));
+      openSteps.add(startPosting(run.getId(), orders, NO_REPLAY));
       page = merchants.listMerchants(page.getLast().number(), MERCHANTS_PER_STEP);
     }
     openSteps.forEach(Runnable::run);
-    closeShards(run.getId(), false);
+    closeShards(run.getId(), NO_REPLAY);
     return carried.build();
   }
 
@@ -133,13 +143,14 @@ public final class PayoutCoordinator implements PayoutCluster {
   @Override
   public void replayRun(RunRecord record) {
     int runId = record.getRun().getId();
-    cutShards(record.getRun(), true);
+    OptionalLong replayId = OptionalLong.of(record.getRecoveryId());
+    cutShards(record.getRun(), replayId);
     for (int start = 0; start < record.getOrdersCount(); start += MERCHANTS_PER_STEP) {
       int end = Math.min(record.getOrdersCount(), start + MERCHANTS_PER_STEP);
-      startPosting(runId, record.getOrdersList().subList(start, end), true).run();
+      startPosting(runId, record.getOrdersList().subList(start, end), replayId).run();
     }
     if (!record.getHasMore()) {
-      closeShards(runId, true);
+      closeShards(runId, replayId);
     }
   }
 
@@ -172,7 +183,7 @@ public final class PayoutCoordinator implements PayoutCluster {
           "No account to pay from is set. Use 'lantern payout set-account'");
     }
     PayoutRun started =
-        startStep(1, PayoutCommand.newBuilder().setCut(run), false).get().getLastCut().getRun();
+        startStep(1, PayoutCommand.newBuilder().setCut(run), NO_REPLAY).get().getLastCut().getRun();
     if (started.getId() != proposal.getId()) {
       throw createSupersededError(proposal.getId());
     }
@@ -180,7 +191,7 @@ public final class PayoutCoordinator implements PayoutCluster {
   }
 
   /** A shard that lost runs whose records are lost too gets an empty run for each. */
-  private void cutShards(PayoutRun run, boolean isReplay) {
+  private void cutShards(PayoutRun run, OptionalLong replayId) {
     List<PayoutStatus> statuses = readStatuses();
     List<Supplier<PayoutStatus>> calls = new ArrayList<>();
     for (int shard = 1; shard <= statuses.size(); shard++) {
@@ -188,7 +199,7 @@ public final class PayoutCoordinator implements PayoutCluster {
       for (int runId = lastRunId + 1; runId <= run.getId(); runId++) {
         Supplier<PayoutStatus> call =
             startStep(
-                shard, PayoutCommand.newBuilder().setCut(run.toBuilder().setId(runId)), isReplay);
+                shard, PayoutCommand.newBuilder().setCut(run.toBuilder().setId(runId)), replayId);
         if (runId < run.getId()) {
           call.get();
         } else {
@@ -262,7 +273,7 @@ public final class PayoutCoordinator implements PayoutCluster {
   }
 
   /** Sends each order to its merchant's shard. The result waits until all have committed. */
-  private Runnable startPosting(int runId, List<PayoutOrder> orders, boolean isReplay) {
+  private Runnable startPosting(int runId, List<PayoutOrder> orders, OptionalLong replayId) {
     Map<Integer, PayoutOrders.Builder> ordersByShard = new TreeMap<>();
     for (PayoutOrder order : orders) {
       ordersByShard
@@ -273,26 +284,26 @@ public final class PayoutCoordinator implements PayoutCluster {
     }
     List<Supplier<PayoutStatus>> calls = new ArrayList<>();
     ordersByShard.forEach((shard, part) ->
-        calls.add(startStep(shard, PayoutCommand.newBuilder().setPostPayouts(part), isReplay)));
+        calls.add(startStep(shard, PayoutCommand.newBuilder().setPostPayouts(part), replayId)));
     return () -> calls.forEach(Supplier::get);
   }
 
-  private void closeShards(int runId, boolean isReplay) {
+  private void closeShards(int runId, OptionalLong replayId) {
     List<Supplier<PayoutStatus>> calls = new ArrayList<>();
     for (int shard = 1; shard <= shards.getShardCount(); shard++) {
-      calls.add(startStep(shard, PayoutCommand.newBuilder().setCloseRunId(runId), isReplay));
+      calls.add(startStep(shard, PayoutCommand.newBuilder().setCloseRunId(runId), replayId));
     }
     calls.forEach(Supplier::get);
   }
 
   private Supplier<PayoutStatus> startStep(
-      int shard, PayoutCommand.Builder command, boolean isReplay) {
+      int shard, PayoutCommand.Builder command, OptionalLong replayId) {
+    replayId.ifPresent(command::setReplayRecoveryId);
     Supplier<PayoutStatus> call =
-        shards.startCall(
-            shard, command.setIsReplay(isReplay).build(), PayoutStatus.getDefaultInstance());
+        shards.startCall(shard, command.build(), PayoutStatus.getDefaultInstance());
     return () -> {
       PayoutStatus status = call.get();
-      if (!isReplay && (status.getIsHeld() || status.getUnreviewedRecoveryId() != 0)) {
+      if (status.getIsRefused()) {
         throw new OperationException(
             "A recovery of shard=" + shard + " has interrupted the run. Repeat the command");
       }

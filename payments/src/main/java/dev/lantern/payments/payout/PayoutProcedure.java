@@ -72,6 +72,9 @@ public final class PayoutProcedure {
   private PayoutState replayLostRuns(PayoutState state) {
     int expectedId = state.getFinishedRunId() + 1;
     for (int runId : files.listRunIds()) {
+      if (runId == state.getFinishedRunId() && state.getUnreviewedRecoveryId() != 0) {
+        requireSamePayouts(files.readRecord(runId));
+      }
       if (runId < expectedId) {
         continue;
       }
@@ -80,15 +83,24 @@ public final class PayoutProcedure {
       }
       progress.accept("Entering run " + runId + " again, which a recovery has lost");
       RunRecord record = files.readRecord(runId);
-      cluster.replayRun(record);
-      if (!Set.copyOf(cluster.readRun(runId).getOrdersList())
-          .equals(Set.copyOf(record.getOrdersList()))) {
-        throw new OperationException(
-            "The ledger's payouts of run " + runId + " differ from the directory's record");
-      }
+      cluster.replayRun(record.toBuilder().setRecoveryId(state.getRecoveryId()).build());
+      requireSamePayouts(record);
       expectedId = runId + 1;
     }
-    return cluster.readState();
+    PayoutState replayed = cluster.readState();
+    if (replayed.getRecoveryId() != state.getRecoveryId()) {
+      throw new OperationException("A recovery has interrupted the run. Repeat the command");
+    }
+    return replayed;
+  }
+
+  private void requireSamePayouts(RunRecord record) {
+    int runId = record.getRun().getId();
+    if (!Set.copyOf(cluster.readRun(runId).getOrdersList())
+        .equals(Set.copyOf(record.getOrdersList()))) {
+      throw new OperationException(
+          "The ledger's payouts of run " + runId + " differ from the directory's record");
+    }
   }
 
   private void requireDirectory(PayoutState state) {

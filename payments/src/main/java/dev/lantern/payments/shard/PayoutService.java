@@ -99,10 +99,12 @@ final class PayoutService {
     }
     PayoutStatus status = createStatus().build();
     boolean isRunStep = command.hasCut() || command.hasPostPayouts() || command.hasCloseRunId();
-    if (isRunStep
-        && !command.getIsReplay()
-        && (status.getIsHeld() || status.getUnreviewedRecoveryId() != 0)) {
-      responder.accept(status);
+    boolean isAllowed =
+        command.hasReplayRecoveryId()
+            ? command.getReplayRecoveryId() == status.getRecoveryId()
+            : !status.getIsHeld() && status.getUnreviewedRecoveryId() == 0;
+    if (isRunStep && !isAllowed) {
+      responder.accept(status.toBuilder().setIsRefused(true).build());
       return;
     }
     // Reads the records that the command and its response need, which may have to be fetched.
@@ -136,6 +138,7 @@ final class PayoutService {
     long recoveryId = view.getRecoveryId() == 0 ? state.getRecoveryId() : view.getRecoveryId();
     return PayoutStatus.newBuilder()
         .setLastCut(state.getLedger().getCuts().getLastCut())
+        .setRecoveryId(view.getRecoveryId())
         .setIsHeld(view.getRecoveryHold())
         .setUnreviewedRecoveryId(recoveryId == reviewedId ? 0 : recoveryId)
         .setHasEarlierPostings(state.getLedger().getBooks().hasEarlierPostings());

@@ -69,6 +69,7 @@ final class SimulatedShards {
   final List<TestShardGroup> shards = new ArrayList<>();
   final ShardClient shardClient;
   final Map<Integer, AcquirerUsage> usageByShard = new HashMap<>();
+  final List<Consumer<ShardState>> shardActions = new ArrayList<>();
   final ClusterSettings.Builder settings = ClusterSettings.newBuilder();
   private int formatVersion = ClusterFormat.CURRENT;
   boolean isAtCapacity;
@@ -257,6 +258,13 @@ final class SimulatedShards {
     return reports;
   }
 
+  /** Commits a command that applies {@code action} on every replica of {@code shard}. */
+  void commitAction(int shard, Consumer<ShardState> action) {
+    shardActions.add(action);
+    shards.get(shard - 1).getSettlement().proposeVoid(shardActions.size());
+    runForSeconds(0.1);
+  }
+
   void runForSeconds(double seconds) {
     world.runFor((long) (seconds * 1e9));
   }
@@ -361,7 +369,7 @@ final class SimulatedShards {
         ErasureContext.createDefault());
   }
 
-  private void publishView() {
+  void publishView() {
     shardClient.updateView(getView());
   }
 }

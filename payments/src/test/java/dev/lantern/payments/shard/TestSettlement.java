@@ -5,6 +5,7 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.MessageTypes;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationOrBuilder;
@@ -13,6 +14,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Records what a shard hands to settlement, and lets a test void operations and settle batch 1. */
 final class TestSettlement implements SettlementState, SettlementLeader {
@@ -23,12 +25,14 @@ final class TestSettlement implements SettlementState, SettlementLeader {
   final List<Long> strayTransactionIds = new ArrayList<>();
   final List<Operation> decisions = new ArrayList<>();
   private final ShardState shard;
+  private final List<Consumer<ShardState>> actions;
   private ShardLeader leader;
 
   boolean confirmsRefusals = true;
   double maxOpenCount = Double.POSITIVE_INFINITY;
 
-  TestSettlement(ShardState shard) {
+  TestSettlement(ShardState shard, List<Consumer<ShardState>> actions) {
+    this.actions = actions;
     this.shard = shard;
   }
 
@@ -79,6 +83,8 @@ final class TestSettlement implements SettlementState, SettlementLeader {
               .build(),
           1,
           "");
+    } else if (References.getSequence(reference) == 0) {
+      actions.get((int) reference - 1).accept(shard);
     } else if (shard.findOperation(reference) == null) {
       shard.createTombstone(reference, "a");
     } else {

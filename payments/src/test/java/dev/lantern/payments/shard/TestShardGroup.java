@@ -96,8 +96,17 @@ final class TestShardGroup {
 
   /** Starts a term on replicas that have lost every entry. */
   void loseJournal() {
+    restoreJournal(0);
+  }
+
+  int getEntryCount() {
+    return journal.size();
+  }
+
+  /** Starts a term on replicas that have only the first {@code entryCount} entries. */
+  void restoreJournal(int entryCount) {
     term.handlers.forEach(Cancellable::cancel);
-    journal.clear();
+    journal.subList(entryCount, journal.size()).clear();
     replicas.values().forEach(replica -> replica.machine.close(true));
     replicas.replaceAll((store, _) -> new Replica(store));
     term = new Term(term.number + 1, getReplica(SimulatedShards.STORES.getFirst()));
@@ -144,7 +153,9 @@ final class TestShardGroup {
                   shard,
                   storage,
                   cluster.createEnvironment(
-                      store, (state, image) -> settlement = new TestSettlement(state)));
+                      store,
+                      (state, image) ->
+                          settlement = new TestSettlement(state, cluster.shardActions)));
       for (Entry entry :
           journal.subList((int) machine.getCheckpointPosition().getIndex(), journal.size())) {
         machine.applyEntry(entry.position(), entry.epoch(), entry.commands());
