@@ -34,6 +34,7 @@ public final class TestConfigurations {
             createNode(directory, "witness-2", Role.WITNESS, Location.THIRD),
             createNode(directory, "witness-3", Role.WITNESS, Location.THIRD)),
         List.of(),
+        null,
         null);
   }
 

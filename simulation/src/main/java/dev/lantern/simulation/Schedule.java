@@ -64,7 +64,14 @@ public final class Schedule {
 
   /** Runs the schedule of {@code seed}, and throws if the product fails or breaks an invariant. */
   public static Result runSchedule(long seed, Consumer<String> trace) {
-    return new Schedule(seed, trace).run();
+    return runSchedule(seed, trace, _ -> {});
+  }
+
+  /** Runs it after {@code setup} has changed the cluster. */
+  static Result runSchedule(long seed, Consumer<String> trace, Consumer<SimulatedCluster> setup) {
+    Schedule schedule = new Schedule(seed, trace);
+    setup.accept(schedule.cluster);
+    return schedule.run();
   }
 
   private static int drawShardCount(RandomGenerator random) {

@@ -92,7 +92,18 @@ public final class SettlementSchedule {
    */
   public static Schedule.Result runSchedule(
       long seed, Set<SettlementFault> chosenFaults, Consumer<String> trace) {
-    return new SettlementSchedule(seed, chosenFaults, trace).run();
+    return runSchedule(seed, chosenFaults, trace, _ -> {});
+  }
+
+  /** Runs it after {@code setup} has changed the cluster. */
+  static Schedule.Result runSchedule(
+      long seed,
+      Set<SettlementFault> chosenFaults,
+      Consumer<String> trace,
+      Consumer<SimulatedCluster> setup) {
+    SettlementSchedule schedule = new SettlementSchedule(seed, chosenFaults, trace);
+    setup.accept(schedule.cluster);
+    return schedule.run();
   }
 
   private Schedule.Result run() {

@@ -116,6 +116,7 @@ public final class Simulator {
       case "customers" -> CustomerSchedule::runSchedule;
       case "slow" -> SlowSchedule::runSchedule;
       case "stale" -> StaleSchedule::runSchedule;
+      case "cold" -> ColdSchedule::runSchedule;
       case "both" ->
           (seed, trace) ->
               findRunner(seed % 2 == 0 ? "replication" : "settlement").runSchedule(seed, trace);
@@ -141,7 +142,7 @@ public final class Simulator {
 
   private static void exitWithUsage() {
     System.err.println(
-        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|customers|slow|stale|FAULT,...]");
+        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|customers|slow|stale|cold|FAULT,...]");
     System.err.println("FAULT is one of " + List.of(SettlementFault.values()));
     System.exit(2);
   }

@@ -49,7 +49,15 @@ final class StaleSchedule {
 
   /** Runs the schedule of {@code seed}, and throws if the product fails or breaks an invariant. */
   static Schedule.Result runSchedule(long seed, Consumer<String> trace) {
-    return new StaleSchedule(seed, trace).run();
+    return runSchedule(seed, trace, _ -> {});
+  }
+
+  /** Runs it after {@code setup} has changed the cluster. */
+  static Schedule.Result runSchedule(
+      long seed, Consumer<String> trace, Consumer<SimulatedCluster> setup) {
+    StaleSchedule schedule = new StaleSchedule(seed, trace);
+    setup.accept(schedule.cluster);
+    return schedule.run();
   }
 
   private Schedule.Result run() {

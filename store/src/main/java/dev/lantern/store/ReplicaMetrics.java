@@ -49,6 +49,18 @@ final class ReplicaMetrics {
         "lantern_shard_history_incomplete",
         "1 while this replica lacks sealed segments",
         report -> report.getHasMissingSegments() ? 1 : 0);
+    metrics.addShardGauge(
+        "lantern_shard_local_segment_bytes",
+        "Sealed segments on this store's own disk",
+        report -> (double) report.getSegments().getLocalBytes());
+    metrics.addShardGauge(
+        "lantern_shard_evicted_segments",
+        "Sealed segments that this store has only in cold storage",
+        report -> (double) report.getSegments().getEvictedCount());
+    metrics.addShardGauge(
+        "lantern_shard_missing_segments",
+        "Sealed segments of which this store has no copy",
+        report -> (double) report.getSegments().getMissingCount());
   }
 
   private void addNodeGauge(String name, String help, DoubleSupplier value) {

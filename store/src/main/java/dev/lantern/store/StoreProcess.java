@@ -19,12 +19,14 @@ import dev.lantern.replication.shard.StateMachine;
 import dev.lantern.replication.storage.ShardStorage;
 import dev.lantern.store.backup.BackupRoutes;
 import dev.lantern.store.backup.StoreRestorer;
+import dev.lantern.store.cold.ColdStores;
 import dev.lantern.store.erasure.ErasurePasses;
 import dev.lantern.store.erasure.ErasureRoutes;
 import dev.lantern.store.storage.StorageEngine;
 import dev.lantern.store.warmup.LeaderWarmUp;
 import dev.lantern.store.warmup.RoleObserver;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -51,8 +53,11 @@ public final class StoreProcess {
   /** Attaches a store to {@code runtime}. */
   public static void start(NodeRuntime runtime) throws IOException {
     StoreRestorer.requireNoInterruptedRestore(runtime.getNode().dataDirectory());
+    Path shardsDirectory = runtime.getNode().dataDirectory().resolve(SHARDS_DIRECTORY);
     StorageEngine storageEngine =
-        new StorageEngine(runtime.getNode().dataDirectory().resolve(SHARDS_DIRECTORY));
+        new StorageEngine(
+            shardsDirectory,
+            ColdStores.open(runtime.getConfiguration(), runtime.getNode(), shardsDirectory));
     ClassPreloader.initializeJars(
         StoreProcess.class, PaymentShard.class, ReplicaNode.class, NodeRuntime.class);
     storageEngine.registerMetrics(runtime.getMetrics());

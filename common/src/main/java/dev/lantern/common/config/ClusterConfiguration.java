@@ -32,6 +32,7 @@ public record ClusterConfiguration(
     Map<Location, SiteConfiguration> sites,
     List<NodeConfiguration> nodes,
     List<AcquirerProfile> acquirers,
+    @Nullable ColdStorageSettings coldStorage,
     @Nullable ErasureSettings erasure) {
   public static final int DEFAULT_PAYMENT_SHARD_COUNT = 12;
   public static final int MAX_PAYMENT_SHARD_COUNT = 255;
@@ -66,9 +67,16 @@ public record ClusterConfiguration(
         "nodes must include exactly " + WITNESS_COUNT + " witnesses, got " + witnessCount);
     nodes = List.copyOf(nodes);
     acquirers = List.copyOf(acquirers);
+    if (coldStorage != null && !sandbox) {
+      coldStorage.requireTls();
+    }
     if (erasure != null && !sandbox) {
       erasure.requireLiveMinimums();
     }
+  }
+
+  public ColdStorageSettings getColdStorage() {
+    return Objects.requireNonNullElse(coldStorage, ColdStorageSettings.DEFAULT);
   }
 
   public ErasureSettings getErasure() {
@@ -107,6 +115,7 @@ public record ClusterConfiguration(
         sites,
         newNodes,
         acquirers,
+        coldStorage,
         erasure);
   }
 

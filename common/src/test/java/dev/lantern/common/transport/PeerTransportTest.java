@@ -213,6 +213,7 @@ class PeerTransportTest {
             configuration.sites(),
             configuration.nodes(),
             List.of(),
+            null,
             null);
 
     assertNothingIsDelivered(startNode("b-store"));

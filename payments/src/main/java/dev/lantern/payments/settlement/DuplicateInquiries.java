@@ -158,7 +158,12 @@ final class DuplicateInquiries {
       }
       if (ANSWER_STATUSES.contains(result.getStatus())) {
         answerCount++;
-        voidStrays(queued.payment(), result.getTransactionsList());
+        if (!tables
+            .getShardState()
+            .getStorage()
+            .tryRead(() -> voidStrays(queued.payment(), result.getTransactionsList()))) {
+          retries.add(queued);
+        }
         return;
       }
       int failureCount = queued.failureCount() + (answerCount > queued.answerCount() ? 1 : 0);

@@ -6,6 +6,7 @@ import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.shard.ShardState;
+import dev.lantern.replication.segment.SegmentedStorage;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -25,6 +26,14 @@ final class PaymentCursor {
     this.shard = shard;
     this.acquirer = ByteString.copyFromUtf8(acquirer);
     long endSequence = shard.getNextSequence();
+    // Doubling steps from the newest record keep the search out of evicted segments.
+    for (long distance = 1; distance < endSequence && nextSequence == 0; distance *= 2) {
+      if (readTimeMs(endSequence - distance) < startTimeMs) {
+        nextSequence = endSequence - distance + 1;
+      } else {
+        endSequence -= distance;
+      }
+    }
     while (nextSequence < endSequence) {
       long middleSequence = (nextSequence + endSequence) >>> 1;
       if (readTimeMs(middleSequence) < startTimeMs) {
@@ -43,30 +52,33 @@ final class PaymentCursor {
     List<Operation> payments = new ArrayList<>();
     int[] scannedCount = {0};
     long[] scannedBytes = {0};
-    shard
-        .getStorage()
-        .scanRecords(
-            nextSequence,
-            (sequence, record) -> {
-              scannedBytes[0] += record.length;
-              boolean isLast =
-                  ++scannedCount[0] == MAX_SCANNED_COUNT || scannedBytes[0] >= MAX_SCANNED_BYTES;
-              boolean isOfAcquirer = Records.readAcquirer(record).equals(acquirer);
-              if (!isOfAcquirer && !isLast) {
-                return true;
-              }
-              Operation operation = Records.parseOperation(record);
-              if (payments.size() >= maxCount || operation.getCreatedAtMs() >= endTimeMs) {
-                return false;
-              }
-              nextSequence = sequence + 1;
-              if (isOfAcquirer
-                  && Operations.isPayment(operation.getKind())
-                  && operation.getOutcome() != Outcome.VOIDED) {
-                payments.add(operation);
-              }
-              return !isLast;
-            });
+    SegmentedStorage storage = shard.getStorage();
+    // At a segment that is not local, the next call continues.
+    var _ =
+        storage.tryRead(() ->
+            storage.scanRecords(
+                nextSequence,
+                (sequence, record) -> {
+                  scannedBytes[0] += record.length;
+                  boolean isLast =
+                      ++scannedCount[0] == MAX_SCANNED_COUNT
+                          || scannedBytes[0] >= MAX_SCANNED_BYTES;
+                  boolean isOfAcquirer = Records.readAcquirer(record).equals(acquirer);
+                  if (!isOfAcquirer && !isLast) {
+                    return true;
+                  }
+                  Operation operation = Records.parseOperation(record);
+                  if (payments.size() >= maxCount || operation.getCreatedAtMs() >= endTimeMs) {
+                    return false;
+                  }
+                  nextSequence = sequence + 1;
+                  if (isOfAcquirer
+                      && Operations.isPayment(operation.getKind())
+                      && operation.getOutcome() != Outcome.VOIDED) {
+                    payments.add(operation);
+                  }
+                  return !isLast;
+                }));
     return payments;
   }
 

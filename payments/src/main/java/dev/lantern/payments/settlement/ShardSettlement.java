@@ -25,6 +25,7 @@ import dev.lantern.payments.restore.SuspendedCaptures;
 import dev.lantern.payments.restore.SuspendedRefunds;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStage;
+import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
 import dev.lantern.payments.settlement.proto.Remedy;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
@@ -42,6 +43,7 @@ import dev.lantern.payments.shard.ShardLeader;
 import dev.lantern.payments.shard.ShardState;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /** Applies one payment shard's settlement commands and outcomes to its {@link SettlementTables}. */
 public final class ShardSettlement implements SettlementState {
@@ -203,6 +205,11 @@ public final class ShardSettlement implements SettlementState {
                     acquirer, ExceptionKind.MISSING_FROM_REPORT, line.getTransactionId()));
     return exception != null
         && (!exception.getIsClosed() || tables.getBatches(acquirer).isResubmissionPending(line));
+  }
+
+  @Override
+  public Optional<SettlementException> findException(ExceptionKey key) {
+    return Optional.ofNullable(tables.getExceptions().findException(key));
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.concurrent.TimeUnit;
 final class AuthorizationExpirer {
   static final long LIFETIME_MS = TimeUnit.DAYS.toMillis(7);
   private static final long PASS_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+  private static final long FETCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int BATCH_SIZE = 100;
 
   private final Scheduler scheduler;
@@ -66,10 +67,7 @@ final class AuthorizationExpirer {
   }
 
   private void expireAuthorizations(long firstSequence) {
-    boolean canWrite =
-        !leadership.isAtCapacity()
-            && !leadership.getClusterView().getRecoveryHold()
-            && !state.getStorage().hasMissingSegments();
+    boolean canWrite = !leadership.isAtCapacity() && !leadership.getClusterView().getRecoveryHold();
     // Until the witnesses have sent a time, this store's own clock is the only source.
     boolean isTimeConfirmed = scheduler.getWallClock().hasReference();
     long maxCreatedAtMs = readEarliestClockMs() - LIFETIME_MS;
@@ -77,11 +75,18 @@ final class AuthorizationExpirer {
         canWrite && isTimeConfirmed
             ? findSequences(firstSequence, maxCreatedAtMs, BATCH_SIZE)
             : List.of();
+    // One whose record is not local is requested now, and canceled by the next pass.
+    boolean isComplete = true;
     for (long sequence : sequences) {
       long reference = References.createReference(state.getShard(), sequence);
-      proposeCancel(state.getOperations().getOperation(reference));
+      isComplete &=
+          state
+              .getStorage()
+              .tryRead(() -> proposeCancel(state.getOperations().getOperation(reference)));
     }
-    if (sequences.size() == BATCH_SIZE) {
+    if (!isComplete) {
+      timer = scheduler.schedule(FETCH_INTERVAL_NANOS, this::startPass);
+    } else if (sequences.size() == BATCH_SIZE) {
       leadership.confirmLeadership(() -> expireAuthorizations(sequences.getLast() + 1));
     } else {
       timer = scheduleNextPass();

@@ -10,8 +10,8 @@ import dev.lantern.payments.proto.ErasureState;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
-import dev.lantern.replication.segment.MissingSegmentException;
 import dev.lantern.replication.shard.Leadership;
+import dev.lantern.replication.shard.MissingSegmentException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 

@@ -140,13 +140,10 @@ final class LedgerAuditor {
       if (run != this) {
         return false;
       }
-      if (storage.hasMissingSegments()) {
-        return true;
-      }
       if (!earlierSequences.isEmpty()) {
-        readEarlierRecords();
+        var _ = storage.tryRead(this::readEarlierRecords);
       } else if (nextSequence < endSequence && report.getReadRecordCount() < maxRecordCount) {
-        scanRecords();
+        var _ = storage.tryRead(this::scanRecords);
       } else if (isPartial() || audit.scanMerchants(MERCHANTS_PER_STEP)) {
         finishAudit();
         return false;

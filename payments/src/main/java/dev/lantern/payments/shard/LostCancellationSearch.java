@@ -51,7 +51,17 @@ final class LostCancellationSearch {
   }
 
   private void scheduleStep(long delayNanos, long firstSequence) {
-    timer = scheduler.schedule(delayNanos, () -> inquireNextAuthorization(firstSequence));
+    timer =
+        scheduler.schedule(
+            delayNanos,
+            () -> readOrRepeat(firstSequence, () -> inquireNextAuthorization(firstSequence)));
+  }
+
+  /** Starts again at {@code firstSequence} if {@code step} needs a record that is not local. */
+  private void readOrRepeat(long firstSequence, Runnable step) {
+    if (!state.getStorage().tryRead(step)) {
+      scheduleStep(POLL_INTERVAL_NANOS, firstSequence);
+    }
   }
 
   private void inquireNextAuthorization(long firstSequence) {
@@ -69,7 +79,8 @@ final class LostCancellationSearch {
     if (leadership.getClusterView().getRecoveryHold()) {
       scheduleStep(POLL_INTERVAL_NANOS, sequence);
     } else if (settlement.isConfigured(payment.getAcquirer())) {
-      settlement.inquireInBackground(payment, result -> handleResult(payment, result));
+      settlement.inquireInBackground(
+          payment, result -> readOrRepeat(sequence, () -> handleResult(payment, result)));
     } else {
       scheduleStep(0, sequence + 1);
     }

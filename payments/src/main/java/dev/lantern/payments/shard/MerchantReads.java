@@ -1,15 +1,18 @@
 package dev.lantern.payments.shard;
 
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.replication.segment.SegmentInventory;
 import java.util.function.LongSupplier;
 
 /** One term's use of its loop's {@link MerchantReadQueue}. It measures what each request reads. */
 final class MerchantReads {
   private final MerchantReadQueue queue;
   private final OperationTable operations;
+  private final SegmentInventory segments;
   private boolean isStopped;
 
-  MerchantReads(MerchantReadQueue queue, OperationTable operations) {
+  MerchantReads(MerchantReadQueue queue, OperationTable operations, SegmentInventory segments) {
+    this.segments = segments;
     this.queue = queue;
     this.operations = operations;
   }
@@ -33,7 +36,7 @@ final class MerchantReads {
   private long measureTask(Runnable task, LongSupplier byteCounter) {
     long startBytes = byteCounter.getAsLong();
     if (!isStopped) {
-      IncompleteLeadership.runUnlessMissing(task);
+      segments.runWhenReadable(task);
     }
     return byteCounter.getAsLong() - startBytes;
   }

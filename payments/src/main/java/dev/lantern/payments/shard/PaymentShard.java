@@ -72,9 +72,12 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
   private final Environment environment;
   private final AppliedState state;
   private final IntentPrefetcher prefetcher;
+  private final RecordDependencies dependencies;
   private final Optional<History> history;
   private final Cancellable auditHandler;
   private final CvcVault cvcVault;
+  private @Nullable List<ByteString> lastCommands;
+  private List<ShardCommand> lastParsedCommands = List.of();
   private @Nullable PaymentShardLeader leader;
   private @Nullable PendingTerm pendingTerm;
 
@@ -93,10 +96,10 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
             environment.settlementLoader());
     environment.erasure().tablesByShard().put(shard, state.getErasure().getTable());
     this.prefetcher = new IntentPrefetcher(state.getOperations());
+    this.dependencies = new RecordDependencies(state);
+    state.getStorage().getColdTier().setPinner(dependencies::pinPendingFamilies);
     this.history =
-        Optional.of(
-            new SegmentedHistory(
-                state.getStorage(), state::captureImage, new RecordDependencies(state)::canApply));
+        Optional.of(new SegmentedHistory(state.getStorage(), state::captureImage, this::canApply));
     LedgerAuditor auditor = state.getAuditor();
     this.cvcVault = new CvcVault(shard, environment);
     this.auditHandler =
@@ -119,8 +122,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
 
   @Override
   public void applyEntry(LogPosition position, long epoch, List<ByteString> commands) {
-    List<ShardCommand> decoded =
-        leader == null ? parseCommands(commands) : leader.peekProposals(commands.size());
+    List<ShardCommand> decoded = decodeCommands(commands);
     prefetcher.prefetchIntents(decoded);
     for (ShardCommand command : decoded) {
       if (leader != null) {
@@ -135,6 +137,24 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
     }
   }
 
+  private boolean canApply(List<ByteString> commands) {
+    return state.getStorage().getInventory().isEverySegmentLocal()
+        || dependencies.canApply(decodeCommands(commands));
+  }
+
+  /** {@link #canApply} precedes {@link #applyEntry} with the same list, which is parsed once. */
+  @SuppressWarnings("ReferenceEquality")
+  private List<ShardCommand> decodeCommands(List<ByteString> commands) {
+    if (leader != null) {
+      return leader.peekProposals(commands.size());
+    }
+    if (commands != lastCommands) {
+      lastCommands = commands;
+      lastParsedCommands = parseCommands(commands);
+    }
+    return lastParsedCommands;
+  }
+
   private static List<ShardCommand> parseCommands(List<ByteString> commands) {
     List<ShardCommand> decoded = new ArrayList<>(commands.size());
     for (ByteString command : commands) {
@@ -146,7 +166,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
   @Override
   public void startLeading(Leadership term) {
     Leadership leadership =
-        state.getStorage().hasMissingSegments() ? new IncompleteLeadership(term, state) : term;
+        new FetchingLeadership(term, state.getStorage().getInventory(), dependencies);
     Scheduler scheduler = environment.scheduler();
     GapRecorder gapRecorder = new GapRecorder(scheduler, state, leadership);
     // Entries are lost only between terms. No request or timer may act on the state before its gap.
@@ -167,6 +187,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
 
   @Override
   public void stopLeading() {
+    state.getStorage().getInventory().cancelReads();
     endPendingTerm();
     if (leader != null) {
       leader.stop();

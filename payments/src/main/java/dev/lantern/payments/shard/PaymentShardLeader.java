@@ -64,7 +64,9 @@ final class PaymentShardLeader implements ShardLeader {
     this.scheduler = environment.scheduler();
     this.topology = environment.topology();
     this.bulkReads = environment.bulkReads();
-    this.reads = new MerchantReads(environment.merchantReads(), state.getOperations());
+    this.reads =
+        new MerchantReads(
+            environment.merchantReads(), state.getOperations(), state.getStorage().getInventory());
     this.state = state;
     this.leadership = gapRecorder.getLeadership();
     this.gapRecorder = gapRecorder;
@@ -118,9 +120,8 @@ final class PaymentShardLeader implements ShardLeader {
   @Override
   public void submitBulkRead(Runnable read) {
     bulkReads.submitRead(() -> {
-      // Its client retransmits the request.
-      if (!isStopped && !state.getStorage().hasMissingSegments()) {
-        read.run();
+      if (!isStopped) {
+        state.getStorage().getInventory().runWhenReadable(read);
       }
     });
   }
@@ -244,7 +245,7 @@ final class PaymentShardLeader implements ShardLeader {
     inDoubtTracker.sweepOperations(scheduler.getMonotonicNanos());
     watchers.sweepWatchers();
     intents.handleSweep();
-    IncompleteLeadership.runUnlessMissing(
-        () -> usageTracker.publishUsage(leadership.getClusterView()));
+    var _ =
+        state.getStorage().tryRead(() -> usageTracker.publishUsage(leadership.getClusterView()));
   }
 }

@@ -1,102 +1,151 @@
 package dev.lantern.payments.shard;
 
-import com.google.protobuf.ByteString;
+import com.google.protobuf.Message;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.payments.operation.Operations;
-import dev.lantern.payments.operation.References;
+import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.PaymentState;
+import dev.lantern.payments.proto.RecordOutcome;
 import dev.lantern.payments.proto.ShardCommand;
-import dev.lantern.payments.resolution.proto.ResolutionCommand;
+import dev.lantern.payments.settlement.proto.ExceptionKey;
+import dev.lantern.payments.settlement.proto.ResolveException;
+import dev.lantern.payments.settlement.proto.SearchReference;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementImage;
-import dev.lantern.replication.segment.MissingSegmentException;
+import dev.lantern.replication.shard.MissingSegmentException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells which commands a replica can apply while it lacks segments, since applying cannot stop
- * halfway. Each missing record that it meets is fetched first.
+ * Tells which records a command will read, since applying cannot stop halfway, and requests those
+ * that are not local.
  *
- * <p>An intent, a result or a void reads only the <em>family</em> of its operation: the payment,
- * its captures, cancellation and refunds, and their attempts. Any other command that reads records
- * waits for every segment. So does a shard whose journal has had a gap.
+ * <p>A command reads the <em>families</em> of the operations that it names or that are pending: the
+ * payment, its captures, cancellation and refunds, and their attempts. A read that this class does
+ * not foresee is safe, but makes the replica reload its checkpoint.
  */
 record RecordDependencies(AppliedState state) {
-  boolean canApply(List<ByteString> commands) {
-    if (state.getSettlement().precedesGap(References.createReference(state.getShard(), 1))) {
-      return false;
-    }
+  private static final Pattern REFERENCE_FIELD = Pattern.compile(".*references?|subject");
+
+  /** A term starts with an entry without commands, and its leader works on all that is pending. */
+  boolean canApply(List<ShardCommand> commands) {
     List<Long> references = new ArrayList<>();
     if (commands.isEmpty()) {
-      // A term starts, and its leader will work on everything that is pending.
       addPendingReferences(references);
     }
-    for (ByteString command : commands) {
-      if (!addReferences(
-          MessageTypes.parseMessage(ShardCommand.getDefaultInstance(), command), references)) {
-        return false;
-      }
-    }
-    return hasFamilies(references);
+    commands.forEach(command -> addReferences(command, references));
+    return findMissingRecord(references) == null;
   }
 
-  /** Returns whether the families of {@code references} are readable, and requests what is not. */
-  boolean hasFamilies(List<Long> references) {
-    List<Long> unread = new ArrayList<>(references);
+  /** Throws unless the command that {@code request} leads to could be applied at once. */
+  void requireRecords(Message request) {
+    List<Long> references = new ArrayList<>(0);
+    switch (request) {
+      case BeginIntent begin -> addIntentReferences(begin.getOperation(), references);
+      case RecordOutcome report -> addResultReference(report.getReference(), references);
+      case SettlementCommand _, ResolveException _, SearchReference _ ->
+          addNamedReferences(request, references);
+      default -> {}
+    }
+    if (findMissingRecord(references) instanceof MissingSegmentException missing) {
+      throw missing;
+    }
+  }
+
+  /** Keeps the records of pending operations local, by reading them. */
+  void pinPendingFamilies() {
+    var _ = canApply(List.of());
+  }
+
+  /** Reads every family, so that all absent segments are requested together. */
+  private @Nullable MissingSegmentException findMissingRecord(List<Long> unread) {
+    if (unread.isEmpty()) {
+      return null;
+    }
     Set<Long> visited = new HashSet<>(Set.of(0L));
-    boolean isComplete = true;
+    MissingSegmentException missing = null;
     while (!unread.isEmpty()) {
       long reference = unread.removeLast();
       try {
         if (visited.add(reference) && state.findOperation(reference) instanceof Operation found) {
           addRelatives(found, unread);
         }
-      } catch (MissingSegmentException _) {
-        isComplete = false;
+      } catch (MissingSegmentException e) {
+        missing = e;
       }
     }
-    return isComplete;
+    return missing;
   }
 
-  /** Returns false if the records that {@code command} reads are unknown. */
-  private static boolean addReferences(ShardCommand command, List<Long> references) {
-    return switch (command.getKindCase()) {
-      case INTENT -> {
-        Operation request = command.getIntent().getRequest();
-        references.add(request.getPaymentReference());
-        references.add(request.getParentReference());
-        yield true;
+  private void addReferences(ShardCommand command, List<Long> references) {
+    switch (command.getKindCase()) {
+      case INTENT -> addIntentReferences(command.getIntent().getRequest(), references);
+      case RESULT -> addResultReference(command.getResult().getReference(), references);
+      case SETTLEMENT ->
+          addNamedReferences(
+              MessageTypes.parseMessage(
+                  SettlementCommand.getDefaultInstance(), command.getSettlement()),
+              references);
+      case SKIPPED_SEQUENCE_COUNT -> addPendingReferences(references);
+      case PAYOUT -> {
+        if (command.getPayout().hasPayoutReturn()) {
+          addNamedReferences(command.getPayout(), references);
+        }
       }
-      case PAYOUT -> !command.getPayout().hasPayoutReturn();
-      case RESULT -> references.add(command.getResult().getReference());
-      case SETTLEMENT -> {
-        SettlementCommand settlement =
-            MessageTypes.parseMessage(
-                SettlementCommand.getDefaultInstance(), command.getSettlement());
-        ResolutionCommand resolution = settlement.getResolution();
-        references.add(resolution.getVoidReference());
-        references.add(resolution.getVoidResult().getEntry().getReference());
-        yield settlement.hasResolution();
-      }
-      case SKIPPED_SEQUENCE_COUNT -> command.getSkippedSequenceCount() == 0;
-      case AUDIT_ID,
-          AUDIT_CHECKPOINT,
-          WEBHOOK_PROGRESS,
-          REJECTED_KEY_HASH,
-          INVALID_KEY_HASH,
-          RENEWED_REFERENCE,
-          SEALED_SEGMENT,
-          ERASURE,
-          KIND_NOT_SET ->
-          true;
-    };
+      case WEBHOOK_PROGRESS, SEALED_SEGMENT, AUDIT_CHECKPOINT, ERASURE -> {}
+      default -> addNamedReferences(command, references);
+    }
+  }
+
+  private static void addIntentReferences(Operation request, List<Long> references) {
+    if (request.getPaymentReference() != 0 || request.getParentReference() != 0) {
+      references.add(request.getPaymentReference());
+      references.add(request.getParentReference());
+    }
+  }
+
+  /** An open payment, which is the usual case, has no final relatives. */
+  private void addResultReference(long reference, List<Long> references) {
+    if (state.getOperations().findOpenOperation(reference) instanceof OpenOperation open) {
+      addIntentReferences(open.getIntent(), references);
+    } else {
+      references.add(reference);
+    }
+  }
+
+  /** Adds each reference that {@code message} holds at any depth, or that its exception does. */
+  private void addNamedReferences(Message message, List<Long> references) {
+    addNamedReferences(message, references, new HashSet<>());
+  }
+
+  private void addNamedReferences(Message message, List<Long> references, Set<ExceptionKey> keys) {
+    if (message instanceof ExceptionKey key && keys.add(key)) {
+      state
+          .getSettlement()
+          .findException(key)
+          .ifPresent(found -> addNamedReferences(found, references, keys));
+    }
+    message
+        .getAllFields()
+        .forEach((field, value) -> {
+          for (Object element : value instanceof List<?> list ? list : List.of(value)) {
+            if (element instanceof Message nested) {
+              addNamedReferences(nested, references, keys);
+            } else if (element instanceof Long number
+                && REFERENCE_FIELD.matcher(field.getName()).matches()) {
+              references.add(number);
+            }
+          }
+        });
   }
 
   private void addPendingReferences(List<Long> references) {
-    state.getOpenOperations().forEach(open -> references.add(open.getIntent().getReference()));
+    state.getOpenOperations().forEach(open -> addIntentReferences(open.getIntent(), references));
     state
         .getDeferredOperations()
         .getOperations()

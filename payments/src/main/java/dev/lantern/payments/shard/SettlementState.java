@@ -5,8 +5,11 @@ import com.google.protobuf.Message;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationOrBuilder;
 import dev.lantern.payments.proto.Outcome;
+import dev.lantern.payments.settlement.proto.ExceptionKey;
+import dev.lantern.payments.settlement.proto.SettlementException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The replicated state of voids and batches in one payment shard. Every replica calls these methods
@@ -111,6 +114,11 @@ public interface SettlementState {
   /** Returns whether the acquirer has yet to settle {@code approval}, which its batch lacked. */
   default boolean isMissingFromReports(Operation approval) {
     return false;
+  }
+
+  /** Returns the open or closed exception with {@code key}. */
+  default Optional<SettlementException> findException(ExceptionKey key) {
+    return Optional.empty();
   }
 
   /** Starts the components that run only on the leader. */

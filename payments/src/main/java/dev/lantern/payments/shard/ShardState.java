@@ -3,7 +3,7 @@ package dev.lantern.payments.shard;
 import com.google.protobuf.ByteString;
 import dev.lantern.payments.ledger.SettlementPostings;
 import dev.lantern.payments.proto.Operation;
-import dev.lantern.replication.storage.ShardStorage;
+import dev.lantern.replication.segment.SegmentedStorage;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +44,7 @@ public interface ShardState {
   /** Leaves the next {@code count} sequence numbers unassigned. */
   void skipSequences(long count);
 
-  ShardStorage getStorage();
+  SegmentedStorage getStorage();
 
   SettlementPostings getLedger();
 

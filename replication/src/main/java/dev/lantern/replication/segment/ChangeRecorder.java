@@ -107,6 +107,11 @@ final class ChangeRecorder extends ForwardingShardStorage {
     changes = null;
   }
 
+  /** Returns the segments that the next delta will list. */
+  List<SealedSegment> getRecordedSegments() {
+    return changes == null ? List.of() : changes.segments;
+  }
+
   boolean hasEnoughChanges(LogPosition end) {
     int sequenceCount = getSegmentFiles().getMaxSequenceCount();
     return changes != null

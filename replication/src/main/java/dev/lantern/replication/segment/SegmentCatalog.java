@@ -23,9 +23,12 @@ final class SegmentCatalog {
   private int segmentCount;
   private @Nullable SealedSegment lastRead;
 
-  /** Loads the catalog, and passes each segment to {@code visitor} in ascending order. */
-  SegmentCatalog(ShardStorage storage, Consumer<SealedSegment> visitor) {
+  SegmentCatalog(ShardStorage storage) {
     this.storage = storage;
+  }
+
+  /** Loads the catalog, and passes each segment to {@code visitor} in ascending order. */
+  void loadSegments(Consumer<SealedSegment> visitor) {
     storage.scanEntries(
         createKey(0),
         createKey(Long.MAX_VALUE),

@@ -7,6 +7,7 @@ import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.RangeRequest;
 import dev.lantern.replication.proto.SealedSegment;
 import dev.lantern.replication.shard.History;
+import dev.lantern.replication.shard.SegmentCopies;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,17 +60,23 @@ public final class SegmentedHistory implements History {
   }
 
   @Override
+  public SegmentCopies getSegmentCopies() {
+    return storage.getColdTier();
+  }
+
+  @Override
   public Map<String, SealedSegment> selectMissingSegments(int maxCount, boolean isNeededOnly) {
     Map<String, SealedSegment> segmentsByName = new LinkedHashMap<>();
     storage
-        .selectMissingSegments(maxCount, isNeededOnly)
+        .getColdTier()
+        .selectSegmentsToFetch(maxCount, isNeededOnly)
         .forEach(segment -> segmentsByName.put(SegmentFormat.getFileName(segment), segment));
     return segmentsByName;
   }
 
   @Override
   public void addSegment(SealedSegment segment, ByteString file, Consumer<Boolean> onAdded) {
-    storage.addSegment(segment, file, onAdded);
+    storage.getColdTier().addSegment(segment, file, onAdded);
   }
 
   @Override
@@ -79,6 +86,7 @@ public final class SegmentedHistory implements History {
 
   @Override
   public void readRange(RangeRequest range, Consumer<ByteString> onRead) {
+    storage.getColdTier().loadFile(range.getFileName(), () -> {});
     storage
         .getSegmentFiles()
         .readInBackground(
@@ -107,6 +115,13 @@ public final class SegmentedHistory implements History {
   public boolean captureDelta(LogPosition position, Consumer<DeltaContent> onCaptured) {
     if (!hotStorage.hasEnoughChanges(position) || storage.hasUnbuiltSegments()) {
       return false;
+    }
+    for (SealedSegment segment : hotStorage.getRecordedSegments()) {
+      // It may have been evicted, or found damaged.
+      if (!storage.getInventory().requestLocalCopy(segment)
+          || findFileSize(SegmentFormat.getFileName(segment)).isEmpty()) {
+        return false;
+      }
     }
     hotStorage.captureDelta(
         position, storage.getSealedEnd(), imageCapturer.get(), storage.bindToState(onCaptured));

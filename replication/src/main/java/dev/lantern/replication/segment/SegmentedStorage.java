@@ -2,23 +2,19 @@ package dev.lantern.replication.segment;
 
 import static dev.lantern.replication.segment.SegmentFormat.BLOCK_SLOT_COUNT;
 
-import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.replication.proto.SealedSegment;
+import dev.lantern.replication.shard.MissingSegmentException;
 import dev.lantern.replication.storage.ForwardingShardStorage;
 import dev.lantern.replication.storage.SegmentFiles;
 import dev.lantern.replication.storage.ShardStorage;
 import dev.lantern.replication.storage.ShardStorage.RecordVisitor;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,32 +30,28 @@ import org.slf4j.LoggerFactory;
  * </ul>
  *
  * <p>Until a segment has a local file, the hot table has either all of its records or none. The
- * segment is then unbuilt or missing.
+ * segment is then unbuilt, or else evicted or missing (see {@link SegmentInventory}).
  */
 public final class SegmentedStorage extends ForwardingShardStorage {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentedStorage.class);
   public static final byte LATE_RECORD_PREFIX = 0x3F;
 
   private final ChangeRecorder storage;
-  private final RetainedBytes retainedBytes;
   private final SegmentFiles files;
   private final SegmentCatalog catalog;
   private final SegmentBuilder builder;
 
-  /** Both are by end sequence. */
+  private final SegmentInventory inventory;
+  private final ColdTier coldTier;
+
+  /** By end sequence. */
   private final NavigableMap<Long, SealedSegment> unbuiltSegments = new TreeMap<>();
-
-  private final NavigableMap<Long, SealedSegment> missingSegments = new TreeMap<>();
-
-  /** The end sequences of the missing segments that reads have needed, oldest need first. */
-  private final Set<Long> demandedEnds = new LinkedHashSet<>();
 
   /** The newest segment that this replica has planned, which it need not build again. */
   private SegmentBuilder.@Nullable Result plannedSegment;
 
   private long lastBuildEnd;
   private boolean isBuilding;
-  private boolean isClosed;
 
   /** Scans and reconciliation read neighbouring records, so the last block is kept. */
   private byte[] @Nullable [] lastBlock = new byte[0][];
@@ -74,22 +66,32 @@ public final class SegmentedStorage extends ForwardingShardStorage {
   private SegmentedStorage(
       Scheduler scheduler, ChangeRecorder storage, RetainedBytes retainedBytes) {
     super(storage);
-    this.retainedBytes = retainedBytes;
     this.storage = storage;
     this.files = storage.getSegmentFiles();
     this.builder = new SegmentBuilder(scheduler, storage, retainedBytes);
 
-    NavigableMap<Long, SealedSegment> absentSegments = new TreeMap<>();
-    this.catalog =
-        new SegmentCatalog(
-            storage,
-            segment -> {
-              if (files.findSize(SegmentFormat.getFileName(segment)).isEmpty()) {
-                absentSegments.put(segment.getEndSequence(), segment);
-              }
-            });
-    absentSegments.forEach((endSequence, segment) ->
-        (isInHotTable(segment) ? unbuiltSegments : missingSegments).put(endSequence, segment));
+    this.catalog = new SegmentCatalog(storage);
+    this.inventory = new SegmentInventory(files, catalog);
+    this.coldTier = new ColdTier(inventory, files, retainedBytes, scheduler);
+    long firstHotSequence = findFirstHotSequence();
+    List<SealedSegment> recentSegments = new ArrayList<>();
+    catalog.loadSegments(segment -> {
+      if (inventory.addIfLocal(segment)) {
+        return;
+      }
+      if (segment.getEndSequence() > firstHotSequence) {
+        recentSegments.add(segment);
+      } else {
+        inventory.addAbsent(segment);
+      }
+    });
+    for (SealedSegment segment : recentSegments) {
+      if (isInHotTable(segment)) {
+        unbuiltSegments.put(segment.getEndSequence(), segment);
+      } else {
+        inventory.addAbsent(segment);
+      }
+    }
     buildNextSegment();
   }
 
@@ -114,16 +116,15 @@ public final class SegmentedStorage extends ForwardingShardStorage {
     if (!SegmentCatalog.hasRecord(segment, sequence)) {
       return storage.findEntry(createLateKey(sequence));
     }
+    if (!unbuiltSegments.isEmpty() && unbuiltSegments.containsKey(segment.getEndSequence())) {
+      return storage.findRecord(sequence);
+    }
+    inventory.requireLocalCopy(segment);
     int slot = (int) (sequence % BLOCK_SLOT_COUNT);
     if (sequence - slot != lastBlockSequence) {
-      if (unbuiltSegments.containsKey(segment.getEndSequence())) {
-        return storage.findRecord(sequence);
-      }
-      if (missingSegments.containsKey(segment.getEndSequence())) {
-        demandedEnds.add(segment.getEndSequence());
-        throw new MissingSegmentException(sequence, segment.getEndSequence());
-      }
-      readBlock(segment, sequence - slot);
+      int blockIndex = (int) (sequence - segment.getFirstSequence()) / BLOCK_SLOT_COUNT;
+      lastBlock = inventory.readBlock(segment, blockIndex);
+      lastBlockSequence = sequence - slot;
     }
     return lastBlock[slot];
   }
@@ -193,35 +194,45 @@ public final class SegmentedStorage extends ForwardingShardStorage {
 
   /** Ends the background work, before the state is replaced or closed. */
   public void stop() {
-    isClosed = true;
+    inventory.stop();
     builder.close();
   }
 
+  /** Returns whether a segment has neither a local file nor a verified cold object. */
   public boolean hasMissingSegments() {
-    return !missingSegments.isEmpty();
+    return !inventory.getMissingEnds().isEmpty();
   }
 
-  /** Returns those that reads have needed, and then the newest. */
-  List<SealedSegment> selectMissingSegments(int maxCount, boolean isNeededOnly) {
-    return Stream.concat(
-            demandedEnds.stream(),
-            missingSegments.descendingKeySet().stream().limit(isNeededOnly ? 0 : maxCount))
-        .distinct()
-        .limit(maxCount)
-        .map(end -> Objects.requireNonNull(missingSegments.get(end)))
-        .toList();
+  /**
+   * Runs {@code task}, and returns false if it stopped at history that is not local. That history
+   * is then requested, and the caller repeats the task later.
+   */
+  public boolean tryRead(Runnable task) {
+    try {
+      task.run();
+      return true;
+    } catch (MissingSegmentException _) {
+      return false;
+    }
   }
 
-  /** Stores a missing segment. The result is false if {@code file} does not match it. */
-  void addSegment(SealedSegment segment, ByteString file, Consumer<Boolean> onAdded) {
-    files.computeInBackground(
-        () ->
-            Optional.of(file.toByteArray())
-                .filter(bytes -> SegmentFormat.matchesSegment(bytes, segment, retainedBytes)),
-        bindToState(verified ->
-            verified.ifPresentOrElse(
-                bytes -> writeFile(segment, bytes, () -> onAdded.accept(true)),
-                () -> onAdded.accept(false))));
+  public SegmentInventory getInventory() {
+    return inventory;
+  }
+
+  public ColdTier getColdTier() {
+    return coldTier;
+  }
+
+  /** Returns up to {@code maxCount} committed segments that end after {@code afterSequence}. */
+  public List<SealedSegment> listSegments(long afterSequence, int maxCount) {
+    List<SealedSegment> segments = new ArrayList<>();
+    long sequence = afterSequence;
+    while (sequence < catalog.getSealedEnd() && segments.size() < maxCount) {
+      segments.add(catalog.getSegment(sequence));
+      sequence = segments.getLast().getEndSequence();
+    }
+    return segments;
   }
 
   public boolean hasUnbuiltSegments() {
@@ -239,11 +250,7 @@ public final class SegmentedStorage extends ForwardingShardStorage {
 
   /** Returns a callback that does nothing after {@link #stop}. */
   <T> Consumer<T> bindToState(Consumer<T> callback) {
-    return result -> {
-      if (!isClosed) {
-        callback.accept(result);
-      }
-    };
+    return inventory.bindToState(callback);
   }
 
   private void writeFile(SealedSegment segment, byte[] file, Runnable onDurable) {
@@ -251,13 +258,23 @@ public final class SegmentedStorage extends ForwardingShardStorage {
         SegmentFormat.getFileName(segment),
         file,
         () -> {
-          if (!isClosed) {
+          if (!inventory.isStopped()) {
             unbuiltSegments.remove(segment.getEndSequence());
-            missingSegments.remove(segment.getEndSequence());
-            demandedEnds.remove(segment.getEndSequence());
+            inventory.addBuilt(segment, file.length);
             onDurable.run();
           }
         });
+  }
+
+  private long findFirstHotSequence() {
+    long[] firstSequence = {Long.MAX_VALUE};
+    storage.scanRecords(
+        0,
+        (sequence, _) -> {
+          firstSequence[0] = sequence;
+          return false;
+        });
+    return firstSequence[0];
   }
 
   private boolean isInHotTable(SealedSegment segment) {
@@ -266,20 +283,6 @@ public final class SegmentedStorage extends ForwardingShardStorage {
       sequence++;
     }
     return storage.findRecord(sequence) != null;
-  }
-
-  private void readBlock(SealedSegment segment, long blockSequence) {
-    String name = SegmentFormat.getFileName(segment);
-    try {
-      lastBlock =
-          SegmentFormat.readBlock(
-              (offset, byteCount) -> files.readRange(name, offset, byteCount),
-              segment.getFirstSequence(),
-              (int) (blockSequence - segment.getFirstSequence()) / BLOCK_SLOT_COUNT);
-      lastBlockSequence = blockSequence;
-    } catch (CorruptSegmentException e) {
-      throw files.recordDamage(name, e);
-    }
   }
 
   /** Overwrites a record that {@link #scanLateRecords} has visited. */

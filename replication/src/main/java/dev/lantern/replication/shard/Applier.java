@@ -7,10 +7,16 @@ import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.LogPosition;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Feeds committed entries to the state machine, in order and once. */
 final class Applier {
+  private static final Logger LOG = LoggerFactory.getLogger(Applier.class);
+
   private final ShardLog log;
   private final StateMachine stateMachine;
   private long appliedIndex;
@@ -19,7 +25,15 @@ final class Applier {
   private boolean isInApplyLoop;
   private boolean isSuspended;
   private boolean isWaitingForSegment;
-  private boolean mayLackSegments;
+
+  /**
+   * The entry whose read of missing history has caused a reload, and every segment that it read.
+   */
+  private long blockedIndex;
+
+  private final Set<Long> blockingEnds = new TreeSet<>();
+  private boolean needsAllHistory;
+  private Runnable onReloading = () -> {};
   private Runnable onApplied = () -> {};
 
   Applier(ShardLog log, StateMachine stateMachine) {
@@ -58,12 +72,9 @@ final class Applier {
     return isWaitingForSegment;
   }
 
-  /**
-   * Lets this process apply the entries that read no missing segment. A restarted one waits for all
-   * segments, so that a read which was not foreseen cannot halt it again and again.
-   */
-  void permitMissingSegments() {
-    mayLackSegments = true;
+  /** Sets the callback that runs before the applied state falls back to its checkpoint. */
+  void setReloadListener(Runnable listener) {
+    onReloading = listener;
   }
 
   void resumeAfterSegment() {
@@ -129,18 +140,49 @@ final class Applier {
     if (!isSuspended && fromIndex == appliedIndex + 1) {
       for (ByteString encoded : entries) {
         Entry entry = EncodedEntries.decodeEntry(encoded);
-        if (hasMissingSegments()
-            && !(mayLackSegments
-                && findHistory().orElseThrow().canApply(entry.getCommandsList()))) {
+        if (!findHistory().map(history -> canApply(history, entry)).orElse(true)) {
           isWaitingForSegment = true;
           break;
         }
         LogPosition position =
             LogPosition.newBuilder().setIndex(++appliedIndex).setTerm(entry.getTerm()).build();
-        stateMachine.applyEntry(position, entry.getEpoch(), entry.getCommandsList());
+        try {
+          stateMachine.applyEntry(position, entry.getEpoch(), entry.getCommandsList());
+        } catch (MissingSegmentException e) {
+          reloadCheckpoint(e);
+          return;
+        }
       }
       onApplied.run();
     }
     applyThrough(targetIndex);
+  }
+
+  private boolean canApply(History history, Entry entry) {
+    boolean isReadable = history.canApply(entry.getCommandsList());
+    if (appliedIndex + 1 == blockedIndex) {
+      isReadable &= !needsAllHistory || !history.hasMissingSegments();
+      for (long endSequence : blockingEnds) {
+        isReadable &= history.getSegmentCopies().requestSegment(endSequence);
+      }
+    }
+    return isReadable;
+  }
+
+  /**
+   * Applying cannot stop halfway. After a read that {@link History#canApply} did not foresee, the
+   * state returns to its checkpoint, and the entry is applied again once that history is local.
+   */
+  private void reloadCheckpoint(MissingSegmentException cause) {
+    LOG.warn("Reloading the checkpoint, because index={} needs history", appliedIndex, cause);
+    if (blockedIndex != appliedIndex) {
+      blockedIndex = appliedIndex;
+      blockingEnds.clear();
+      needsAllHistory = false;
+    }
+    cause.findEndSequence().ifPresentOrElse(blockingEnds::add, () -> needsAllHistory = true);
+    appliedIndex--;
+    onReloading.run();
+    replaceState(stateMachine.getSnapshotFiles()::discardChanges, () -> applyThrough(targetIndex));
   }
 }

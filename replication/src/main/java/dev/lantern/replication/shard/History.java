@@ -18,9 +18,12 @@ public interface History {
   /** A delta, and the content of its table and record files by name. */
   record DeltaContent(Delta delta, Map<String, ByteString> files) {}
 
+  /** Returns whether this store has no copy of some history. An evicted segment has one. */
   boolean hasMissingSegments();
 
-  /** Returns missing segments by file name: those that reads have needed, then the newest. */
+  SegmentCopies getSegmentCopies();
+
+  /** Returns the segments to fetch by file name: those that reads need, or else the newest. */
   Map<String, SealedSegment> selectMissingSegments(int maxCount, boolean isNeededOnly);
 
   /** Stores a fetched segment. The result is false if {@code file} does not have its digest. */
@@ -32,7 +35,9 @@ public interface History {
   /** Reads a range that lies within a durable segment. */
   void readRange(RangeRequest range, Consumer<ByteString> onRead);
 
-  /** Returns whether applying an entry with {@code commands} reads no missing segment. */
+  /**
+   * Returns whether applying an entry with {@code commands} is expected to read only local data.
+   */
   boolean canApply(List<ByteString> commands);
 
   /** Records the changes after the applied {@code position}, unless it records already. */

@@ -8,6 +8,7 @@ import dev.lantern.replication.proto.RangeResponse;
 import dev.lantern.replication.proto.SealedSegment;
 import dev.lantern.replication.proto.SegmentList;
 import dev.lantern.replication.proto.SnapshotFile;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 final class SegmentFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentFetcher.class);
-  private static final int BATCH_SIZE = 2;
+  private static final int BATCH_SIZE = 4;
   private static final int REQUEST_TICKS = 10;
 
   /** How long a takeover may hold back the segments that nothing waits for. */
@@ -44,6 +45,11 @@ final class SegmentFetcher {
   private @Nullable FileDownload download;
   private TransferWindow window;
   private String lastSource = "";
+
+  /** Whether a store was asked to load the requested segments from its cold storage. */
+  private boolean hasRequestedLoad;
+
+  private boolean hadMissingSegments;
   private long requestId;
   private int ticksUntilRequest;
   private int timeoutTicks = FIRST_TIMEOUT_TICKS;
@@ -64,7 +70,11 @@ final class SegmentFetcher {
 
   /** {@code isSiteInSync} tells that no shard of this site still needs the log replicas' disks. */
   void handleTick(boolean isSiteInSync) {
-    deferralTicks = isSiteInSync ? 0 : Math.max(0, deferralTicks - 1);
+    if (isSiteInSync) {
+      deferralTicks = 0;
+    } else if (history.hasMissingSegments()) {
+      deferralTicks = Math.max(0, deferralTicks - 1);
+    }
     ticksUntilRequest = Math.max(0, ticksUntilRequest - 1);
     FileDownload current = download;
     if (current != null) {
@@ -84,7 +94,14 @@ final class SegmentFetcher {
         response.getFilesList().stream()
             .filter(file -> requestedSegments.containsKey(file.getName()))
             .toList();
-    if (download != null || unwrittenCount > 0 || files.isEmpty()) {
+    if (download != null || unwrittenCount > 0) {
+      return;
+    }
+    if (files.isEmpty()) {
+      if (response.getRequestId() == requestId && !hasRequestedLoad) {
+        hasRequestedLoad = true;
+        sendRequest(senderNode);
+      }
       return;
     }
     long nowNanos = context.loop().scheduler().getMonotonicNanos();
@@ -115,22 +132,31 @@ final class SegmentFetcher {
 
   private void requestSegments() {
     boolean isDeferred = deferralTicks > 0 && !applier.isWaitingForSegment();
+    Set<String> previousNames = requestedSegments.keySet();
     requestedSegments = history.selectMissingSegments(BATCH_SIZE, isDeferred);
+    // One store's cold storage may be failing, so a repeated request goes to all of them.
+    hasRequestedLoad = !Collections.disjoint(previousNames, requestedSegments.keySet());
     if (requestedSegments.isEmpty()) {
       return;
     }
+    hadMissingSegments = history.hasMissingSegments();
     ticksUntilRequest = REQUEST_TICKS;
-    SegmentList.Builder request = SegmentList.newBuilder().setRequestId(++requestId);
-    requestedSegments.keySet().forEach(name -> request.addFilesBuilder().setName(name));
+    requestId++;
     for (Role role : List.of(Role.STORE, Role.LOG_REPLICA)) {
       for (Topology.Node node : context.loop().topology().getNodes(role)) {
         if (!failedSources.contains(node.name())
             && !node.name().equals(context.getSelf().getNode())) {
-          context.sendHistoryMessage(
-              node.name(), HistoryMessage.newBuilder().setSegmentRequest(request));
+          sendRequest(node.name());
         }
       }
     }
+  }
+
+  private void sendRequest(String node) {
+    SegmentList.Builder request =
+        SegmentList.newBuilder().setRequestId(requestId).setShouldLoad(hasRequestedLoad);
+    requestedSegments.keySet().forEach(name -> request.addFilesBuilder().setName(name));
+    context.sendHistoryMessage(node, HistoryMessage.newBuilder().setSegmentRequest(request));
   }
 
   private void storeSegments(String source, Optional<Map<String, ByteString>> contents) {
@@ -154,7 +180,8 @@ final class SegmentFetcher {
     if (!isAdded) {
       LOG.warn("A segment is damaged: shard={} source={} name={}", context.shard(), source, name);
       failedSources.add(source);
-    } else if (!history.hasMissingSegments()) {
+    } else if (hadMissingSegments && !history.hasMissingSegments()) {
+      hadMissingSegments = false;
       LOG.info("Fetched every missing segment: shard={}", context.shard());
     }
     applier.resumeAfterSegment();

@@ -36,6 +36,9 @@ final class ShardReplica {
   private ShardConfiguration configuration = ShardConfiguration.getDefaultInstance();
   private ShardRole role;
 
+  /** A term in which this replica has stopped leading, and which it must not start again. */
+  private long resignedTerm = -1;
+
   ShardReplica(
       int shard,
       LoopContext loop,
@@ -54,6 +57,9 @@ final class ShardReplica {
     this.fetchServer = new FetchServer(context, history::findDelta);
     this.tailCopier = new TailCopier(context, fetcher);
     this.role = new Follower(context, applier);
+    if (applier != null) {
+      applier.setReloadListener(this::resignTerm);
+    }
   }
 
   void updateView(ClusterView newView) {
@@ -129,6 +135,11 @@ final class ShardReplica {
     ReplicaReport.Builder report = ReplicaReport.newBuilder();
     if (snapshots != null) {
       snapshots.createProgress().ifPresent(report::setRebuild);
+    }
+    if (applier != null) {
+      applier
+          .findHistory()
+          .ifPresent(loaded -> report.setSegments(loaded.getSegmentCopies().countSegments()));
     }
     return report
         .setShard(context.shard())
@@ -269,6 +280,16 @@ final class ShardReplica {
     }
   }
 
+  /** The witnesses see a failed candidate, and start another term. */
+  private void resignTerm() {
+    if (role instanceof Leader leader && leader.isServing()) {
+      resignedTerm = leader.getTerm();
+      leader.stop();
+      role = new Follower(context, applier);
+      history.updateRole(view, role);
+    }
+  }
+
   private boolean isAppointed() {
     return configuration.getLeader().equals(context.getSelf())
         && configuration.getTerm() == log.getPromisedTerm();
@@ -277,6 +298,7 @@ final class ShardReplica {
   private void startElectionIfAppointed() {
     Applier storeApplier = applier;
     if (!isAppointed()
+        || configuration.getTerm() == resignedTerm
         || storeApplier == null
         || storeApplier.isSuspended()
         || storeApplier.needsSnapshot()) {

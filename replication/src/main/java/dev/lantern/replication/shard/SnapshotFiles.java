@@ -76,6 +76,9 @@ public interface SnapshotFiles {
   /** Deletes the files of an unfinished import, and releases its disk space. */
   void discardImport();
 
+  /** Returns to the last checkpoint. Called within {@link StateMachine#replaceState}. */
+  void discardChanges(Runnable onDiscarded);
+
   /** Makes the state empty. Called within {@link StateMachine#replaceState}. */
   void discardState(Runnable onDiscarded);
 }

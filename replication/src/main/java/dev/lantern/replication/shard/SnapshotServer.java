@@ -143,8 +143,7 @@ final class SnapshotServer {
       return;
     }
     lease.closeExport();
-    if (applier.hasMissingSegments() || applier.isSuspended()) {
-      // Its receiver would count as a whole copy (R2).
+    if (applier.isSuspended()) {
       sendManifest(lease, request);
     } else if (applier.getStateMachine().getCheckpointPosition().getIndex()
         >= request.getMinIndex()) {

@@ -17,6 +17,7 @@ final class StoreHistoryTransfers implements HistoryTransfers {
   private final Applier applier;
   private final DeltaPublisher publisher;
   private final TailSkipper skipper;
+  private final SegmentExchange exchange;
   private @Nullable SegmentFetcher segmentFetcher;
   private @Nullable Leader publishingLeader;
   private ClusterView lastView = ClusterView.getDefaultInstance();
@@ -24,6 +25,7 @@ final class StoreHistoryTransfers implements HistoryTransfers {
   StoreHistoryTransfers(ShardContext context, Applier applier, Fetcher fetcher) {
     this.context = context;
     this.applier = applier;
+    this.exchange = new SegmentExchange(context, applier);
     this.publisher = new DeltaPublisher(context);
     this.skipper = new TailSkipper(context, applier, fetcher);
   }
@@ -31,10 +33,13 @@ final class StoreHistoryTransfers implements HistoryTransfers {
   @Override
   public void handleMessage(String senderNode, HistoryMessage message) {
     switch (message.getBodyCase()) {
-      case SEGMENT_REQUEST ->
-          HistoryTransfers.answerSegmentRequest(
-              context, senderNode, message.getSegmentRequest(), this::findFileSize);
+      case SEGMENT_REQUEST -> {
+        HistoryTransfers.answerSegmentRequest(
+            context, senderNode, message.getSegmentRequest(), this::findFileSize);
+        exchange.handleRequest(senderNode, message.getSegmentRequest());
+      }
       case SEGMENT_RESPONSE -> {
+        exchange.handleResponse(senderNode, message.getSegmentResponse());
         skipper.recordResponse(senderNode);
         findSegmentFetcher()
             .ifPresent(it -> it.handleSegmentList(senderNode, message.getSegmentResponse()));
@@ -75,6 +80,7 @@ final class StoreHistoryTransfers implements HistoryTransfers {
             && isSiteInSync();
     applier.findHistory().ifPresent(history -> publisher.handleTick(history, shouldPublish));
     skipper.handleTick();
+    exchange.handleTick(lastView);
     findSegmentFetcher().ifPresent(fetcher -> fetcher.handleTick(isSiteInSync()));
   }
 
@@ -89,9 +95,9 @@ final class StoreHistoryTransfers implements HistoryTransfers {
     closeSegmentFetcher();
   }
 
-  /** Returns the fetcher of the loaded state, if that lacks a segment. */
+  /** Returns the fetcher of the loaded state. */
   private Optional<SegmentFetcher> findSegmentFetcher() {
-    Optional<History> history = applier.findHistory().filter(History::hasMissingSegments);
+    Optional<History> history = applier.findHistory();
     if (segmentFetcher != null && history.filter(segmentFetcher::isFor).isEmpty()) {
       closeSegmentFetcher();
     }

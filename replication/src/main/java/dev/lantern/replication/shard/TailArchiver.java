@@ -383,9 +383,9 @@ final class TailArchiver implements HistoryTransfers {
       peerCopies.recordCopies(response);
       return;
     }
-    for (SnapshotFile file : response.getFilesList()) {
+    for (String name : SegmentExchange.listHeldNames(response)) {
       sitesBySegment
-          .computeIfAbsent(file.getName(), _ -> EnumSet.noneOf(Location.class))
+          .computeIfAbsent(name, _ -> EnumSet.noneOf(Location.class))
           .add(context.getLocation(senderNode));
     }
   }

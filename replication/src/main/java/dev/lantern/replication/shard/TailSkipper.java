@@ -185,7 +185,6 @@ final class TailSkipper {
         delta.getEnd().getIndex(),
         DeltaFormat.countBytes(delta));
     isInstalling = false;
-    applier.permitMissingSegments();
     context.replicatedLog().advanceCommitIndex(applier.getAppliedIndex());
     updateFetcher();
   }

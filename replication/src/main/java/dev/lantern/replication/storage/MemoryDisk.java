@@ -3,7 +3,9 @@ package dev.lantern.replication.storage;
 import com.google.protobuf.ByteString;
 import dev.lantern.replication.proto.MemoryCheckpoint;
 import dev.lantern.replication.proto.SnapshotFile;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
@@ -29,10 +31,14 @@ public final class MemoryDisk {
   }
 
   final Map<SnapshotFile, ByteString> importedFiles = new HashMap<>();
+  final Map<String, Long> verifiedRevisions = new HashMap<>();
+  final List<String> quarantinedNames = new ArrayList<>();
   String importSource = "";
   private MemoryCheckpoint checkpoint = MemoryCheckpoint.getDefaultInstance();
   private Times times = Times.FAST;
   private long capacityBytes = Long.MAX_VALUE;
+  private MemoryObjects coldObjects = new MemoryObjects();
+  private long hotWindowBytes = Long.MAX_VALUE;
   private int segmentSequenceCount = 1 << 14;
 
   public MemoryCheckpoint getCheckpoint() {
@@ -53,10 +59,22 @@ public final class MemoryDisk {
     segmentSequenceCount = sequenceCount;
   }
 
+  /** Sets where segments beyond {@code hotWindowBytes} go. */
+  public void setColdStorage(MemoryObjects objects, long hotWindowBytes) {
+    this.coldObjects = objects;
+    this.hotWindowBytes = hotWindowBytes;
+  }
+
+  /** Creates or replaces the file of a segment. */
+  public void putSegment(String name, ByteString file) {
+    checkpoint = checkpoint.toBuilder().putSegments(name, file).build();
+  }
+
   /** Returns a disk with the same content. */
   public MemoryDisk createCopy() {
     MemoryDisk copy = new MemoryDisk();
     copy.checkpoint = checkpoint;
+    copy.verifiedRevisions.putAll(verifiedRevisions);
     copy.importSource = importSource;
     copy.importedFiles.putAll(importedFiles);
     return copy;
@@ -64,6 +82,18 @@ public final class MemoryDisk {
 
   void setCheckpoint(MemoryCheckpoint checkpoint) {
     this.checkpoint = checkpoint;
+  }
+
+  void deleteSegment(String name) {
+    checkpoint = checkpoint.toBuilder().removeSegments(name).build();
+  }
+
+  MemoryObjects getColdObjects() {
+    return coldObjects;
+  }
+
+  long getHotWindowBytes() {
+    return hotWindowBytes;
   }
 
   int getSegmentSequenceCount() {

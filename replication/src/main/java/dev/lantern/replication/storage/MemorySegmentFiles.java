@@ -1,10 +1,14 @@
 package dev.lantern.replication.storage;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The segments of a {@link MemoryShardStorage}, which are kept in its durable checkpoint. */
 record MemorySegmentFiles(MemoryShardStorage storage, MemoryDisk disk) implements SegmentFiles {
@@ -23,15 +27,22 @@ record MemorySegmentFiles(MemoryShardStorage storage, MemoryDisk disk) implement
   }
 
   @Override
-  public byte[] readRange(String name, int offset, int byteCount) {
-    ByteString file = disk.getCheckpoint().getSegmentsOrThrow(name);
-    return file.substring(offset, offset + byteCount).toByteArray();
+  public byte @Nullable [] readRange(String name, int offset, int byteCount) {
+    ByteString file = getFile(name);
+    return byteCount > file.size() - offset
+        ? null
+        : file.substring(offset, offset + byteCount).toByteArray();
   }
 
   @Override
   public void readInBackground(String name, int offset, int byteCount, Consumer<byte[]> onRead) {
-    byte[] data = readRange(name, offset, byteCount);
-    computeInBackground(() -> data, onRead);
+    computeInBackground(
+        () -> Objects.requireNonNullElse(readRange(name, offset, byteCount), new byte[0]), onRead);
+  }
+
+  @Override
+  public void readFile(String name, Consumer<byte[]> onRead) {
+    computeInBackground(() -> getFile(name).toByteArray(), onRead);
   }
 
   @Override
@@ -39,12 +50,44 @@ record MemorySegmentFiles(MemoryShardStorage storage, MemoryDisk disk) implement
     storage.scheduleTask(
         TASK_NANOS,
         () -> {
-          disk.setCheckpoint(
-              disk.getCheckpoint().toBuilder()
-                  .putSegments(name, ByteString.copyFrom(content))
-                  .build());
+          disk.putSegment(name, ByteString.copyFrom(content));
           onDurable.run();
         });
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    disk.deleteSegment(name);
+    storage.scheduleTask(0, () -> disk.deleteSegment(name));
+  }
+
+  @Override
+  public void quarantineFile(String name) {
+    deleteFile(name);
+  }
+
+  @Override
+  public void quarantineIfDamaged(String name, Predicate<byte[]> verifier) {
+    storage.scheduleTask(
+        TASK_NANOS,
+        () -> {
+          if (findSize(name).isPresent() && !verifier.test(getFile(name).toByteArray())) {
+            disk.deleteSegment(name);
+            disk.quarantinedNames.add(name);
+          }
+        });
+  }
+
+  @Override
+  public List<String> takeQuarantinedNames() {
+    List<String> names = List.copyOf(disk.quarantinedNames);
+    disk.quarantinedNames.clear();
+    return names;
+  }
+
+  @Override
+  public boolean isDiskNearlyFull() {
+    return false;
   }
 
   @Override
@@ -53,7 +96,11 @@ record MemorySegmentFiles(MemoryShardStorage storage, MemoryDisk disk) implement
   }
 
   @Override
-  public RuntimeException recordDamage(String name, RuntimeException cause) {
-    return cause;
+  public ColdStorage getColdStorage() {
+    return new MemoryColdStorage(storage, disk);
+  }
+
+  private ByteString getFile(String name) {
+    return disk.getCheckpoint().getSegmentsOrDefault(name, ByteString.EMPTY);
   }
 }

@@ -202,13 +202,30 @@ public final class MemoryShardStorage implements ShardStorage {
         });
   }
 
+  /** Runs {@code task} after {@code delayNanos}, whatever the other tasks do. */
+  void scheduleConcurrentTask(long delayNanos, Runnable task) {
+    scheduler.schedule(
+        delayNanos,
+        () -> {
+          if (!isClosed) {
+            task.run();
+          }
+        });
+  }
+
   /** Replaces the state, including a checkpoint in progress. */
-  void installCheckpoint(MemoryCheckpoint checkpoint, Runnable onInstalled) {
+  void installCheckpoint(MemoryCheckpoint checkpoint, boolean keepsSegments, Runnable onInstalled) {
     generation++;
     scheduleTask(
         disk.getTimes().getInstallNanos(checkpoint.getSerializedSize()),
         () -> {
-          disk.setCheckpoint(checkpoint);
+          disk.setCheckpoint(
+              keepsSegments
+                  ? checkpoint.toBuilder()
+                      .clearSegments()
+                      .putAllSegments(getCheckpoint().getSegmentsMap())
+                      .build()
+                  : checkpoint);
           loadCheckpoint();
           onInstalled.run();
         });
@@ -271,7 +288,9 @@ public final class MemoryShardStorage implements ShardStorage {
     @Override
     public void finishInstall(Runnable onInstalled) {
       installCheckpoint(
-          MessageTypes.parseMessage(MemoryCheckpoint.getDefaultInstance(), received), onInstalled);
+          MessageTypes.parseMessage(MemoryCheckpoint.getDefaultInstance(), received),
+          false,
+          onInstalled);
     }
 
     @Override

@@ -68,8 +68,13 @@ final class MemorySnapshotFiles implements SnapshotFiles {
   }
 
   @Override
+  public void discardChanges(Runnable onDiscarded) {
+    storage.installCheckpoint(disk.getCheckpoint(), true, onDiscarded);
+  }
+
+  @Override
   public void discardState(Runnable onDiscarded) {
-    storage.installCheckpoint(MemoryCheckpoint.getDefaultInstance(), onDiscarded);
+    storage.installCheckpoint(MemoryCheckpoint.getDefaultInstance(), false, onDiscarded);
   }
 
   private final class MemoryExport implements Export {
@@ -86,10 +91,6 @@ final class MemorySnapshotFiles implements SnapshotFiles {
                   .computeIfAbsent(sequence / RECORDS_PER_FILE, _ -> MemoryCheckpoint.newBuilder())
                   .putRecords(sequence, record));
       partsByNumber.forEach((number, part) -> addFile("records-" + number, part));
-      checkpoint
-          .getSegmentsMap()
-          .forEach(
-              (name, file) -> addFile(name, MemoryCheckpoint.newBuilder().putSegments(name, file)));
       addFile("state", checkpoint.toBuilder().clearRecords().clearSegments());
       manifest.setPosition(checkpoint.getPosition());
     }
@@ -156,6 +157,7 @@ final class MemorySnapshotFiles implements SnapshotFiles {
       storage.installCheckpoint(
           MessageTypes.parseMessage(
               MemoryCheckpoint.getDefaultInstance(), ByteString.copyFrom(listContents())),
+          true,
           () -> {
             disk.deleteImport();
             onInstalled.run();

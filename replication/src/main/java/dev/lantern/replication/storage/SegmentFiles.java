@@ -1,12 +1,15 @@
 package dev.lantern.replication.storage;
 
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The immutable files of a {@link ShardStorage}. A snapshot includes every file that was durable
- * when it was taken, and its installation replaces all files. Callbacks run on the shard's loop.
+ * The immutable files of a {@link ShardStorage}. A snapshot leaves them out, and its installation
+ * keeps those that the replica has. Callbacks run on the shard's loop.
  */
 public interface SegmentFiles {
   /** Ends the name of every file. */
@@ -18,18 +21,37 @@ public interface SegmentFiles {
   /** Returns the size of a durable file. */
   OptionalLong findSize(String name);
 
-  /** Reads within a durable file, and waits for the disk if the range is not cached. */
-  byte[] readRange(String name, int offset, int byteCount);
+  /**
+   * Reads within a durable file, and waits for the disk if the range is not cached. Returns null if
+   * the file is deleted, truncated or unreadable.
+   */
+  byte @Nullable [] readRange(String name, int offset, int byteCount);
 
   /** Reads within a durable file off the loop. The result is empty if that fails. */
   void readInBackground(String name, int offset, int byteCount, Consumer<byte[]> onRead);
 
-  /** Creates a file atomically, off the loop. */
+  /** Reads a whole file off the loop. The result is empty if that fails. */
+  void readFile(String name, Consumer<byte[]> onRead);
+
+  /** Creates or replaces a file atomically, off the loop. */
   void writeFile(String name, byte[] content, Runnable onDurable);
+
+  /** Deletes a file, after the writes that were requested earlier. */
+  void deleteFile(String name);
+
+  /** Withdraws a damaged file. It stays on the disk, under another name, until it is replaced. */
+  void quarantineFile(String name);
+
+  /** Reads a file off the loop, and quarantines it unless {@code verifier} accepts it. */
+  void quarantineIfDamaged(String name, Predicate<byte[]> verifier);
+
+  /** Returns the files that were quarantined off the loop since the last call. */
+  List<String> takeQuarantinedNames();
+
+  boolean isDiskNearlyFull();
 
   /** Runs a computation off the loop. */
   <T> void computeInBackground(Supplier<T> task, Consumer<T> onResult);
 
-  /** Marks the replica as damaged, and returns the exception that stops the process. */
-  RuntimeException recordDamage(String name, RuntimeException cause);
+  ColdStorage getColdStorage();
 }

@@ -140,6 +140,7 @@ final class ClusterLayout {
             Location.B, new SiteConfiguration(getSiteEndpoint(Location.B))),
         nodes,
         acquirers,
+        /* coldStorage= */ null,
         settings.erasureSeconds() == 0
             ? null
             : new ErasureSettings(lifetime, lifetime, settings.erasureSeconds() + "s"));

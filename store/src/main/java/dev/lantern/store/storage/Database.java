@@ -5,6 +5,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import dev.lantern.common.OperationException;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.segment.SegmentFormat;
 import dev.lantern.store.proto.CheckpointHeader;
 import dev.lantern.store.storage.index.CorruptFileException;
 import dev.lantern.store.storage.index.IndexBatch;
@@ -254,15 +255,14 @@ final class Database implements AutoCloseable {
   }
 
   /**
-   * Creates {@code target} as a database at the last checkpoint, whose position it returns. Tables,
-   * runs and segments are hard links. No checkpoint may be in progress.
+   * Creates {@code target} as a database at the last checkpoint, whose position it returns. Tables
+   * and runs are hard links, and segments are left out. No checkpoint may be in progress.
    */
   LogPosition linkCheckpoint(Path target) throws IOException, RocksDBException {
     try (Checkpoint checkpoint = Checkpoint.create(rocks)) {
       checkpoint.createCheckpoint(target.toString());
     }
     index.linkFiles(target);
-    segments.linkFiles(target);
     CheckpointHeader header = readHeader();
     CommitMarker.writeMarker(target, header);
     return header.getPosition();
@@ -272,14 +272,14 @@ final class Database implements AutoCloseable {
     return Files.exists(directory.resolve(CORRUPTION_MARKER));
   }
 
-  /** Reads every block, and throws if one is damaged. */
+  /** Reads every block, and throws if one is damaged. A segment is only quarantined. */
   void verifyChecksums() throws IOException, RocksDBException {
     rocks.verifyChecksum();
     for (Path file : index.listFiles()) {
       RunFile.verifyFile(file, _ -> {});
     }
     for (Path file : segments.listFiles()) {
-      DataFiles.verifyBlocks(file, _ -> {});
+      segments.quarantineIfDamaged(file.getFileName().toString(), SegmentFormat::isIntact);
     }
   }
 

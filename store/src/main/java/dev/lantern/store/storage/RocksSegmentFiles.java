@@ -1,14 +1,19 @@
 package dev.lantern.store.storage;
 
+import dev.lantern.replication.segment.SegmentFormat;
+import dev.lantern.replication.storage.ColdStorage;
 import dev.lantern.replication.storage.SegmentFiles;
-import dev.lantern.store.storage.index.CorruptFileException;
 import java.io.IOException;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The segments of a replica's current database. Their background work is the storage thread's. */
-record RocksSegmentFiles(RocksShardStorage storage) implements SegmentFiles {
+record RocksSegmentFiles(RocksShardStorage storage, ImportDirectory imports, ColdStorage cold)
+    implements SegmentFiles {
   /** About 2 MB of ordinary payments. */
   private static final int MAX_SEQUENCE_COUNT = 1 << 14;
 
@@ -19,16 +24,18 @@ record RocksSegmentFiles(RocksShardStorage storage) implements SegmentFiles {
 
   @Override
   public OptionalLong findSize(String name) {
-    return storage.getDatabase().getSegments().findSize(name);
+    return getSegments().findSize(name);
   }
 
   @Override
-  public byte[] readRange(String name, int offset, int byteCount) {
-    Database database = storage.getDatabase();
+  public byte @Nullable [] readRange(String name, int offset, int byteCount) {
     try {
-      return database.getSegments().readRange(name, offset, byteCount);
+      return getSegments().readRange(name, offset, byteCount);
     } catch (IOException e) {
-      throw database.recordFailure(e);
+      if (Database.isCorruption(e)) {
+        return null;
+      }
+      throw storage.getDatabase().recordFailure(e);
     }
   }
 
@@ -38,10 +45,9 @@ record RocksSegmentFiles(RocksShardStorage storage) implements SegmentFiles {
         database -> {
           try {
             return DataFiles.readRange(database.getDirectory().resolve(name), offset, byteCount);
-          } catch (IOException e) {
-            // The requester tries another source, and this replica's own state does not depend on
-            // it.
-            var _ = database.recordFailure(e);
+          } catch (IOException _) {
+            // The file may also have been evicted or replaced meanwhile.
+            database.getSegments().quarantineIfDamaged(name, SegmentFormat::isIntact);
             return new byte[0];
           }
         },
@@ -49,13 +55,49 @@ record RocksSegmentFiles(RocksShardStorage storage) implements SegmentFiles {
   }
 
   @Override
+  public void readFile(String name, Consumer<byte[]> onRead) {
+    storage.submitTask(database -> database.getSegments().readFileOrNothing(name), onRead);
+  }
+
+  @Override
   public void writeFile(String name, byte[] content, Runnable onDurable) {
     storage.submitTask(
         database -> {
           database.getSegments().writeFile(name, content);
-          return name;
+          return database.getSegments();
         },
-        _ -> onDurable.run());
+        segments -> {
+          segments.closeChannel(name);
+          onDurable.run();
+        });
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    withdrawFile(name);
+    storage.submitTask(database -> database.getSegments().deleteFile(name), _ -> {});
+  }
+
+  @Override
+  public void quarantineFile(String name) {
+    withdrawFile(name);
+    storage.submitTask(database -> database.getSegments().quarantineFile(name), _ -> {});
+  }
+
+  @Override
+  public void quarantineIfDamaged(String name, Predicate<byte[]> verifier) {
+    storage.submitTask(
+        database -> database.getSegments().quarantineIfDamaged(name, verifier), _ -> {});
+  }
+
+  @Override
+  public List<String> takeQuarantinedNames() {
+    return getSegments().takeQuarantinedNames();
+  }
+
+  @Override
+  public boolean isDiskNearlyFull() {
+    return imports.isDiskNearlyFull();
   }
 
   @Override
@@ -64,9 +106,16 @@ record RocksSegmentFiles(RocksShardStorage storage) implements SegmentFiles {
   }
 
   @Override
-  public RuntimeException recordDamage(String name, RuntimeException cause) {
-    return storage
-        .getDatabase()
-        .recordFailure(new CorruptFileException(name + " is damaged", cause));
+  public ColdStorage getColdStorage() {
+    return cold;
+  }
+
+  private void withdrawFile(String name) {
+    getSegments().closeChannel(name);
+    getSegments().unlistFile(name);
+  }
+
+  private SegmentDirectory getSegments() {
+    return storage.getDatabase().getSegments();
   }
 }

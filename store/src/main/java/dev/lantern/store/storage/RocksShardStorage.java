@@ -3,9 +3,11 @@ package dev.lantern.store.storage;
 import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.segment.SegmentFormat;
 import dev.lantern.replication.shard.SnapshotFiles;
 import dev.lantern.replication.shard.SnapshotReader;
 import dev.lantern.replication.shard.SnapshotWriter;
+import dev.lantern.replication.storage.ColdStorage;
 import dev.lantern.replication.storage.SegmentFiles;
 import dev.lantern.replication.storage.ShardStorage;
 import dev.lantern.store.proto.TableChunk;
@@ -39,6 +41,7 @@ final class RocksShardStorage implements ShardStorage {
   private final ImportDirectory importDirectory;
   private final RocksSnapshotFiles snapshotFiles;
   private final StorageThread thread;
+  private final ColdStorage cold;
   private final Executor loop;
   private final List<DatabaseSnapshotReader> readers = new ArrayList<>();
 
@@ -73,11 +76,13 @@ final class RocksShardStorage implements ShardStorage {
       ShardDirectory directory,
       ImportDirectory importDirectory,
       StorageThread thread,
+      ColdStorage cold,
       Executor loop)
       throws IOException, RocksDBException {
     this.directory = directory;
     this.importDirectory = importDirectory;
     this.thread = thread;
+    this.cold = cold;
     this.loop = loop;
     this.database = directory.openCurrent();
     this.checkpointPosition = database.readHeader().getPosition();
@@ -142,10 +147,37 @@ final class RocksShardStorage implements ShardStorage {
     }
   }
 
+  /** Returns to the last checkpoint, which may be the one that is in progress. */
+  void discardChanges(Runnable onDiscarded) {
+    long startGeneration = ++generation;
+    thread.executeTask(() -> {
+      LogPosition position = openDatabases.getLast().readHeader().getPosition();
+      completeOnLoop(
+          startGeneration,
+          () -> {
+            resetBuffers(position);
+            onDiscarded.run();
+          });
+    });
+  }
+
   /** Blocks on the storage thread, so it must not be called from there or from the loop. */
   List<Path> listDataFiles() throws IOException {
     return thread.callAndWait(
         () -> openDatabases.isEmpty() ? List.of() : openDatabases.getLast().listDataFiles());
+  }
+
+  /**
+   * Verifies the segment at {@code path} again, if it is this replica's. Callable from any thread.
+   */
+  void quarantineIfDamaged(Path path) throws IOException {
+    thread.callAndWait(() ->
+        !openDatabases.isEmpty()
+            && path.startsWith(openDatabases.getLast().getDirectory())
+            && openDatabases
+                .getLast()
+                .getSegments()
+                .quarantineIfDamaged(path.getFileName().toString(), SegmentFormat::isIntact));
   }
 
   @Override
@@ -203,7 +235,7 @@ final class RocksShardStorage implements ShardStorage {
 
   @Override
   public SegmentFiles getSegmentFiles() {
-    return new RocksSegmentFiles(this);
+    return new RocksSegmentFiles(this, importDirectory, cold);
   }
 
   @Override
@@ -366,15 +398,19 @@ final class RocksShardStorage implements ShardStorage {
     }
   }
 
-  private void switchDatabase(Database installed, LogPosition position) {
-    Database replaced = database;
-    readers.forEach(DatabaseSnapshotReader::close);
-    database = installed;
-    installed.startIndexMerges();
+  private void resetBuffers(LogPosition position) {
+    database.startIndexMerges();
     firstRecordSequence = 0;
     buffers = List.of(new WriteBuffer());
     spareBuffer = new WriteBuffer();
     checkpointPosition = position;
+  }
+
+  private void switchDatabase(Database installed, LogPosition position) {
+    Database replaced = database;
+    readers.forEach(DatabaseSnapshotReader::close);
+    database = installed;
+    resetBuffers(position);
     thread.executeTask(() -> {
       openDatabases.remove(replaced);
       directory.deleteDatabase(replaced);

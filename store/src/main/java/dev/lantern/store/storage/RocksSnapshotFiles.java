@@ -69,6 +69,11 @@ final class RocksSnapshotFiles implements SnapshotFiles {
   }
 
   @Override
+  public void discardChanges(Runnable onDiscarded) {
+    storage.discardChanges(onDiscarded);
+  }
+
+  @Override
   public void discardState(Runnable onDiscarded) {
     storage.replaceDatabase(() -> directory.makeCurrent(directory.createPartial()), onDiscarded);
   }
@@ -253,8 +258,10 @@ final class RocksSnapshotFiles implements SnapshotFiles {
 
     @Override
     public void install(Runnable onInstalled) {
+      Path replaced = storage.getDatabase().getDirectory();
       storage.replaceDatabase(
           () -> {
+            directory.linkSegments(replaced, importDirectory.getPath());
             Database installed = directory.makeCurrent(importDirectory.getPath());
             importDirectory.recordInstallation(installed.getDirectory());
             return installed;

@@ -1,5 +1,6 @@
 package dev.lantern.store.storage;
 
+import dev.lantern.replication.storage.SegmentFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,8 +19,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Slowly verifies every data file of a store, so that damage to old payments is noticed while other
- * replicas still have them. A damaged replica is marked, and rebuilt at the store's next start. The
- * store keeps running, since no read returns damaged data, and an operator can pick a safe time.
+ * replicas still have them. A damaged segment is fetched again. After other damage the replica is
+ * marked, and rebuilt at the store's next start. The store keeps running, since no read returns
+ * damaged data, and an operator can pick a safe time.
  */
 final class Scrubber implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -28,14 +30,21 @@ final class Scrubber implements AutoCloseable {
   /** A pass over 1 TB takes three days. */
   private static final long BYTES_PER_SECOND = 4 << 20;
 
+  /** Makes a replica fetch one segment again. */
+  interface SegmentRepair {
+    void quarantineIfDamaged(Path file) throws IOException;
+  }
+
   private final Callable<List<Path>> fileLister;
+  private final SegmentRepair segmentRepair;
   private final Runnable onCorruption;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("storage-scrub").factory());
 
   /** {@code fileLister} returns complete files, which never change but may be deleted. */
-  Scrubber(Callable<List<Path>> fileLister, Runnable onCorruption) {
+  Scrubber(Callable<List<Path>> fileLister, SegmentRepair segmentRepair, Runnable onCorruption) {
+    this.segmentRepair = segmentRepair;
     this.fileLister = fileLister;
     this.onCorruption = onCorruption;
   }
@@ -81,7 +90,9 @@ final class Scrubber implements AutoCloseable {
         return;
       }
       LOG.error("A data file failed verification: path={} cause={}", file, e.toString());
-      if (Database.isCorruption(e)) {
+      if (file.toString().endsWith(SegmentFiles.NAME_SUFFIX)) {
+        segmentRepair.quarantineIfDamaged(file);
+      } else if (Database.isCorruption(e)) {
         onCorruption.run();
         Files.writeString(marker, e + "\n");
       }

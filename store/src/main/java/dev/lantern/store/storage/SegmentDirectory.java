@@ -9,28 +9,40 @@ import dev.lantern.replication.storage.SegmentFiles;
 import dev.lantern.store.storage.index.CorruptFileException;
 import dev.lantern.store.storage.index.FileReads;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.SequencedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The sealed segments in a database's directory. The storage thread writes them, and the shard's
  * loop reads ranges.
  */
 final class SegmentDirectory implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentDirectory.class);
+  private static final String DAMAGED_SUFFIX = ".damaged";
   private static final int MAX_OPEN_FILE_COUNT = 16;
 
   private final Path directory;
+  private final Queue<String> quarantinedNames = new ConcurrentLinkedQueue<>();
   private final Map<String, Long> sizesByName = new ConcurrentHashMap<>();
   private final AtomicLong storedBytes = new AtomicLong();
 
@@ -96,7 +108,75 @@ final class SegmentDirectory implements AutoCloseable {
 
   void writeFile(String name, byte[] content) throws IOException {
     DurableFiles.replaceFile(directory.resolve(name), content, "rw-------");
-    addBytes(name, content.length - findSize(name).orElse(0));
+    Files.deleteIfExists(directory.resolve(name + DAMAGED_SUFFIX));
+    Long previousSize = sizesByName.put(name, (long) content.length);
+    storedBytes.addAndGet(content.length - Objects.requireNonNullElse(previousSize, 0L));
+  }
+
+  /** Returns no bytes if the file is absent or unreadable. */
+  byte[] readFileOrNothing(String name) throws IOException {
+    Path path = directory.resolve(name);
+    try {
+      return DataFiles.readRange(path, 0, Math.toIntExact(Files.size(path)));
+    } catch (NoSuchFileException | CorruptFileException _) {
+      return new byte[0];
+    }
+  }
+
+  /** Ends the loop's use of a file that was replaced or deleted. */
+  void closeChannel(String name) {
+    try (FileChannel _ = openFiles.remove(name)) {
+      // Closed by the statement.
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Stops offering a file. Callable from any thread. */
+  void unlistFile(String name) {
+    storedBytes.addAndGet(-Objects.requireNonNullElse(sizesByName.remove(name), 0L));
+  }
+
+  /** Returns whether the file existed. */
+  boolean deleteFile(String name) throws IOException {
+    unlistFile(name);
+    return Files.deleteIfExists(directory.resolve(name));
+  }
+
+  /**
+   * Renames a damaged file, whose other blocks may be the last copies. Returns whether it existed.
+   */
+  boolean quarantineFile(String name) throws IOException {
+    unlistFile(name);
+    Path path = directory.resolve(name);
+    if (!Files.exists(path)) {
+      return false;
+    }
+    Files.move(path, directory.resolve(name + DAMAGED_SUFFIX), StandardCopyOption.REPLACE_EXISTING);
+    return true;
+  }
+
+  /** Returns whether the file is listed, and {@code verifier} has rejected it. */
+  boolean quarantineIfDamaged(String name, Predicate<byte[]> verifier) throws IOException {
+    if (findSize(name).isEmpty() || verifier.test(readFileOrNothing(name))) {
+      return false;
+    }
+    LOG.error("A segment is damaged, and will be fetched: path={}", directory.resolve(name));
+    quarantineFile(name);
+    quarantinedNames.add(name);
+    return true;
+  }
+
+  /**
+   * Returns the results of {@link #quarantineIfDamaged} since the last call. Called on the loop.
+   */
+  List<String> takeQuarantinedNames() {
+    List<String> names = new ArrayList<>();
+    while (quarantinedNames.poll() instanceof String name) {
+      closeChannel(name);
+      names.add(name);
+    }
+    return names;
   }
 
   /** Extends a file of a database that is not current yet. {@link #syncFiles} must follow. */
@@ -115,14 +195,17 @@ final class SegmentDirectory implements AutoCloseable {
     DurableFiles.syncPath(directory);
   }
 
-  void linkFiles(Path target) throws IOException {
-    for (Path file : listFiles()) {
-      try {
-        Files.createLink(target.resolve(file.getFileName()), file);
-      } catch (NoSuchFileException e) {
-        throw new CorruptFileException(file + " is missing", e);
+  /** Links the segments in the database {@code source} into {@code target}, which lacks them. */
+  static void linkFiles(Path source, Path target) throws IOException {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(source, "*" + SegmentFiles.NAME_SUFFIX)) {
+      for (Path file : files) {
+        Path link = target.resolve(file.getFileName());
+        Files.deleteIfExists(link);
+        Files.createLink(link, file);
       }
     }
+    DurableFiles.syncPath(target);
   }
 
   @Override

@@ -80,6 +80,19 @@ final class ShardDirectory {
     return Database.openDatabase(renameDatabase(path, Long.toString(getNextGeneration())), options);
   }
 
+  /**
+   * Links into {@code target} the segments of {@code current} and of the damaged databases. Their
+   * names tell their content, and they can be this site's only copies.
+   */
+  void linkSegments(Path current, Path target) throws IOException {
+    for (String name : listNames()) {
+      if (name.endsWith(CORRUPT_SUFFIX)) {
+        SegmentDirectory.linkFiles(directory.resolve(name), target);
+      }
+    }
+    SegmentDirectory.linkFiles(current, target);
+  }
+
   /** Throws unless the database in {@code path} opens at {@code position}. */
   void verifyPosition(Path path, LogPosition position) throws IOException, RocksDBException {
     try (Database database = Database.openDatabase(path, options)) {

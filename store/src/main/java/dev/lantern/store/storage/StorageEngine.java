@@ -3,6 +3,7 @@ package dev.lantern.store.storage;
 import dev.lantern.common.DurableFiles;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.storage.ShardStorage;
+import dev.lantern.store.cold.ColdStores;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -28,19 +29,31 @@ public final class StorageEngine implements AutoCloseable {
   private final Path directory;
   private final DatabaseOptions options;
   private final DiskSpace space;
+  private final ColdStores coldStores;
   private final Lock importSyncLock = new ReentrantLock(true);
   private final Map<Integer, StorageThread> threadsByShard = new ConcurrentHashMap<>();
   private final Map<Integer, RocksShardStorage> storagesByShard = new ConcurrentHashMap<>();
   private final AtomicLong corruptionCount = new AtomicLong();
   private final Scrubber scrubber =
-      new Scrubber(this::listDataFiles, corruptionCount::incrementAndGet);
+      new Scrubber(
+          this::listDataFiles, this::quarantineIfDamaged, corruptionCount::incrementAndGet);
 
-  /** Keeps each shard in a subdirectory of {@code directory}. */
+  /** Keeps each shard in a subdirectory of {@code directory}, and evicts nothing. */
   public StorageEngine(Path directory) throws IOException {
-    this(directory, DiskSpace.forDirectory(Files.createDirectories(directory)));
+    this(directory, ColdStores.createUnused(directory));
+  }
+
+  /** Evicts old segments to {@code coldStores}, which {@link #close} closes too. */
+  public StorageEngine(Path directory, ColdStores coldStores) throws IOException {
+    this(directory, DiskSpace.forDirectory(Files.createDirectories(directory)), coldStores);
   }
 
   StorageEngine(Path directory, DiskSpace space) throws IOException {
+    this(directory, space, ColdStores.createUnused(directory));
+  }
+
+  private StorageEngine(Path directory, DiskSpace space, ColdStores coldStores) throws IOException {
+    this.coldStores = coldStores;
     this.directory = directory;
     this.space = space;
     if (space.isNearlyFull()) {
@@ -65,7 +78,11 @@ public final class StorageEngine implements AutoCloseable {
       RocksShardStorage storage =
           thread.callAndWait(() ->
               new RocksShardStorage(
-                  shardDirectory, new ImportDirectory(path, space, importSyncLock), thread, loop));
+                  shardDirectory,
+                  new ImportDirectory(path, space, importSyncLock),
+                  thread,
+                  coldStores.openShard(shard, loop),
+                  loop));
       storagesByShard.put(shard, storage);
       return storage;
     } catch (IOException e) {
@@ -98,6 +115,7 @@ public final class StorageEngine implements AutoCloseable {
   }
 
   public void registerMetrics(PrometheusRegistry registry) {
+    coldStores.registerMetrics(registry);
     GaugeWithCallback.builder()
         .name("lantern_storage_bytes")
         .help("Size of the replica's data files, including a snapshot that it is receiving")
@@ -117,7 +135,14 @@ public final class StorageEngine implements AutoCloseable {
   @Override
   public void close() {
     scrubber.close();
+    coldStores.close();
     threadsByShard.values().forEach(StorageThread::close);
+  }
+
+  void quarantineIfDamaged(Path segment) throws IOException {
+    for (RocksShardStorage storage : storagesByShard.values()) {
+      storage.quarantineIfDamaged(segment);
+    }
   }
 
   List<Path> listDataFiles() throws IOException {

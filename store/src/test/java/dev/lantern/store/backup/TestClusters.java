@@ -62,6 +62,7 @@ public final class TestClusters {
             Map.of(Location.A, site, Location.B, site),
             nodes,
             List.of(),
+            null,
             null);
     SecretsInitializer.createMissingSecrets(configuration);
     return configuration;

@@ -70,7 +70,8 @@ final class ScrubberTest {
   }
 
   private void runPass() {
-    try (Scrubber scrubber = new Scrubber(() -> files, corruptionCount::incrementAndGet)) {
+    try (Scrubber scrubber =
+        new Scrubber(() -> files, engine::quarantineIfDamaged, corruptionCount::incrementAndGet)) {
       scrubber.runPass();
     }
   }

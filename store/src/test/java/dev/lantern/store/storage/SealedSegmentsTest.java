@@ -8,11 +8,9 @@ import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.SealedSegment;
-import dev.lantern.replication.segment.MissingSegmentException;
 import dev.lantern.replication.segment.SegmentFormat;
 import dev.lantern.replication.segment.SegmentedStorage;
-import dev.lantern.replication.shard.SnapshotReader;
-import dev.lantern.replication.shard.SnapshotWriter;
+import dev.lantern.replication.shard.MissingSegmentException;
 import dev.lantern.replication.storage.ShardStorage;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -155,32 +153,40 @@ class SealedSegmentsTest {
   }
 
   @Test
-  void copiesSegmentsInBothKindsOfSnapshot() {
+  void leavesSegmentsOutOfASnapshotAndKeepsTheReceiversOwn() {
     putRecords(1, 17_000, 100);
     sealSegment();
     putRecord(97, 10);
     leader.writeCheckpoint();
 
-    Replica fromFiles = new Replica();
-    new FileTransfer(loop, leader.hot).installInto(fromFiles.hot);
-    fromFiles.load();
-    Replica fromRows = new Replica();
-    SnapshotReader reader = leader.hot.openSnapshot();
-    SnapshotWriter writer = fromRows.hot.beginSnapshotInstall(reader.getPosition());
-    while (loop.awaitResult(reader::readChunk) instanceof ByteString chunk && !chunk.isEmpty()) {
-      loop.awaitCompletion(done -> writer.writeChunk(chunk, done));
-    }
-    loop.awaitCompletion(writer::finishInstall);
-    fromRows.load();
+    Replica empty = new Replica();
+    new FileTransfer(loop, leader.hot).installInto(empty.hot);
+    follower.storage.stop();
+    new FileTransfer(loop, leader.hot).installInto(follower.hot);
 
-    assertHasExpectedRecords(fromFiles, fromRows);
-    assertThat(new FileTransfer(loop, leader.hot).installInto(follower.hot))
-        .as("the bytes that a replica with other table files already has")
-        .isGreaterThan(SEQUENCE_COUNT * 100);
+    assertThat(empty.load().hasMissingSegments()).isTrue();
+    assertThatThrownBy(() -> empty.storage.findRecord(5))
+        .isInstanceOf(MissingSegmentException.class);
+    assertThat(follower.load().hasMissingSegments()).isFalse();
+    assertHasExpectedRecords(follower);
   }
 
   @Test
-  void marksTheReplicaWhenABlockIsDamaged() throws IOException {
+  void returnsToTheCheckpointThatIsInProgress() {
+    putRecords(1, 100, 10);
+    LogPosition position = LogPosition.newBuilder().setIndex(1).build();
+    leader.hot.startCheckpoint(position, () -> ByteString.EMPTY, () -> {});
+    leader.storage.putRecord(100, new byte[1]);
+
+    loop.awaitCompletion(leader.hot.getSnapshotFiles()::discardChanges);
+
+    assertThat(leader.hot.getCheckpointPosition()).isEqualTo(position);
+    assertThat(listRecords(leader.load(), 0)).isEqualTo(expectedRecords);
+    leader.writeCheckpoint();
+  }
+
+  @Test
+  void quarantinesOnlyTheFileWhenABlockIsDamaged() throws IOException {
     putRecords(1, 17_000, 10);
     Path file = leader.findFile(sealSegment());
     try (RandomAccessFile content = new RandomAccessFile(file.toFile(), "rw")) {
@@ -189,9 +195,12 @@ class SealedSegmentsTest {
     }
 
     assertThatThrownBy(() -> listRecords(leader.storage, 0))
-        .rootCause()
-        .hasMessageContaining("checksum mismatch");
-    assertThat(file.resolveSibling(Database.CORRUPTION_MARKER)).exists();
+        .isInstanceOf(MissingSegmentException.class);
+    assertThat(leader.storage.hasMissingSegments()).isTrue();
+    leader.writeCheckpoint();
+    assertThat(file).doesNotExist();
+    assertThat(Path.of(file + ".damaged")).exists();
+    assertThat(file.resolveSibling(Database.CORRUPTION_MARKER)).doesNotExist();
   }
 
   @Test

@@ -1,0 +1,189 @@
+package dev.lantern.replication.segment;
+
+import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.replication.proto.SealedSegment;
+import dev.lantern.replication.segment.SegmentInventory.Demand;
+import dev.lantern.replication.storage.ColdStorage;
+import dev.lantern.replication.storage.ColdStorage.Content;
+import dev.lantern.replication.storage.ColdStorage.ReadFailure;
+import dev.lantern.replication.storage.ColdStorage.ReadResult;
+import java.util.HashSet;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads a replica's cold storage: the segments that reads wait for, the objects that may replace
+ * its missing segments, and slowly every object, to find a lost one while the other site has it.
+ */
+final class ColdReader {
+  private static final Logger LOG = LoggerFactory.getLogger(ColdReader.class);
+  private static final int MAX_DEMAND_READ_COUNT = 8;
+  private static final int MAX_ADOPTION_COUNT = 4;
+  private static final int RETRY_TICKS = 20;
+
+  /** After this long, the other stores are asked too. */
+  private static final int SLOW_READ_TICKS = 6;
+
+  /** A pass over a shard of a billion payments takes a week. */
+  private static final int SCRUB_TICKS = 200;
+
+  /** Objects cover the oldest segments, so this many failures in a row end a pass of adoptions. */
+  private static final int MAX_ADOPTION_FAILURE_COUNT = 16;
+
+  private static final int ADOPTION_PASS_TICKS = 600;
+
+  private final SegmentInventory inventory;
+  private final ColdStorage cold;
+  private final SegmentCodec codec;
+  private final Scheduler scheduler;
+  private final Set<Long> loadingEnds = new HashSet<>();
+  private Runnable arrivalListener = () -> {};
+  private long lastAdoptionEnd;
+  private int adoptionCount;
+  private int adoptionFailureCount;
+  private long scrubSequence;
+  private boolean isScrubbing;
+
+  ColdReader(
+      SegmentInventory inventory, ColdStorage cold, SegmentCodec codec, Scheduler scheduler) {
+    this.scheduler = scheduler;
+    this.inventory = inventory;
+    this.cold = cold;
+    this.codec = codec;
+    inventory.setDemandListener(this::loadDemandedSegments);
+  }
+
+  void setArrivalListener(Runnable listener) {
+    arrivalListener = listener;
+  }
+
+  void handleTick() {
+    loadDemandedSegments();
+    if (inventory.getTickCount() % ADOPTION_PASS_TICKS == 0) {
+      lastAdoptionEnd = 0;
+      adoptionFailureCount = 0;
+    }
+    adoptObjects();
+    if (inventory.getTickCount() % SCRUB_TICKS == 0) {
+      scrubNextObject();
+    }
+  }
+
+  /** Returns the demanded segments that cold storage lacks or delays, oldest demand first. */
+  Stream<SealedSegment> selectUnservedDemands() {
+    return inventory.getDemands().stream()
+        .filter(demand ->
+            inventory.getMissingEnds().contains(demand.segment.getEndSequence())
+                || inventory.getTickCount() - demand.startTick >= SLOW_READ_TICKS)
+        .map(demand -> demand.segment);
+  }
+
+  /** Reads and verifies an object, and withdraws its verification if it is lost. */
+  void readObject(SealedSegment segment, Consumer<ReadResult> onRead) {
+    String name = SegmentFormat.getFileName(segment);
+    boolean wasVerified = cold.findVerifiedRevision(name).isPresent();
+    cold.readObject(
+        name,
+        file -> codec.matchesSegment(file, segment),
+        result -> {
+          if (inventory.isStopped()) {
+            return;
+          }
+          if (wasVerified && (result == ReadFailure.ABSENT || result == ReadFailure.CORRUPT)) {
+            LOG.error(
+                "A cold object is lost, and will be replaced: name={} cause={}", name, result);
+            inventory.recordLostObject(segment);
+          }
+          onRead.accept(result);
+        });
+  }
+
+  /** Records that {@code file} is the content of the segment's object. */
+  void recordObject(SealedSegment segment, byte[] file, Consumer<Boolean> onRecorded) {
+    cold.recordVerification(
+        SegmentFormat.getFileName(segment),
+        codec.readRevision(file),
+        isRecorded -> {
+          if (!inventory.isStopped()) {
+            if (isRecorded) {
+              inventory.recordObject(segment);
+            }
+            onRecorded.accept(isRecorded);
+          }
+        });
+  }
+
+  private void loadDemandedSegments() {
+    for (Demand demand : inventory.getDemands()) {
+      if (loadingEnds.size() == MAX_DEMAND_READ_COUNT) {
+        return;
+      }
+      if (demand.nextColdReadTick <= inventory.getTickCount()
+          && loadingEnds.add(demand.segment.getEndSequence())) {
+        readObject(demand.segment, result -> finishLoad(demand, result));
+      }
+    }
+  }
+
+  private void finishLoad(Demand demand, ReadResult result) {
+    SealedSegment segment = demand.segment;
+    demand.nextColdReadTick = inventory.getTickCount() + RETRY_TICKS;
+    loadingEnds.remove(segment.getEndSequence());
+    if (result instanceof Content content) {
+      codec.prepareFile(
+          segment,
+          content.file(),
+          file -> {
+            inventory.storeFetchedFile(segment, file, () -> {});
+            arrivalListener.run();
+          });
+    }
+    if (!inventory.isStopped()) {
+      loadDemandedSegments();
+    }
+  }
+
+  /** A rebuilt store finds the objects that its site has stored, and need not copy them. */
+  private void adoptObjects() {
+    while (adoptionCount < MAX_ADOPTION_COUNT
+        && adoptionFailureCount < MAX_ADOPTION_FAILURE_COUNT
+        && inventory.getMissingEnds().higher(lastAdoptionEnd) instanceof Long endSequence) {
+      lastAdoptionEnd = endSequence;
+      adoptionCount++;
+      SealedSegment segment = inventory.getSegment(endSequence);
+      readObject(
+          segment,
+          result -> {
+            if (result instanceof Content content) {
+              recordObject(segment, content.file(), this::finishAdoption);
+            } else {
+              finishAdoption(false);
+            }
+          });
+    }
+  }
+
+  private void finishAdoption(boolean isAdopted) {
+    adoptionCount--;
+    adoptionFailureCount = isAdopted ? 0 : adoptionFailureCount + 1;
+    adoptObjects();
+  }
+
+  private void scrubNextObject() {
+    NavigableSet<Long> ends = inventory.getEvictedEnds();
+    if (!isScrubbing && !ends.isEmpty()) {
+      if (scrubSequence == 0) {
+        // A store that restarts more often than a pass takes still reaches every object.
+        scrubSequence = scheduler.getRandom().nextLong(ends.last());
+      }
+      scrubSequence = Objects.requireNonNullElse(ends.higher(scrubSequence), ends.first());
+      isScrubbing = true;
+      readObject(inventory.getSegment(scrubSequence), _ -> isScrubbing = false);
+    }
+  }
+}

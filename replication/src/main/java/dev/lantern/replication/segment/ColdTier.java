@@ -1,0 +1,153 @@
+package dev.lantern.replication.segment;
+
+import com.google.protobuf.ByteString;
+import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.replication.proto.SealedSegment;
+import dev.lantern.replication.proto.SegmentCounts;
+import dev.lantern.replication.shard.SegmentCopies;
+import dev.lantern.replication.storage.SegmentFiles;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Presents a {@link SegmentInventory} and its cold storage to replication. */
+public final class ColdTier implements SegmentCopies {
+  private static final int MAX_LOAD_CALLBACK_COUNT = 8;
+
+  private final SegmentInventory inventory;
+  private final SegmentFiles files;
+  private final SegmentCodec codec;
+  private final ColdReader reader;
+  private final SegmentEvictor evictor;
+
+  ColdTier(
+      SegmentInventory inventory,
+      SegmentFiles files,
+      RetainedBytes retainedBytes,
+      Scheduler scheduler) {
+    this.inventory = inventory;
+    this.files = files;
+    this.codec = new SegmentCodec(inventory, files, retainedBytes);
+    this.reader = new ColdReader(inventory, files.getColdStorage(), codec, scheduler);
+    this.evictor = new SegmentEvictor(inventory, files.getColdStorage(), reader, codec);
+  }
+
+  /** Sets the task that reads, or else requests, every record that pending operations need. */
+  public void setPinner(Runnable pinner) {
+    evictor.setPinner(pinner);
+  }
+
+  /** Sets what is applied to each file that is fetched, uploaded or archived. */
+  public void setEraser(SegmentEraser eraser) {
+    codec.setEraser(eraser);
+  }
+
+  /** Returns the erasure revision of the segment's object, if this store has verified one. */
+  public OptionalLong findObjectRevision(SealedSegment segment) {
+    return files.getColdStorage().findVerifiedRevision(SegmentFormat.getFileName(segment));
+  }
+
+  /** Brings the segment's object up to the current erasure revision. False means: repeat. */
+  public void rewriteObject(SealedSegment segment, Consumer<Boolean> onRewritten) {
+    evictor.uploadSegment(segment, onRewritten);
+  }
+
+  /** Deletes the file and the object of an expired segment. False means: repeat. */
+  public void deleteSegment(SealedSegment segment, Consumer<Boolean> onDeleted) {
+    inventory.removeSegment(segment);
+    files
+        .getColdStorage()
+        .deleteObject(SegmentFormat.getFileName(segment), inventory.bindToState(onDeleted));
+  }
+
+  /** Stores another node's copy. The result is false if {@code file} does not match. */
+  void addSegment(SealedSegment segment, ByteString file, Consumer<Boolean> onAdded) {
+    codec.verifyFile(
+        segment,
+        file.toByteArray(),
+        prepared -> {
+          inventory.storeFetchedFile(segment, prepared, () -> onAdded.accept(true));
+        },
+        () -> onAdded.accept(false));
+  }
+
+  /** Returns the segments to copy from other nodes: those that reads need, then the newest. */
+  List<SealedSegment> selectSegmentsToFetch(int maxCount, boolean isNeededOnly) {
+    List<SealedSegment> needed = reader.selectUnservedDemands().limit(maxCount).toList();
+    if (isNeededOnly
+        || !needed.isEmpty()
+        || inventory.getMissingEnds().isEmpty()
+        || evictor.isBacklogged()
+        || files.isDiskNearlyFull()) {
+      return needed;
+    }
+    return inventory.getMissingEnds().reversed().stream()
+        .limit(maxCount)
+        .map(inventory::getSegment)
+        .toList();
+  }
+
+  @Override
+  public void handleTick() {
+    inventory.handleTick();
+    reader.handleTick();
+    evictor.handleTick();
+  }
+
+  @Override
+  public void setArrivalListener(Runnable listener) {
+    reader.setArrivalListener(listener);
+  }
+
+  @Override
+  public SegmentCounts countSegments() {
+    return SegmentCounts.newBuilder()
+        .setLocalBytes(inventory.getLocalBytes())
+        .setEvictedCount(inventory.getEvictedEnds().size())
+        .setMissingCount(inventory.getMissingEnds().size())
+        .setHasUploadFailed(evictor.hasUploadFailed())
+        .build();
+  }
+
+  @Override
+  public boolean requestSegment(long endSequence) {
+    if (endSequence > inventory.getSealedEnd()) {
+      return true;
+    }
+    SealedSegment segment = inventory.getSegment(endSequence);
+    return !isBuilt(segment) || inventory.requestLocalCopy(segment);
+  }
+
+  @Override
+  public boolean isEvicted(String name) {
+    return files.findSize(name).isEmpty()
+        && files.getColdStorage().findVerifiedRevision(name).isPresent();
+  }
+
+  @Override
+  public void loadFile(String name, Runnable onLoaded) {
+    if (inventory.findSegment(name).filter(this::isBuilt).orElse(null)
+            instanceof SealedSegment found
+        && !inventory.requestLocalCopy(found)
+        && inventory.findDemand(found) instanceof SegmentInventory.Demand demand
+        && demand.onDurable.size() < MAX_LOAD_CALLBACK_COUNT) {
+      demand.onDurable.add(onLoaded);
+    }
+  }
+
+  @Override
+  public List<String> selectEvictionCandidates() {
+    return evictor.selectCandidates();
+  }
+
+  @Override
+  public void evictSegments(Set<String> names) {
+    evictor.evictSegments(names);
+  }
+
+  private boolean isBuilt(SealedSegment segment) {
+    return inventory.getLocalCopies().containsKey(segment.getEndSequence())
+        || inventory.isAbsent(segment);
+  }
+}

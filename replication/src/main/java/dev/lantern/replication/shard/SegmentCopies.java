@@ -1,0 +1,34 @@
+package dev.lantern.replication.shard;
+
+import dev.lantern.replication.proto.SegmentCounts;
+import java.util.List;
+import java.util.Set;
+
+/** The copies of one loaded state's segments: on the local disk, and in cold storage. */
+public interface SegmentCopies {
+  /** Advances the uploads, the evictions and the reads of cold storage. */
+  void handleTick();
+
+  /** Sets the callback that runs when a segment has arrived from cold storage. */
+  void setArrivalListener(Runnable listener);
+
+  SegmentCounts countSegments();
+
+  /** Returns whether the segment is readable or unknown, and otherwise requests it. */
+  boolean requestSegment(long endSequence);
+
+  /** Returns whether this store's only copy of the segment is a verified cold object. */
+  boolean isEvicted(String name);
+
+  /**
+   * Keeps the file of a committed segment for 10 s. If it has none, it is requested, and {@code
+   * onLoaded} runs if it arrives in time.
+   */
+  void loadFile(String name, Runnable onLoaded);
+
+  /** Returns the files beyond the hot window whose objects are verified. */
+  List<String> selectEvictionCandidates();
+
+  /** Deletes the candidates among {@code names}, of which the other site has verified copies. */
+  void evictSegments(Set<String> names);
+}

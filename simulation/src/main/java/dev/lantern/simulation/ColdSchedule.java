@@ -1,0 +1,43 @@
+package dev.lantern.simulation;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.lantern.common.runtime.Location;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One run of another kind of schedule, in which old segments are evicted to faulty cold storage.
+ */
+final class ColdSchedule {
+  private static final int MAX_HOT_WINDOW_BYTES = 6_000;
+
+  private ColdSchedule() {}
+
+  /** Runs the schedule of {@code seed}, and throws if the product fails or breaks an invariant. */
+  static Schedule.Result runSchedule(long seed, Consumer<String> trace) {
+    return switch ((int) (seed % 3)) {
+      case 0 -> Schedule.runSchedule(seed, trace, cluster -> addColdStorage(cluster, 60));
+      // Only the site that is lost has faults, or the stale one could lose the last reachable copy.
+      case 1 ->
+          StaleSchedule.runSchedule(
+              seed, trace, cluster -> addColdStorage(cluster, Location.A, 60));
+      default ->
+          SettlementSchedule.runSchedule(
+              seed, Set.of(), trace, cluster -> addColdStorage(cluster, 300));
+    };
+  }
+
+  private static void addColdStorage(SimulatedCluster cluster, int faultSeconds) {
+    boolean isSiteA = cluster.getWorld().getRandom().nextBoolean();
+    addColdStorage(cluster, isSiteA ? Location.A : Location.B, faultSeconds);
+  }
+
+  private static void addColdStorage(SimulatedCluster cluster, Location site, int faultSeconds) {
+    RandomGenerator random = cluster.getWorld().getRandom();
+    long hotWindowBytes = random.nextBoolean() ? 0 : random.nextInt(MAX_HOT_WINDOW_BYTES);
+    new SimulatedColdStorage(cluster, hotWindowBytes)
+        .scheduleFaults(site, SECONDS.toNanos(faultSeconds));
+  }
+}

@@ -1,0 +1,5 @@
+/** The object stores that hold evicted segments. */
+@NullMarked
+package dev.lantern.store.cold;
+
+import org.jspecify.annotations.NullMarked;
