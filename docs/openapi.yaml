@@ -642,6 +642,50 @@ paths:
         4XX: {$ref: "#/components/responses/Refusal"}
         5XX: {$ref: "#/components/responses/Retryable"}
 
+  /v1/disputes:
+    get:
+      operationId: listDisputes
+      summary: List disputes
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/StartingAfter"
+        - $ref: "#/components/parameters/EndingBefore"
+        - $ref: "#/components/parameters/Created"
+        - {name: payment_intent, in: query, schema: {type: string}}
+        - {name: charge, in: query, schema: {type: string}}
+        - {name: "expand[]", in: query, schema: {const: data.charge}}
+      responses:
+        "200":
+          description: One page, newest first.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/List"
+                properties:
+                  data: {items: {$ref: "#/components/schemas/Dispute"}}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/disputes/{id}:
+    get:
+      operationId: retrieveDispute
+      summary: Get a dispute
+      parameters:
+        - $ref: "#/components/parameters/Id"
+        - {name: "expand[]", in: query, schema: {const: charge}}
+      responses:
+        "200":
+          description: The Dispute.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Dispute"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
   /v1/account:
     get:
       operationId: retrieveAccount
@@ -1435,7 +1479,7 @@ components:
         created: {type: integer}
         status: {enum: [succeeded, failed], description: Of the authorization; see captured.}
         paid: {type: boolean, description: The authorization is approved.}
-        disputed: {const: false}
+        disputed: {type: boolean}
         customer: {$ref: "#/components/schemas/CustomerId", description: Can be absent if it is null.}
         statement_descriptor: {type: string, description: Present if it was given.}
         calculated_statement_descriptor:
@@ -1630,6 +1674,48 @@ components:
       $ref: "#/components/schemas/List"
       properties:
         data: {items: {$ref: "#/components/schemas/Refund"}}
+    Dispute:
+      type: object
+      additionalProperties: false
+      required:
+        [id, object, created, amount, currency, status, reason, network_reason_code,
+         is_charge_refundable, livemode, payment_intent, charge, metadata,
+         enhanced_eligibility_types, evidence, evidence_details, balance_transactions]
+      properties:
+        id: {type: string, pattern: "^du_"}
+        object: {const: dispute}
+        created: {type: integer}
+        amount: {$ref: "#/components/schemas/Amount"}
+        currency: {$ref: "#/components/schemas/Currency"}
+        status: {enum: [needs_response, under_review, lost, won]}
+        reason:
+          enum:
+            [general, fraudulent, product_not_received, product_unacceptable, duplicate,
+             credit_not_processed, subscription_canceled, unrecognized]
+        network_reason_code: {$ref: "#/components/schemas/Text"}
+        is_charge_refundable: {type: boolean}
+        livemode: {type: boolean}
+        payment_intent: {type: string, pattern: "^pi_"}
+        charge:
+          oneOf:
+            - {type: string, pattern: "^ch_"}
+            - $ref: "#/components/schemas/Charge"
+        metadata: {const: {}}
+        enhanced_eligibility_types: {const: []}
+        evidence: {const: {}}
+        evidence_details:
+          type: object
+          additionalProperties: false
+          required: [due_by, has_evidence, past_due, submission_count]
+          properties:
+            due_by: {type: [integer, "null"]}
+            has_evidence: {const: false}
+            past_due: {const: false}
+            submission_count: {const: 0}
+        balance_transactions:
+          description: The withdrawal and, once the dispute is won, the reinstatement.
+          type: array
+          items: {$ref: "#/components/schemas/BalanceTransaction"}
     Balance:
       type: object
       additionalProperties: false
@@ -1665,9 +1751,10 @@ components:
         net: {type: integer}
         currency: {$ref: "#/components/schemas/Currency"}
         balance_type: {const: payments}
-        reporting_category: {enum: [charge, refund]}
-        type: {enum: [charge, refund]}
-        source: {type: string, pattern: "^(ch|re)_"}
+        reporting_category: {enum: [charge, refund, dispute, dispute_reversal]}
+        type: {enum: [charge, refund, adjustment]}
+        description: {$ref: "#/components/schemas/Text"}
+        source: {type: string, pattern: "^(ch|re|du)_"}
         fee_details: {const: []}
     Event:
       type: object
@@ -1693,6 +1780,11 @@ components:
             - charge.expired
             - charge.refunded
             - charge.refund.updated
+            - charge.dispute.created
+            - charge.dispute.updated
+            - charge.dispute.closed
+            - charge.dispute.funds_withdrawn
+            - charge.dispute.funds_reinstated
             - customer.created
             - customer.updated
             - customer.deleted
@@ -1722,6 +1814,7 @@ components:
               oneOf:
                 - $ref: "#/components/schemas/PaymentIntent"
                 - $ref: "#/components/schemas/Refund"
+                - $ref: "#/components/schemas/Dispute"
                 - $ref: "#/components/schemas/Charge"
                 - $ref: "#/components/schemas/Customer"
                 - $ref: "#/components/schemas/PaymentMethod"

@@ -405,7 +405,13 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   private static boolean isBatchCall(AcquirerCall call) {
     return switch (call.getKindCase()) {
       case AUTHORIZE, CAPTURE, REFUND, INQUIRE, REVERSE, KIND_NOT_SET -> false;
-      case LIST_TRANSACTIONS, UPLOAD_BATCH_PART, CLOSE_BATCH, INQUIRE_BATCH, LIST_SETTLED -> true;
+      case LIST_TRANSACTIONS,
+          UPLOAD_BATCH_PART,
+          CLOSE_BATCH,
+          INQUIRE_BATCH,
+          LIST_SETTLED,
+          LIST_DISPUTES ->
+          true;
     };
   }
 

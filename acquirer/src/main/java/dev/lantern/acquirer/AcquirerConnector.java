@@ -79,7 +79,7 @@ final class AcquirerConnector {
 
   /** Queues {@code call}, so that all calls of one turn of the loop share one socket write. */
   void send(AcquirerCall call, BooleanSupplier sendGuard, Consumer<AcquirerResult> onResult) {
-    if (call.getReverse().getRemainingAmount() > 0 && !settings.supportsPartialReversals()) {
+    if (!settings.supportsCall(call)) {
       scheduler.execute(
           () -> onResult.accept(AcquirerResult.newBuilder().setStatus(Status.REJECTED).build()));
       return;

@@ -20,6 +20,7 @@ import dev.lantern.common.config.AcquirerProfile.ReversalKey;
 import dev.lantern.common.security.TlsContexts;
 import dev.lantern.common.security.TlsIdentity;
 import dev.lantern.payments.acquirer.PaymentTraits;
+import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
@@ -99,8 +100,12 @@ public final class HostSettings {
         && dialect.acceptsMerchant(payment.merchant(), context);
   }
 
-  boolean supportsPartialReversals() {
-    return dialect == null || dialect.messages().containsKey(MessageKind.PARTIAL_REVERSAL);
+  /** Returns false if {@code call} needs an optional message that the dialect lacks. */
+  boolean supportsCall(AcquirerCall call) {
+    boolean isOptional = call.getReverse().getRemainingAmount() > 0 || call.hasListDisputes();
+    return !isOptional
+        || dialect == null
+        || dialect.messages().containsKey(MessageKind.ofCall(call));
   }
 
   AcquirerLink createLink(

@@ -11,17 +11,18 @@ import org.jspecify.annotations.Nullable;
 public final class HttpPaths {
   private static final Map<KindCase, AsciiString> PATHS =
       new EnumMap<>(
-          Map.of(
-              KindCase.AUTHORIZE, AsciiString.cached("/v1/authorizations"),
-              KindCase.CAPTURE, AsciiString.cached("/v1/captures"),
-              KindCase.REFUND, AsciiString.cached("/v1/refunds"),
-              KindCase.INQUIRE, AsciiString.cached("/v1/inquiries"),
-              KindCase.REVERSE, AsciiString.cached("/v1/reversals"),
-              KindCase.LIST_TRANSACTIONS, AsciiString.cached("/v1/transactions/list"),
-              KindCase.UPLOAD_BATCH_PART, AsciiString.cached("/v1/batches/upload"),
-              KindCase.CLOSE_BATCH, AsciiString.cached("/v1/batches/close"),
-              KindCase.INQUIRE_BATCH, AsciiString.cached("/v1/batches/status"),
-              KindCase.LIST_SETTLED, AsciiString.cached("/v1/batches/report")));
+          Map.ofEntries(
+              Map.entry(KindCase.AUTHORIZE, AsciiString.cached("/v1/authorizations")),
+              Map.entry(KindCase.CAPTURE, AsciiString.cached("/v1/captures")),
+              Map.entry(KindCase.REFUND, AsciiString.cached("/v1/refunds")),
+              Map.entry(KindCase.INQUIRE, AsciiString.cached("/v1/inquiries")),
+              Map.entry(KindCase.REVERSE, AsciiString.cached("/v1/reversals")),
+              Map.entry(KindCase.LIST_TRANSACTIONS, AsciiString.cached("/v1/transactions/list")),
+              Map.entry(KindCase.UPLOAD_BATCH_PART, AsciiString.cached("/v1/batches/upload")),
+              Map.entry(KindCase.CLOSE_BATCH, AsciiString.cached("/v1/batches/close")),
+              Map.entry(KindCase.INQUIRE_BATCH, AsciiString.cached("/v1/batches/status")),
+              Map.entry(KindCase.LIST_SETTLED, AsciiString.cached("/v1/batches/report")),
+              Map.entry(KindCase.LIST_DISPUTES, AsciiString.cached("/v1/disputes/list"))));
 
   /** A path of its own, so that no host takes the call for a full reversal. */
   private static final AsciiString PARTIAL_REVERSAL_PATH =

@@ -22,7 +22,7 @@ public final class EnumLabels<E extends Enum<E>> {
   private final String[] labels;
   private final Map<String, E> constantsByLabel = new HashMap<>();
 
-  private EnumLabels(E[] constants, String prefix) {
+  EnumLabels(E[] constants, String prefix) {
     labels = new String[constants.length];
     for (E constant : constants) {
       String label = constant.name().replace(prefix, "").toLowerCase(Locale.ROOT);

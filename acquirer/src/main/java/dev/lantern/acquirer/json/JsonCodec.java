@@ -95,6 +95,7 @@ public final class JsonCodec {
               .getNetworkDeclineBuilder()
               .setAdviceCode(CallResults.filterAdviceCode(readLeniently(json)));
       case "transactions" -> result.addAllTransactions(JsonRows.readTransactions(json));
+      case "disputes" -> result.addAllDisputeNotices(JsonDisputes.readNotices(json));
       case "time_ms" -> result.setAcquirerTimeMs(json.getLongValue());
       case "next_cursor" -> result.setNextCursor(json.getLongValue());
       case "has_more" -> result.setHasMore(json.getBooleanValue());
@@ -152,6 +153,10 @@ public final class JsonCodec {
         json.writeNumberProperty("batch_id", call.getListSettled().getBatchId());
         json.writeNumberProperty("cursor", call.getListSettled().getCursor());
         json.writeNumberProperty("limit", call.getListSettled().getLimit());
+      }
+      case LIST_DISPUTES -> {
+        json.writeNumberProperty("cursor", call.getListDisputes().getCursor());
+        json.writeNumberProperty("limit", call.getListDisputes().getLimit());
       }
       case KIND_NOT_SET -> throw new IllegalArgumentException("The call has no kind");
     }

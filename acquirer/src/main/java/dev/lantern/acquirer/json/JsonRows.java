@@ -76,23 +76,23 @@ public final class JsonRows {
 
   private static AcquirerTransaction readTransaction(JsonParser parser) {
     AcquirerTransaction.Builder row = AcquirerTransaction.newBuilder();
-    JsonText.readObject(
-        parser,
-        (name, json) -> {
-          switch (name) {
-            case "kind" -> row.setKind(EnumLabels.TRANSACTION_KINDS.parseLabel(json.getString()));
-            case "reference" ->
-                row.setReference(AcquirerReferences.parseReference(json.getString()));
-            case "transaction_id" ->
-                JsonText.readTransactionId(json, row::setTransactionId, row::setTransactionText);
-            case "amount" -> row.setAmount(json.getLongValue());
-            case "currency" -> row.setCurrency(json.getString());
-            case "settled" -> row.setIsSettled(json.getBooleanValue());
-            case "fee" -> row.setFee(json.getLongValue());
-            default -> {}
-          }
-        });
+    JsonText.readObject(parser, (name, json) -> readTransactionProperty(name, json, row));
     return row.build();
+  }
+
+  static void readTransactionProperty(
+      String name, JsonParser json, AcquirerTransaction.Builder row) {
+    switch (name) {
+      case "kind" -> row.setKind(EnumLabels.TRANSACTION_KINDS.parseLabel(json.getString()));
+      case "reference" -> row.setReference(AcquirerReferences.parseReference(json.getString()));
+      case "transaction_id" ->
+          JsonText.readTransactionId(json, row::setTransactionId, row::setTransactionText);
+      case "amount" -> row.setAmount(json.getLongValue());
+      case "currency" -> row.setCurrency(json.getString());
+      case "settled" -> row.setIsSettled(json.getBooleanValue());
+      case "fee" -> row.setFee(json.getLongValue());
+      default -> {}
+    }
   }
 
   private static BatchTotal readTotal(JsonParser parser) {

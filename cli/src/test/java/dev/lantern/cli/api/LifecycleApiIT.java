@@ -98,7 +98,9 @@ final class LifecycleApiIT extends CustomerCases {
     merchant.get("/v1/account");
     checkCustomerRoutes(createMerchant(), createMerchant());
     WebhookEndpointChecks.checkRoutes(createMerchant(), createMerchant());
-    assertThat(openApi.listUncoveredOperations()).isEmpty();
+    merchant.get("/v1/disputes");
+    // A dispute needs a close, so DisputeIT retrieves one.
+    assertThat(openApi.listUncoveredOperations()).isSubsetOf("retrieveDispute");
   }
 
   @Test

@@ -40,6 +40,7 @@ final class ListQuery {
           case CUSTOMER, SETUP_INTENT, REDACTION_JOB -> Listing.CUSTOMER_INDEX;
           case REFUND -> Listing.REFUNDS;
           case BALANCE_TRANSACTION, PAYOUT, EVENT -> Listing.PAYMENT_SUCCEEDED;
+          case DISPUTE -> Listing.DISPUTES;
         };
     this.parameters = new ListParameters(call, type, filterKeys);
     this.query = parameters.getQuery();

@@ -76,6 +76,7 @@ public final class MerchantApi {
     new NewCardEndpoint(submissions, customers, cvcs).addRoutes(router);
     new PaymentIntentEndpoints(submissions, store, format, isLiveMode).addRoutes(router);
     new ChargeEndpoints(store, isLiveMode).addRoutes(router);
+    new DisputeEndpoints(store, format, isLiveMode).addRoutes(router);
     new RefundEndpoints(submissions, store, format, isLiveMode).addRoutes(router);
     new AccountEndpoint(isLiveMode).addRoutes(router);
     this.browserAccess = new BrowserAccess(scheduler, router, submissions, format);

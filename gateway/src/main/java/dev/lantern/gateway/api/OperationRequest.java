@@ -137,6 +137,10 @@ record OperationRequest(
               .getError();
       case ALREADY_REFUNDED ->
           createError("charge_already_refunded", "The payment is already refunded in full.");
+      case CHARGE_DISPUTED ->
+          createError(
+              "charge_disputed",
+              "The refund exceeds the amount that a dispute has left of the payment.");
       case TOO_MANY_REFUNDS ->
           createError("refund_limit_exceeded", "The payment has the maximum number of refunds.");
       case ACQUIRER_RETIRED ->

@@ -204,7 +204,7 @@ final class RefundEndpoints {
         });
   }
 
-  private static @Nullable ObjectId findPaymentId(Parameters parameters) {
+  static @Nullable ObjectId findPaymentId(Parameters parameters) {
     String intentId = parameters.findText(PAYMENT_INTENT);
     String chargeId = parameters.findText(CHARGE);
     if (intentId != null && chargeId != null) {

@@ -60,7 +60,7 @@ public final class ChargeWriter {
         json, ObjectType.CHARGE, payment.getReference(), payment.getCreatedAtMs());
     json.writeStringProperty("status", error == null ? "succeeded" : "failed")
         .writeBooleanProperty("paid", error == null)
-        .writeBooleanProperty("disputed", false)
+        .writeBooleanProperty("disputed", snapshot.state().getDisputesCount() > 0)
         .writeBooleanProperty("livemode", isLiveMode)
         .writeStringProperty("payment_intent", PaymentIntentIds.formatId(payment));
     writeNullableString(

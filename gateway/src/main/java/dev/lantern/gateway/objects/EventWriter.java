@@ -70,6 +70,12 @@ public final class EventWriter {
           customerWriter.writeObject(json, event.getOperation(), Expansions.NONE);
       case PAYOUT_CREATED, PAYOUT_PAID, PAYOUT_FAILED ->
           PayoutWriter.writePayout(json, event.getOperation(), isLiveMode);
+      case DISPUTE_CREATED,
+          DISPUTE_UPDATED,
+          DISPUTE_CLOSED,
+          DISPUTE_FUNDS_WITHDRAWN,
+          DISPUTE_FUNDS_REINSTATED ->
+          new DisputeWriter(isLiveMode).writeDispute(json, view, Expansions.NONE);
       case CHARGE_REFUNDED -> chargeWriter.writeRefundedCharge(json, view, includesLists);
       case CHARGE_SUCCEEDED, CHARGE_FAILED, CHARGE_CAPTURED, CHARGE_EXPIRED ->
           chargeWriter.writeCharge(

@@ -2,6 +2,7 @@ package dev.lantern.gateway.objects;
 
 import dev.lantern.gateway.validation.CardUsageParameters;
 import dev.lantern.payments.operation.CustomerChanges;
+import dev.lantern.payments.operation.Disputes;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.Revisions;
@@ -20,6 +21,7 @@ public enum ObjectType {
   CHARGE("ch_"),
   PAYMENT_METHOD("pm_"),
   REFUND("re_"),
+  DISPUTE(Disputes.ID_PREFIX),
   BALANCE_TRANSACTION("txn_"),
   /** Its id is derived from its run, merchant and currency, and holds no reference. */
   PAYOUT("po_"),
@@ -72,6 +74,7 @@ public enum ObjectType {
       case REDACTION_JOB ->
           CustomerChanges.hasType(operation, CustomerChange.Type.REDACTION_CREATED);
       case REFUND -> kind == OperationKind.REFUND;
+      case DISPUTE -> Disputes.isOpening(operation);
       case BALANCE_TRANSACTION -> {
         Listing event = Operations.findEventListing(operation);
         yield event == Listing.PAYMENT_SUCCEEDED

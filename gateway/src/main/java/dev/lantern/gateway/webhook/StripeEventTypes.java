@@ -14,11 +14,6 @@ public final class StripeEventTypes {
 
   private static final Set<String> UNSENT_TYPES =
       Set.of(
-          "charge.dispute.closed",
-          "charge.dispute.created",
-          "charge.dispute.funds_reinstated",
-          "charge.dispute.funds_withdrawn",
-          "charge.dispute.updated",
           "charge.pending",
           "charge.updated",
           "payment_intent.partially_funded",

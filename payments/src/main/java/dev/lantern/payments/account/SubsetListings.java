@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * The listings of captures, expiries, postings and customers' events. Each entry is a table key of
- * its own, so that the cached accounts, which every sale updates, do not grow.
+ * The listings of captures, expiries, postings, disputes and customers' events. Each entry is a
+ * table key of its own, so that the cached accounts, which every sale updates, do not grow.
  */
 public final class SubsetListings {
   private static final ListCursor LAST_CURSOR =
@@ -29,7 +29,9 @@ public final class SubsetListings {
         || listing == Listing.CHARGE_EXPIRED
         || listing == Listing.POSTINGS
         || listing == Listing.PAYOUT_EVENTS
-        || listing == Listing.CUSTOMER_EVENTS;
+        || listing == Listing.CUSTOMER_EVENTS
+        || listing == Listing.DISPUTES
+        || listing == Listing.DISPUTE_EVENTS;
   }
 
   void appendEntry(int merchant, Listing listing, long timeMs, long reference) {

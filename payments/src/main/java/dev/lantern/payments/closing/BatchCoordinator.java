@@ -34,6 +34,7 @@ final class BatchCoordinator {
   private final HostClockRelay clockRelay;
   private final UnconfirmedCloses unconfirmedCloses;
   private final BatchRecount recount;
+  private final DisputeReader disputes;
 
   BatchCoordinator(AcquirerSession session) {
     this.session = session;
@@ -46,6 +47,7 @@ final class BatchCoordinator {
     this.sweep = new StraySweep(session, clock);
     this.unconfirmedCloses = new UnconfirmedCloses(session);
     this.recount = new BatchRecount(session);
+    this.disputes = new DisputeReader(session);
   }
 
   /** Runs until the session is closed. */
@@ -53,6 +55,7 @@ final class BatchCoordinator {
     clockRelay.start();
     clock.start(() -> {
       sweep.start();
+      disputes.start();
       new EarlyUpload(session, clock).start();
       new InquirySweep(session, gapSearch).start();
       inspectOldestBatch();
@@ -162,7 +165,12 @@ final class BatchCoordinator {
   }
 
   private void matchFinalReport(long batchId, ReportReader report) {
-    new FinalMatch(session, clock, refunds, batchId, report, this::inspectOldestBatch).start();
+    Runnable onSettled =
+        () -> {
+          disputes.requestPass();
+          inspectOldestBatch();
+        };
+    new FinalMatch(session, clock, refunds, batchId, report, onSettled).start();
   }
 
   private BatchSubmission createSubmission(BatchState state) {

@@ -23,7 +23,8 @@ public final class RestrictedKeys {
     REFUNDS,
     SETUP_INTENTS,
     WEBHOOK_ENDPOINTS,
-    PAYOUTS;
+    PAYOUTS,
+    DISPUTES;
 
     /** Returns the path segment that follows {@code /v1/}. */
     @Override

@@ -32,6 +32,7 @@ public record Event(OperationView view, EventType type) {
       return PaymentState.getDefaultInstance();
     }
     return PaymentState.newBuilder()
+        .addAllDisputes(previousState.getDisputesList())
         .setCaptureReference(previousState.getCaptureReference())
         .setCapturedAmount(previousState.getCapturedAmount())
         .setRefundedAmount(previousState.getRefundedAmount() + intent.getAmount())

@@ -31,6 +31,11 @@ public enum EventType {
   PAYOUT_CREATED("payout.created", 0),
   PAYOUT_PAID("payout.paid", 1),
   PAYOUT_FAILED("payout.failed", 0),
+  DISPUTE_CREATED("charge.dispute.created", 0),
+  DISPUTE_UPDATED("charge.dispute.updated", 0),
+  DISPUTE_CLOSED("charge.dispute.closed", 0),
+  DISPUTE_FUNDS_WITHDRAWN("charge.dispute.funds_withdrawn", 1),
+  DISPUTE_FUNDS_REINSTATED("charge.dispute.funds_reinstated", 1),
   CUSTOMER_CREATED("customer.created", 0),
   CUSTOMER_UPDATED("customer.updated", 0),
   CUSTOMER_DELETED("customer.deleted", 0),
@@ -84,6 +89,12 @@ public enum EventType {
       case PAYMENT_CANCELED, CHARGE_EXPIRED -> List.of(Listing.PAYMENT_CANCELED);
       case REFUND_CREATED, CHARGE_REFUNDED -> List.of(Listing.REFUND_SUCCEEDED);
       case REFUND_FAILED -> List.of(Listing.REFUND_FAILED);
+      case DISPUTE_CREATED,
+          DISPUTE_UPDATED,
+          DISPUTE_CLOSED,
+          DISPUTE_FUNDS_WITHDRAWN,
+          DISPUTE_FUNDS_REINSTATED ->
+          List.of(Listing.DISPUTE_EVENTS);
       case REFUND_UPDATED, CHARGE_REFUND_UPDATED ->
           List.of(Listing.REFUND_SUCCEEDED, Listing.REFUND_FAILED);
       case CHARGE_SUCCEEDED -> List.of(Listing.PAYMENT_SUCCEEDED, Listing.PAYMENT_AUTHORIZED);
@@ -135,6 +146,11 @@ public enum EventType {
       case CHARGE_CAPTURED, CHARGE_EXPIRED -> Operations.findSubsetListing(operation) != null;
       case PAYOUT_CREATED, PAYOUT_PAID -> operation.getPosting().getType() == Posting.Type.PAYOUT;
       case PAYOUT_FAILED -> operation.getPosting().getType() == Posting.Type.PAYOUT_FAILURE;
+      case DISPUTE_CREATED, DISPUTE_FUNDS_WITHDRAWN -> Disputes.isOpening(operation);
+      case DISPUTE_UPDATED ->
+          !Disputes.isOpening(operation) && !Disputes.isClosed(operation.getDispute());
+      case DISPUTE_CLOSED -> Disputes.isClosed(operation.getDispute());
+      case DISPUTE_FUNDS_REINSTATED -> Disputes.isWon(operation.getDispute());
       default ->
           operation.getKind() != OperationKind.CUSTOMER_CHANGE
               || CustomerChanges.findEventType(operation) == this;

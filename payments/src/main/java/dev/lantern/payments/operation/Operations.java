@@ -137,6 +137,7 @@ public final class Operations {
                   .setCancelDetails(operation.getDetails())
                   .setIsExpired(operation.getIdempotencyKey().isEmpty()));
       case CHECKOUT, CHECKOUT_UPDATE -> view.setState(state);
+      case DISPUTE -> view.setState(operation.getDecision().getPaymentState());
       case REFUND,
           CUSTOMER_CHANGE,
           POSTING,
@@ -166,6 +167,7 @@ public final class Operations {
       case REFUND -> isApproved ? Listing.REFUND_SUCCEEDED : Listing.REFUND_FAILED;
       case CHECKOUT -> Listing.PAYMENT_CREATED;
       case POSTING -> BalanceChanges.isPayoutEvent(operation) ? Listing.PAYOUT_EVENTS : null;
+      case DISPUTE -> Listing.DISPUTE_EVENTS;
       case CUSTOMER_CHANGE ->
           CustomerChanges.findEventType(operation) == null ? null : Listing.CUSTOMER_EVENTS;
       case CHECKOUT_UPDATE, PAYMENT_METHOD, KEY_CLAIM, STRAY_REFUND, TOMBSTONE, UNRECOGNIZED ->
@@ -190,7 +192,8 @@ public final class Operations {
   public static boolean isEventListing(Listing listing) {
     return listing != Listing.PAYMENTS
         && listing != Listing.REFUNDS
-        && listing != Listing.CUSTOMER_INDEX;
+        && listing != Listing.CUSTOMER_INDEX
+        && listing != Listing.DISPUTES;
   }
 
   /** Returns the position of {@code operation} in the order of {@code listing}. */
@@ -239,6 +242,7 @@ public final class Operations {
                   .setChargeTransactionText(operation.getOriginalTransactionText()));
       case CANCEL,
           CHECKOUT,
+          DISPUTE,
           CHECKOUT_UPDATE,
           CUSTOMER_CHANGE,
           POSTING,

@@ -253,6 +253,9 @@ final class OperatorRemedies {
   }
 
   private String resubmitTransaction(SettlementException exception) {
+    if (exception.hasDisputeNotice()) {
+      return new DisputeRecorder(tables).resubmitNotice(exception);
+    }
     tables
         .openBatches(exception.getKey().getAcquirer())
         .resubmitLine(exception.getTransaction(), exception.getBatchId());

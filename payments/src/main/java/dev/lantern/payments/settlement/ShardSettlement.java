@@ -96,6 +96,8 @@ public final class ShardSettlement implements SettlementState {
           new LostReferences(tables).searchReference(command.getSearchReference());
       case END_SEARCH ->
           tables.getGaps().setSearchedAcquirers(command.getEndSearch().getAcquirersList());
+      case RECORD_DISPUTES ->
+          new DisputeRecorder(tables).recordDisputes(command.getRecordDisputes());
       case KIND_NOT_SET ->
           throw new IllegalStateException("The settlement command is from a newer format");
     }

@@ -6,6 +6,7 @@ import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.account.MerchantAccounts;
 import dev.lantern.payments.account.MerchantListings;
+import dev.lantern.payments.acquirer.proto.DisputeNotice;
 import dev.lantern.payments.erasure.ErasureTable;
 import dev.lantern.payments.erasure.ShardErasure;
 import dev.lantern.payments.ledger.Ledger;
@@ -261,6 +262,11 @@ final class AppliedState implements ShardState {
   @Override
   public long getChargeTransactionId(Operation payment) {
     return lifecycle.getChargeTransactionId(payment, lifecycle.getState(payment));
+  }
+
+  @Override
+  public boolean recordDispute(String acquirer, DisputeNotice notice) {
+    return new DisputeTransitions(this).applyNotice(acquirer, notice);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.lantern.payments.shard;
 import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.payments.customer.CustomerTable;
 import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.Disputes;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.References;
@@ -173,7 +174,11 @@ final class PaymentLifecycle {
     if (request.getAmount() > unrefundedAmount) {
       return new Admission.Rejected(Rejection.AMOUNT_TOO_LARGE);
     }
-    long remainingAmount = unrefundedAmount - state.getRefundingAmount();
+    long refundableAmount = isRefund ? Disputes.getRefundableAmount(state) : unrefundedAmount;
+    if (Math.max(1, request.getAmount()) > refundableAmount) {
+      return new Admission.Rejected(Rejection.CHARGE_DISPUTED);
+    }
+    long remainingAmount = Math.max(0, refundableAmount - state.getRefundingAmount());
     // How much remains depends on whether the pending refunds succeed.
     boolean isRemainderUnknown =
         request.getAmount() == 0
@@ -307,6 +312,7 @@ final class PaymentLifecycle {
       case CUSTOMER_CHANGE -> customers.applyChange(operation);
       case SALE,
           CHECKOUT,
+          DISPUTE,
           CHECKOUT_UPDATE,
           POSTING,
           PAYMENT_METHOD,
@@ -344,7 +350,7 @@ final class PaymentLifecycle {
   /** Returns the view that depends only on immutable records, as a replay needs. */
   OperationView createResultView(Operation operation) {
     OperationView view = Operations.createView(operation);
-    if (!Operations.isFollowUp(operation.getKind())) {
+    if (!Operations.isFollowUp(operation.getKind()) && !operation.hasDispute()) {
       return view;
     }
     Operation payment = operations.getOperation(operation.getPaymentReference());
@@ -414,7 +420,7 @@ final class PaymentLifecycle {
     return getState(operations.getOperation(followUp.getPaymentReference())).toBuilder();
   }
 
-  private void storeState(Operation followUp, PaymentState.Builder state) {
+  void storeState(Operation followUp, PaymentState.Builder state) {
     storage.putEntry(
         createKey(TableKeys.PAYMENT_STATE, followUp.getPaymentReference()),
         state.build().toByteArray());

@@ -1,6 +1,7 @@
 package dev.lantern.payments.shard;
 
 import com.google.protobuf.ByteString;
+import dev.lantern.payments.acquirer.proto.DisputeNotice;
 import dev.lantern.payments.ledger.SettlementPostings;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.replication.segment.SegmentedStorage;
@@ -96,6 +97,13 @@ public interface ShardState {
    * whose capture an operator has adopted.
    */
   long getChargeTransactionId(Operation payment);
+
+  /**
+   * Opens or advances the dispute of {@code notice}, with its postings and events. Safe to repeat.
+   *
+   * @return false if the notice matches no charge of the ledger
+   */
+  boolean recordDispute(String acquirer, DisputeNotice notice);
 
   /** Returns false, unless it decided the pending capture that {@code reference} belongs to. */
   boolean decideCapture(long reference, boolean isApproved);

@@ -40,6 +40,11 @@ public record AcquirerEvent(
     REVERSAL,
     SETTLED,
     REFUND_SETTLED,
-    BATCH_CLOSED
+    BATCH_CLOSED,
+    /** The acquirer withheld {@code amount} for a chargeback of {@code transactionId}. */
+    DISPUTE,
+    /** It returned that amount. */
+    DISPUTE_REVERSAL,
+    DISPUTE_LOST
   }
 }

@@ -73,7 +73,7 @@ public final class AcquirerLogCommand implements Runnable {
         }
         json.writeBooleanProperty("rate_limited", event.rateLimited());
       }
-      case SETTLED, REFUND_SETTLED, BATCH_CLOSED ->
+      case SETTLED, REFUND_SETTLED, BATCH_CLOSED, DISPUTE, DISPUTE_REVERSAL, DISPUTE_LOST ->
           json.writeStringProperty("batch_id", Long.toUnsignedString(event.batchId()));
     }
     if (!event.fault().isEmpty()) {

@@ -29,6 +29,7 @@ final class BatchProcessor {
 
   private final AcquirerModel model;
   private final RowStore store;
+  private final DisputeProcessor disputes;
   private final Map<Long, ClosedBatch> closedBatches = new HashMap<>();
   private final Map<Long, Map<Long, UploadedPart>> uploadedParts = new HashMap<>();
   private int batchStartIndex = 1;
@@ -39,8 +40,10 @@ final class BatchProcessor {
   BatchProcessor(AcquirerModel model, RowStore store) {
     this.model = model;
     this.store = store;
+    this.disputes = new DisputeProcessor(store);
     for (int index = 1; index < store.getEndIndex(); index++) {
       Row row = store.getRow(index);
+      disputes.registerRow(row);
       if (row.getType() == Type.BATCH_CLOSED) {
         registerBatch(row);
       }
@@ -54,6 +57,7 @@ final class BatchProcessor {
           case UPLOAD_BATCH_PART -> uploadPart(call.getUploadBatchPart());
           case CLOSE_BATCH -> closeBatch(call.getCloseBatch(), nowMs);
           case INQUIRE_BATCH -> describeBatch(call.getInquireBatch().getBatchId(), Status.OK);
+          case LIST_DISPUTES -> disputes.listDisputes(call.getListDisputes());
           case LIST_SETTLED -> listSettled(call.getListSettled());
           default -> createResult(Status.REJECTED);
         };
@@ -129,9 +133,11 @@ final class BatchProcessor {
     if (!isSettled) {
       return createResult(Status.TOTALS_MISMATCH).addAllTotals(totals.toList());
     }
+    int startIndex = batchStartIndex;
     synchronized (store) {
       registerBatch(store.appendRow(Type.BATCH_CLOSED, 0, nowMs, row -> row.setBatchId(batchId)));
     }
+    disputes.processClose(batchId, startIndex, batchStartIndex, nowMs);
     return describeBatch(batchId, Status.OK);
   }
 

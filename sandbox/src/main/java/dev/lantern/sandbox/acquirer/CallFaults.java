@@ -86,7 +86,7 @@ final class CallFaults {
       case CLOSE_BATCH -> call.getCloseBatch().getBatchId();
       case INQUIRE_BATCH -> call.getInquireBatch().getBatchId();
       case LIST_SETTLED -> call.getListSettled().getBatchId();
-      case KIND_NOT_SET -> 0;
+      case LIST_DISPUTES, KIND_NOT_SET -> 0;
     };
   }
 

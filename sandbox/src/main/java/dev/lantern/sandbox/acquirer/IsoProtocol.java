@@ -77,10 +77,16 @@ final class IsoProtocol {
 
   private static final Map<String, KindCase> ADMINISTRATIVE_KINDS =
       Map.of(
-          "910000", KindCase.INQUIRE,
-          "920000", KindCase.LIST_TRANSACTIONS,
-          "930000", KindCase.INQUIRE_BATCH,
-          "940000", KindCase.LIST_SETTLED);
+          "910000",
+          KindCase.INQUIRE,
+          "920000",
+          KindCase.LIST_TRANSACTIONS,
+          "930000",
+          KindCase.INQUIRE_BATCH,
+          "940000",
+          KindCase.LIST_SETTLED,
+          "950000",
+          KindCase.LIST_DISPUTES);
 
   private IsoProtocol() {}
 

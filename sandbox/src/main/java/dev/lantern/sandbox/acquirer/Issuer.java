@@ -20,6 +20,10 @@ final class Issuer {
   private static final Set<String> APPROVED_CARDS =
       Set.of("4242424242424242", "5555555555554444", "378282246310005");
 
+  /** Approved, and disputed later. */
+  static final Map<String, Row.Flag> DISPUTED_CARDS =
+      Map.of("4000000000000259", Row.Flag.LOSES_DISPUTE, "4000000000002685", Row.Flag.WINS_DISPUTE);
+
   /** Approved, with these results of the checks. */
   private static final Map<String, CardChecks> CHECKED_CARDS =
       Map.of(
@@ -59,7 +63,9 @@ final class Issuer {
 
   /** Returns null for an approval. Two copies of one request get the same decision. */
   static @Nullable Decline findDecline(String cardNumber, long reference) {
-    if (APPROVED_CARDS.contains(cardNumber) || CHECKED_CARDS.containsKey(cardNumber)) {
+    if (APPROVED_CARDS.contains(cardNumber)
+        || DISPUTED_CARDS.containsKey(cardNumber)
+        || CHECKED_CARDS.containsKey(cardNumber)) {
       return null;
     }
     Decline decline = DECLINED_CARDS.get(cardNumber);

@@ -1,6 +1,7 @@
 package dev.lantern.sandbox.acquirer;
 
 import dev.lantern.acquirer.json.EnumLabels;
+import dev.lantern.acquirer.json.JsonDisputes;
 import dev.lantern.acquirer.json.JsonRows;
 import dev.lantern.acquirer.json.JsonText;
 import dev.lantern.payments.acquirer.AcquirerReferences;
@@ -82,6 +83,7 @@ final class JsonProtocol {
       }
       JsonRows.writeTransactions(json, result.getTransactionsList());
       JsonRows.writeTotals(json, result.getTotalsList());
+      JsonDisputes.writeNotices(json, result.getDisputeNoticesList());
     });
   }
 
@@ -152,6 +154,7 @@ final class JsonProtocol {
       case INQUIRE_BATCH -> call.getInquireBatchBuilder().setBatchId(batchId);
       case LIST_SETTLED ->
           call.getListSettledBuilder().setBatchId(batchId).setCursor(cursor).setLimit(limit);
+      case LIST_DISPUTES -> call.getListDisputesBuilder().setCursor(cursor).setLimit(limit);
       case KIND_NOT_SET -> throw new IllegalArgumentException("The request has no known kind");
     }
     return call.build();

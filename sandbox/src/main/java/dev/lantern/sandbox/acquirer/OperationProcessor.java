@@ -153,6 +153,9 @@ final class OperationProcessor {
       decline = checkRefund(call.getRefund().getChargeTransactionId(), row);
     } else {
       decline = Issuer.findDecline(call.getAuthorize().getCardNumber(), row.getReference());
+      if (Issuer.DISPUTED_CARDS.get(call.getAuthorize().getCardNumber()) instanceof Flag flag) {
+        row.setFlag(flag);
+      }
     }
     if (decline == null) {
       row.setFlag(Flag.APPROVED);

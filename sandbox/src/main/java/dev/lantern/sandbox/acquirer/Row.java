@@ -52,7 +52,10 @@ final class Row {
     /** A request that a server error kept from being processed. */
     SERVER_ERROR,
     /** Approved for only {@link #getApprovedAmount}, or a reversal of a capture's remainder. */
-    PARTIAL
+    PARTIAL,
+    /** A charge that is disputed when it settles, with this result. */
+    LOSES_DISPUTE,
+    WINS_DISPUTE
   }
 
   private final ByteBuffer segment;

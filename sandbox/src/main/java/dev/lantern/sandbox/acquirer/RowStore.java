@@ -110,7 +110,14 @@ final class RowStore {
       case AUTHORIZATION, CAPTURE, REFUND ->
           !row.hasFlag(Flag.DEDUPLICATED) && !row.isUnprocessed();
       case REVERSAL -> row.hasFlag(Flag.BLOCKING);
-      case INQUIRY, SETTLED, REFUND_SETTLED, BATCH_CLOSED -> false;
+      case INQUIRY,
+          SETTLED,
+          REFUND_SETTLED,
+          BATCH_CLOSED,
+          DISPUTE,
+          DISPUTE_REVERSAL,
+          DISPUTE_LOST ->
+          false;
     };
   }
 

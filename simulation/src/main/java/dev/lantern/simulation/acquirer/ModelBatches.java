@@ -9,9 +9,11 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.acquirer.proto.CloseBatchCall;
+import dev.lantern.payments.acquirer.proto.DisputeNotice;
 import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.acquirer.proto.UploadBatchPartCall;
 import dev.lantern.simulation.check.InvariantViolation;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +30,7 @@ final class ModelBatches {
   final Set<Long> omittedIds = new HashSet<>();
 
   final ModelRefusals refusals = new ModelRefusals();
+  final List<DisputeNotice> disputeNotices = new ArrayList<>();
 
   /** Set when the processor has lost its history, and so cannot know what it uploaded. */
   boolean allowsReplacedParts;
@@ -67,6 +70,7 @@ final class ModelBatches {
       case UPLOAD_BATCH_PART -> uploadPart(call.getUploadBatchPart());
       case CLOSE_BATCH -> closeBatch(call.getCloseBatch(), nowMs);
       case INQUIRE_BATCH -> describeBatch(call.getInquireBatch().getBatchId(), Status.OK);
+      case LIST_DISPUTES -> listDisputes((int) call.getListDisputes().getCursor());
       case LIST_SETTLED -> {
         long batchId = call.getListSettled().getBatchId();
         boolean isEmpty = refusals.takeEmptyPage();
@@ -110,6 +114,14 @@ final class ModelBatches {
             page.stream().filter(filter).map(ModelTransaction::toReportItem).toList())
         .setNextCursor(end)
         .setHasMore(end < transactions.size());
+  }
+
+  private AcquirerResult.Builder listDisputes(int cursor) {
+    int end = Math.min(cursor + PAGE_SIZE, disputeNotices.size());
+    return createResult(Status.OK)
+        .addAllDisputeNotices(disputeNotices.subList(cursor, end))
+        .setNextCursor(end)
+        .setHasMore(end < disputeNotices.size());
   }
 
   private AcquirerResult.Builder uploadPart(UploadBatchPartCall call) {

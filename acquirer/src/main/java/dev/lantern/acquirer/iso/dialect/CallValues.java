@@ -132,9 +132,14 @@ final class CallValues {
       case PART_COUNT -> Long.toString(call.getCloseBatch().getPartCount());
       case CURSOR ->
           Long.toUnsignedString(
-              call.getListTransactions().getCursor() | call.getListSettled().getCursor());
+              call.getListTransactions().getCursor()
+                  | call.getListSettled().getCursor()
+                  | call.getListDisputes().getCursor());
       case LIMIT ->
-          Long.toString(call.getListTransactions().getLimit() | call.getListSettled().getLimit());
+          Long.toString(
+              call.getListTransactions().getLimit()
+                  | call.getListSettled().getLimit()
+                  | call.getListDisputes().getLimit());
       case IGNORE_TOTALS -> call.getCloseBatch().getIgnoreTotals() ? "1" : "0";
       case CHARGE_COUNT -> sumTotals(BatchTotal::getChargeCount);
       case CHARGE_AMOUNT -> sumTotals(BatchTotal::getChargeAmount);

@@ -22,6 +22,7 @@ public enum MessageKind {
   CLOSE_BATCH,
   INQUIRE_BATCH,
   LIST_SETTLED,
+  LIST_DISPUTES,
   SIGN_ON,
   ECHO;
 
@@ -37,6 +38,7 @@ public enum MessageKind {
       case CLOSE_BATCH -> CLOSE_BATCH;
       case INQUIRE_BATCH -> INQUIRE_BATCH;
       case LIST_SETTLED -> LIST_SETTLED;
+      case LIST_DISPUTES -> LIST_DISPUTES;
       case KIND_NOT_SET -> throw new IllegalArgumentException("The call has no kind");
     };
   }

@@ -36,7 +36,7 @@ final class RequiredVariables {
       case REVERSAL_BY_ID -> List.of(List.of(TRANSACTION_ID));
       case PARTIAL_REVERSAL -> List.of(List.of(TRANSACTION_ID), List.of(REMAINING_AMOUNT));
       case INQUIRY -> requireUnlessDocument(REFERENCE);
-      case LIST_TRANSACTIONS -> requireUnlessDocument(CURSOR);
+      case LIST_TRANSACTIONS, LIST_DISPUTES -> requireUnlessDocument(CURSOR);
       case UPLOAD_BATCH_PART -> requireUnlessDocument(BATCH_ID, PART_ID, TRANSACTIONS);
       case CLOSE_BATCH, INQUIRE_BATCH -> requireUnlessDocument(BATCH_ID);
       case LIST_SETTLED -> requireUnlessDocument(BATCH_ID, CURSOR);

@@ -121,6 +121,7 @@ final class ResponseReader {
       return List.of(Value.RESPONSE_CODE, Value.TRANSACTIONS, Value.NEXT_CURSOR, Value.HAS_MORE);
     }
     return switch (kind) {
+      case LIST_DISPUTES -> List.of(Value.DOCUMENT);
       case INQUIRY -> List.of(Value.RESPONSE_CODE, Value.TRANSACTION_ID);
       case CLOSE_BATCH, INQUIRE_BATCH -> List.of(Value.RESPONSE_CODE, Value.TOTALS);
       default -> List.of(Value.RESPONSE_CODE);

@@ -111,6 +111,7 @@ messages:
   list_transactions: {like: inquiry, fields: {3: 920000}}
   inquire_batch: {like: inquiry, fields: {3: 930000}}
   list_settled: {like: inquiry, fields: {3: 940000}}
+  list_disputes: {like: inquiry, fields: {3: 950000}}
   upload_batch_part: {like: inquiry, type: 0320, fields: {3: none}}
   close_batch: {like: inquiry, type: 0500, fields: {3: none}}
   echo:

@@ -28,7 +28,7 @@ public final class ExceptionActions {
     if (isSuspension(kind)) {
       return List.of(Action.RESUBMIT, Action.MARK_FAILED);
     }
-    if (kind == ExceptionKind.MISSING_FROM_REPORT) {
+    if (kind == ExceptionKind.MISSING_FROM_REPORT || kind == ExceptionKind.UNMATCHED_DISPUTE) {
       return List.of(Action.RESUBMIT);
     }
     if (kind == ExceptionKind.BATCH_REFUSED) {

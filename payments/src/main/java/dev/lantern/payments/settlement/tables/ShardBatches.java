@@ -241,6 +241,13 @@ public final class ShardBatches {
         .toList();
   }
 
+  /** Has no effect if the shard lacks an earlier page, as it can after a restore. */
+  public void advanceDisputeCursor(long cursor, long nextCursor) {
+    if (cursor <= state.getDisputeCursor()) {
+      state.setDisputeCursor(Math.max(nextCursor, state.getDisputeCursor()));
+    }
+  }
+
   public void requestClose(long batchId) {
     state.setRequestedBatchId(Math.max(state.getRequestedBatchId(), batchId));
   }
