@@ -38,7 +38,7 @@ public final class ReplicaProcess {
     Journal journal = openNodeJournal(runtime);
     reportSettings(runtime, startReplicas(runtime, journal, null), _ -> {});
     ErasurePasses.start(runtime, journal, () -> {});
-    new ErasureRoutes(runtime, Map.of()).addRoutes();
+    new ErasureRoutes(runtime, Map.of(), null).addRoutes();
   }
 
   /** {@code addShardSettings} adds what the node's shards report. It runs on the control loop. */

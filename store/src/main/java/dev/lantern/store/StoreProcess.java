@@ -54,10 +54,9 @@ public final class StoreProcess {
   public static void start(NodeRuntime runtime) throws IOException {
     StoreRestorer.requireNoInterruptedRestore(runtime.getNode().dataDirectory());
     Path shardsDirectory = runtime.getNode().dataDirectory().resolve(SHARDS_DIRECTORY);
-    StorageEngine storageEngine =
-        new StorageEngine(
-            shardsDirectory,
-            ColdStores.open(runtime.getConfiguration(), runtime.getNode(), shardsDirectory));
+    ColdStores coldStores =
+        ColdStores.open(runtime.getConfiguration(), runtime.getNode(), shardsDirectory);
+    StorageEngine storageEngine = new StorageEngine(shardsDirectory, coldStores);
     ClassPreloader.initializeJars(
         StoreProcess.class, PaymentShard.class, ReplicaNode.class, NodeRuntime.class);
     storageEngine.registerMetrics(runtime.getMetrics());
@@ -74,7 +73,8 @@ public final class StoreProcess {
                 .putAllStoredGatewayValues(process.storedGatewayValues));
     new BackupRoutes(runtime, node).addRoutes();
     ErasurePasses.start(runtime, journal, storageEngine::compactErasableRows);
-    new ErasureRoutes(runtime, process.erasure.tablesByShard()).addRoutes();
+    new ErasureRoutes(runtime, process.erasure.tablesByShard(), coldStores.getObjects())
+        .addRoutes();
     RoleObserver roles = new RoleObserver();
     WarmUpRunner.startThread(
         () ->

@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.gateway.card.CardCipher;
 import dev.lantern.gateway.proto.CustomerDetails;
+import dev.lantern.gateway.proto.PaymentMethodDetails;
 import dev.lantern.gateway.proto.RedactionJob;
 import dev.lantern.gateway.proto.SavedCard;
 import dev.lantern.gateway.proto.SetupDetails;
+import dev.lantern.payments.operation.CustomerChanges;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.proto.Operation;
 import java.security.GeneralSecurityException;
@@ -36,11 +38,15 @@ public final class PersonalData {
 
   /** An erased change still has the card's id and brand. */
   public SavedCard readCard(Operation change) {
-    return change.getEncryptedCard().isEmpty()
-        ? SavedCard.newBuilder()
-            .setMethod(ObjectFields.parseDetails(change.getDetails()).getPaymentMethod())
-            .build()
-        : decryptContent(change, SavedCard.getDefaultInstance());
+    if (!change.getEncryptedCard().isEmpty()) {
+      return decryptContent(change, SavedCard.getDefaultInstance());
+    }
+    PaymentMethodDetails.Builder identity =
+        ObjectFields.parseDetails(change.getDetails()).getPaymentMethod().toBuilder();
+    if (CustomerChanges.isAttachedCard(change)) {
+      identity.setCustomerReference(change.getPaymentReference());
+    }
+    return SavedCard.newBuilder().setMethod(identity).build();
   }
 
   public RedactionJob readRedactionJob(Operation change) {

@@ -8,12 +8,14 @@ import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.erasure.ErasureContext;
+import dev.lantern.payments.erasure.MarkedSegmentEraser;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.proto.GetAuditReport;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.proto.ShardImage;
 import dev.lantern.replication.proto.AcquirerUsage;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.segment.SegmentRewriter;
 import dev.lantern.replication.segment.SegmentedHistory;
 import dev.lantern.replication.segment.SegmentedStorage;
 import dev.lantern.replication.shard.History;
@@ -76,6 +78,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
   private final Optional<History> history;
   private final Cancellable auditHandler;
   private final CvcVault cvcVault;
+  private final SegmentRewriter rewriter;
   private @Nullable List<ByteString> lastCommands;
   private List<ShardCommand> lastParsedCommands = List.of();
   private @Nullable PaymentShardLeader leader;
@@ -95,6 +98,15 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
             MessageTypes.parseMessage(ShardImage.getDefaultInstance(), image),
             environment.settlementLoader());
     environment.erasure().tablesByShard().put(shard, state.getErasure().getTable());
+    state
+        .getStorage()
+        .getColdTier()
+        .setEraser(new MarkedSegmentEraser(state.getErasure().getTable()));
+    this.rewriter =
+        new SegmentRewriter(
+            environment.scheduler(),
+            state.getStorage(),
+            environment.erasure().settings().getPassInterval());
     this.prefetcher = new IntentPrefetcher(state.getOperations());
     this.dependencies = new RecordDependencies(state);
     state.getStorage().getColdTier().setPinner(dependencies::pinPendingFamilies);
@@ -215,6 +227,7 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
     stopLeading();
     auditHandler.cancel();
     cvcVault.cancel();
+    rewriter.stop();
     environment.erasure().tablesByShard().remove(state.getShard());
     state.getAuditor().cancelAudit();
     state.getStorage().stop();

@@ -43,6 +43,10 @@ public final class ColdTier implements SegmentCopies {
     codec.setEraser(eraser);
   }
 
+  SegmentCodec getCodec() {
+    return codec;
+  }
+
   /** Returns the erasure revision of the segment's object, if this store has verified one. */
   public OptionalLong findObjectRevision(SealedSegment segment) {
     return files.getColdStorage().findVerifiedRevision(SegmentFormat.getFileName(segment));

@@ -10,6 +10,7 @@ import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import net.jpountz.lz4.LZ4Compressor;
@@ -30,7 +31,11 @@ public final class SegmentFormat {
 
   private static final int FIRST_SEQUENCE_OFFSET = Integer.BYTES;
   private static final int BLOCK_COUNT_OFFSET = FIRST_SEQUENCE_OFFSET + Long.BYTES;
-  private static final int TABLE_OFFSET = BLOCK_COUNT_OFFSET + Integer.BYTES;
+  private static final int REVISION_OFFSET = BLOCK_COUNT_OFFSET + Integer.BYTES;
+
+  /** The table of offsets follows the header. */
+  static final int HEADER_BYTES = REVISION_OFFSET + Long.BYTES;
+
   private static final int BLOCK_OVERHEAD_BYTES = 2 * Integer.BYTES;
   private static final int MAX_BLOCK_BYTES = 64 << 20;
   private static final int ABSENT_LENGTH = -1;
@@ -73,10 +78,34 @@ public final class SegmentFormat {
     }
   }
 
+  /** Returns up to which revision a file has been erased, from its first bytes, or else 0. */
+  public static long readErasureRevision(byte[] file) {
+    return file.length < HEADER_BYTES ? 0 : ByteBuffer.wrap(file).getLong(REVISION_OFFSET);
+  }
+
+  /** Returns the intact {@code file} with {@code filter} applied to each record. */
+  public static byte[] eraseFile(byte[] file, UnaryOperator<byte[]> filter, long revision) {
+    byte[][] records = decodeFile(file);
+    for (int index = 0; index < records.length; index++) {
+      if (records[index] != null) {
+        records[index] = filter.apply(records[index]);
+      }
+    }
+    byte[] erased = encodeFile(ByteBuffer.wrap(file).getLong(FIRST_SEQUENCE_OFFSET), records);
+    ByteBuffer.wrap(erased).putLong(REVISION_OFFSET, revision);
+    return erased;
+  }
+
+  /** Returns whether two files differ at most in their headers. */
+  static boolean hasSameBlocks(byte[] first, byte[] second) {
+    return first.length == second.length
+        && Arrays.equals(first, HEADER_BYTES, first.length, second, HEADER_BYTES, second.length);
+  }
+
   static byte[] encodeFile(long firstSequence, byte[] @Nullable [] records) {
     int blockCount = records.length / BLOCK_SLOT_COUNT;
     LZ4Compressor compressor = LZ4.fastCompressor();
-    int headerBytes = TABLE_OFFSET + (blockCount + 1) * Integer.BYTES;
+    int headerBytes = HEADER_BYTES + (blockCount + 1) * Integer.BYTES;
     int capacity = headerBytes;
     int maxPlainBytes = 0;
     for (int index = 0; index < blockCount; index++) {
@@ -97,7 +126,7 @@ public final class SegmentFormat {
         }
       }
       int offset = file.position();
-      file.putInt(TABLE_OFFSET + index * Integer.BYTES, offset).putInt(plain.position());
+      file.putInt(HEADER_BYTES + index * Integer.BYTES, offset).putInt(plain.position());
       int compressedBytes =
           compressor.compress(plain.array(), 0, plain.position(), file.array(), file.position());
       file.position(file.position() + compressedBytes);
@@ -114,14 +143,14 @@ public final class SegmentFormat {
           requireValid(byteCount <= file.length - offset, "it ends within offset=" + offset);
           return Arrays.copyOfRange(file, offset, offset + byteCount);
         };
-    ByteBuffer header = ByteBuffer.wrap(reader.readRange(0, TABLE_OFFSET));
+    ByteBuffer header = ByteBuffer.wrap(reader.readRange(0, HEADER_BYTES));
     int blockCount = header.getInt(BLOCK_COUNT_OFFSET);
     requireValid(
         header.getInt(0) == MAGIC
             && blockCount > 0
             && blockCount < file.length / BLOCK_OVERHEAD_BYTES,
         "its header is invalid");
-    int endOffset = TABLE_OFFSET + blockCount * Integer.BYTES;
+    int endOffset = HEADER_BYTES + blockCount * Integer.BYTES;
     requireValid(
         ByteBuffer.wrap(reader.readRange(endOffset, Integer.BYTES)).getInt() == file.length,
         "its size is wrong");
@@ -137,7 +166,7 @@ public final class SegmentFormat {
   static byte[] @Nullable [] readBlock(RangeReader reader, long firstSequence, int blockIndex) {
     ByteBuffer offsets =
         ByteBuffer.wrap(
-            reader.readRange(TABLE_OFFSET + blockIndex * Integer.BYTES, 2 * Integer.BYTES));
+            reader.readRange(HEADER_BYTES + blockIndex * Integer.BYTES, 2 * Integer.BYTES));
     int offset = offsets.getInt();
     long byteCount = (long) offsets.getInt() - offset;
     requireValid(

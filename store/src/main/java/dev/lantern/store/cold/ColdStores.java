@@ -110,9 +110,16 @@ public final class ColdStores implements AutoCloseable {
 
   /** Opens the objects of {@code shard}, with callbacks on {@code loop}. Blocks on the disk. */
   public ColdStorage openShard(int shard, Executor loop) throws IOException {
-    String prefix = "shard-" + shard;
-    return new ShardObjects(
-        prefix + "/", new VerifiedObjects(markerDirectory.resolve(prefix)), loop);
+    String prefix = getKeyPrefix(shard);
+    return new ShardObjects(prefix, new VerifiedObjects(markerDirectory.resolve(prefix)), loop);
+  }
+
+  public ObjectStore getObjects() {
+    return objects;
+  }
+
+  public static String getKeyPrefix(int shard) {
+    return "shard-" + shard + "/";
   }
 
   public void registerMetrics(PrometheusRegistry registry) {

@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Keeps each object as a file. Several stores may share {@code directory}. */
 public record DirectoryObjectStore(Path directory) implements ObjectStore {
@@ -21,6 +23,15 @@ public record DirectoryObjectStore(Path directory) implements ObjectStore {
       return Optional.of(Files.readAllBytes(directory.resolve(key)));
     } catch (NoSuchFileException _) {
       return Optional.empty();
+    }
+  }
+
+  @Override
+  public List<String> listKeys(String prefix) throws IOException {
+    try (Stream<Path> files = Files.list(directory.resolve(prefix))) {
+      return files.map(file -> prefix + file.getFileName()).sorted().toList();
+    } catch (NoSuchFileException _) {
+      return List.of();
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.lantern.store.cold;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /** Whole objects by key. Thread-safe, and every method blocks. */
@@ -10,6 +11,9 @@ public interface ObjectStore extends AutoCloseable {
 
   /** Returns nothing only if the store answers that the object does not exist. */
   Optional<byte[]> readObject(String key) throws IOException;
+
+  /** Returns the keys that start with {@code prefix}, which ends with a slash. */
+  List<String> listKeys(String prefix) throws IOException;
 
   /** Creates or replaces an object, atomically and durably. */
   void writeObject(String key, byte[] content) throws IOException;

@@ -90,6 +90,18 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
+  public List<String> listKeys(String prefix) throws IOException {
+    return callService(() ->
+        client
+            .listObjectsV2Paginator(
+                request -> request.bucket(bucket.bucket()).prefix(keyPrefix + prefix))
+            .contents()
+            .stream()
+            .map(object -> object.key().substring(keyPrefix.length()))
+            .toList());
+  }
+
+  @Override
   public void writeObject(String key, byte[] content) throws IOException {
     callService(() ->
         client.putObject(

@@ -6,13 +6,17 @@ import dev.lantern.common.admin.LoopCalls;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.payments.erasure.ErasureTable;
 import dev.lantern.payments.proto.ErasureMarks;
+import dev.lantern.store.cold.ColdStores;
+import dev.lantern.store.cold.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The admin routes on which a store or a log replica inspects its files, and serves its marks. */
 public final class ErasureRoutes {
@@ -23,8 +27,14 @@ public final class ErasureRoutes {
 
   private final NodeRuntime runtime;
   private final Map<Integer, ErasureTable> tablesByShard;
+  private final @Nullable ObjectStore objects;
 
-  public ErasureRoutes(NodeRuntime runtime, Map<Integer, ErasureTable> tablesByShard) {
+  /** A log replica has no tables and no {@code objects}. */
+  public ErasureRoutes(
+      NodeRuntime runtime,
+      Map<Integer, ErasureTable> tablesByShard,
+      @Nullable ObjectStore objects) {
+    this.objects = objects;
     this.runtime = runtime;
     this.tablesByShard = tablesByShard;
   }
@@ -60,7 +70,22 @@ public final class ErasureRoutes {
     Inspection inspection =
         new Inspection(runtime.getConfiguration().getErasure(), this::readMarks, Instant.now());
     new DataDirectoryInspector(inspection).inspectDirectory(runtime.getNode().dataDirectory());
+    if (objects != null) {
+      for (int shard : List.copyOf(tablesByShard.keySet())) {
+        inspectObjects(inspection, objects, shard);
+      }
+    }
     return inspection.createReport();
+  }
+
+  /** Lists the objects, so that it also finds those that this store has not written. */
+  private static void inspectObjects(Inspection inspection, ObjectStore objects, int shard)
+      throws IOException {
+    for (String key : objects.listKeys(ColdStores.getKeyPrefix(shard))) {
+      inspection.inspectObject(
+          objects.getLocation().replaceFirst("/?$", "/") + key,
+          () -> objects.readObject(key).ifPresent(inspection::checkSegment));
+    }
   }
 
   private ErasureMarks readMarks(int shard, long firstSequence) {
