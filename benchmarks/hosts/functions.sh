@@ -3,7 +3,7 @@
 
 # The simulators use the first ports. Each line of the hosts file then has these.
 # shellcheck disable=SC2034
-readonly PEER_PORT=0 ADMIN_PORT=1 MERCHANT_PORT=2 RECORDS_PORT=3 PORTS_PER_HOST=4 SIMULATOR_PORT_COUNT=8
+readonly PEER_PORT=0 ADMIN_PORT=1 MERCHANT_PORT=2 RECORDS_PORT=3 PORTS_PER_HOST=4 SIMULATOR_PORT_COUNT=8 CONTROL_PORT=6
 
 # Usage: get_role NAME
 get_role() { sed -E 's/^[ab]-//; s/-[0-9]+$//' <<<"$1"; }

@@ -44,5 +44,12 @@ class HostScriptsIT {
                 .get("takeovers")
                 .asInt())
         .isPositive();
+    assertThat(
+            Json.MAPPER
+                .readTree(directory.resolve("output/first.incidents.json"))
+                .get("longest_added_wait_ms")
+                .asInt())
+        .as("the requests that were held during the takeover")
+        .isGreaterThan(1_000);
   }
 }

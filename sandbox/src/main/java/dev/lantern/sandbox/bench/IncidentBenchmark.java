@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
 /** Runs one {@link Incident} for the profile's duration, and counts the failed checkouts. */
 public final class IncidentBenchmark {
   /** Measured load before the incident. */
-  private static final Duration BASELINE_DURATION = Duration.ofSeconds(8);
+  static final Duration BASELINE_DURATION = Duration.ofSeconds(8);
 
   /** Measured load after the repair. */
-  private static final Duration RECOVERY_DURATION = Duration.ofSeconds(7);
+  static final Duration RECOVERY_DURATION = Duration.ofSeconds(7);
 
   /** The load is stopped explicitly, since injections and repairs take a varying time. */
   private static final Duration MAX_LOAD_DURATION = Duration.ofDays(1);

@@ -253,7 +253,10 @@ public final class LoadProfile {
       description = "When the warm-up starts; 0 starts it once the target is reached.")
   long startAtMs = 0;
 
-  /** Whether a payment ends with a refusal of its first request, with no retry or outcome check. */
+  @Option(
+      names = "--abandon-refusals",
+      description =
+          "A refusal of its first request ends a payment, with no retry or outcome check.")
   boolean abandonsRefusals;
 
   /** Multiplies the connections for which the processes are sized. */
