@@ -29,7 +29,7 @@ One difference was real: the new removal of slow followers acted under overload.
 | --- | --- | --- |
 | `LoopDelay` | How late a 5 ms timer runs while the loop has work. A store returns it in each response | One-way delay with a tracked minimum, which a route change turns into a false queue. Not built |
 | `CreditLimit` | A window, corrected by Little's law from the geometric mean of that delay | A rate, which does not stop by itself when the server stalls. Not built |
-| `EdgeCredits` | The same number for every session, less the requests that wait in the gateway | Grants by reported demand. Equal numbers are max-min fair among sessions without a report |
+| `EdgeCredits` | The same number for every session, scaled down by the gateway's backlog | Grants by reported demand. Equal numbers are max-min fair among sessions without a report |
 | `FairQueue` | Start-time fair queueing with a burst of 8 | Random levels from estimated rates, which took seconds to notice a flood and reordered one merchant's requests |
 | `WaitQueue` | Refuses on arrival, by the merchant's own backlog | Only a timeout, so that every refused request was first kept for 5 or 10 s |
 
@@ -70,8 +70,40 @@ Every shape was normal 3 s after the flood. After a gap of 1.7 s at 0.3 x, the l
 
 **The same three shapes miss in both rows:** the stores are the bottleneck, and six to eight edges are 25 to 30 ms away, one way. No such shape was among the tuning seeds.
 The edges' credits overreact to the gateway's backlog there. Counting a quarter of its wait beyond 10 ms, in place of all beyond 30 ms, gave 100% goodput in five of
-those six cases and 87% in the sixth. It also raised seed 2's early p99 from 63 to 122 ms, above the test's limit, and is not in the product yet.
+those six cases and 87% in the sixth. It also raised seed 2's early p99 from 63 to 122 ms, above the test's limit. See [smooth credits](#smooth-credits).
 When all merchants flood, the first seconds miss in most shapes, because a merchant at half the fair rate cannot yet be told from one above it.
+
+## Smooth credits
+
+The misses above had two causes, which a trace of the limits showed.
+
+- The edges' credits were the limit **minus** the gateway's backlog, so they reached zero. While nothing leaves an edge's queue, its fair rate is zero too,
+  and every merchant beyond its burst of 8 waits. They are now the limit times 10 ms / (10 ms + backlog), and a fifth of the backlog steers the limit.
+- A shard's limit took 2.5 s to fall from its value at rest. An intent waits for the store's loop twice, and half of the second wait was taken for a slow
+  commit, which raised the target. It now counts as delay, beyond 50 ms and as far as the round trip shows it.
+
+Extra p99 in ms for one merchant at three times the capacity, from 2 to 6 s, on tuning shapes whose stores are the bottleneck:
+
+| Version | Shapes | Lowest goodput | Worst p99 | Decision |
+| --- | --- | --- | --- | --- |
+| Before | 6 | 67% | 982 | |
+| The backlog does not steer the limit | 6 | 85% | 1,124 | No |
+| A quarter of the backlog steers it | 6 | 87% | 664 | Not enough |
+| Separate credits for merchants within their share, which no backlog reduces | 5 | 100%; 81% when all flood | 541 | No. The guess that only the light merchants starved was wrong |
+| Scaled credits | 8 | 99% | 219 | Kept |
+| Those, and the store's delay always counted twice | 8 | 99% | 96 | No: it failed two tests with jitter and with commits in bursts |
+| **Those, and twice only beyond 50 ms** | 8 | 99% | 68 | Kept |
+
+Seeds 201 to 216 were not used for tuning. Each cell has the median, the worst, and the number of shapes over the target of 100 ms.
+
+| Flood | Version | Lowest goodput | p99 in the first 2 s | From 2 to 6 s | From 6 to 12 s | Failed checkouts |
+| --- | --- | --- | --- | --- | --- | --- |
+| One merchant | Before | 100% | 215, 1,179, 16 | 41, 700, 2 | 34, 51, 0 | 0 |
+| | After | 99% | 211, 935, 16 | 44, **431, 1** | 36, **450, 1** | 0 |
+| All merchants | Before | 99% | 1,064, 2,571, 16 | 506, 1,590, 14 | 56, 288, 5 | 722 |
+| | After | 99% | 1,088, 2,185, 16 | 486, **1,439, 13** | 70, **635, 5** | 490 |
+
+None of them has distant edges in large number before slow stores, so they show no gain in goodput, and the worst late p99 is worse than before.
 
 ## On real processes
 
@@ -96,7 +128,7 @@ They were normal within 3 s of its end. With all six stores stopped for 30 ms in
 
 ## Still open
 
-- The shapes above, and the p99 on one saturated machine.
+- The first seconds of a flood, and the p99 on one saturated machine.
 - Nothing forbids the removal of a follower under overload. It only stopped happening in three runs.
 - An edge whose own CPU is saturated by HTTP/1.1 sheds nothing.
 - Sessions get equal credits, so an edge that has far more light merchants than the others gets too few in an overload.

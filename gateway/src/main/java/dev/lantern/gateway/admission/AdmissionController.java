@@ -175,15 +175,13 @@ public final class AdmissionController {
   }
 
   /**
-   * Returns the operations that wait, except for a few shards that are much slower than the rest.
-   * Their excess is refused here, because an edge does not know a request's shard.
+   * Returns the time in which the loop starts as many operations as wait. That omits a few shards
+   * that are much slower than the rest. Their excess is refused here, because an edge does not know
+   * a request's shard.
    */
-  public EdgeCredits.Backlog getBacklog() {
-    int count = countBacklog();
+  public long getBacklogNanos() {
     int startCount = Math.max(1, Math.max(tickStartCount, previousTickStartCount));
-    return count == 0
-        ? EdgeCredits.Backlog.NONE
-        : new EdgeCredits.Backlog(count, count * WaitQueue.TICK_NANOS / startCount);
+    return countBacklog() * WaitQueue.TICK_NANOS / startCount;
   }
 
   /** Returns whether a held request would start without delaying the new ones. */

@@ -30,6 +30,9 @@ final class CreditLimit {
    */
   private static final double USUAL_ROUND_TRIP_NANOS = 80e6;
 
+  /** Up to this delay, a long round trip may come from commits in bursts, and not from a queue. */
+  private static final double MAX_BURST_DELAY_NANOS = 50e6;
+
   /** Keeps the samples near zero from dominating the geometric mean. */
   private static final double DELAY_OFFSET_NANOS = 2e6;
 
@@ -109,9 +112,10 @@ final class CreditLimit {
     }
   }
 
-  private void adjustLimit(double delayNanos) {
+  private void adjustLimit(double loopDelayNanos) {
     double usedCount = Math.clamp(peakUsage, 1, limit);
-    double roundTripNanos = Math.max(delayNanos, (double) roundTripSumNanos / sampleCount);
+    double roundTripNanos = Math.max(loopDelayNanos, (double) roundTripSumNanos / sampleCount);
+    double delayNanos = computeTotalDelayNanos(loopDelayNanos, roundTripNanos);
     double targetNanos =
         MIN_TARGET_NANOS * Math.sqrt(Math.max(1, 2 * bounds.restCount() / usedCount))
             + Math.max(0, roundTripNanos - delayNanos - USUAL_ROUND_TRIP_NANOS) / 2;
@@ -129,6 +133,16 @@ final class CreditLimit {
     }
     wasDelayed = isDelayed;
     limit = Math.clamp(limit, bounds.minCount(), bounds.maxCount());
+  }
+
+  /**
+   * An intent waits for a store's loop twice: to be read, and for the acknowledgements that commit
+   * it. The second wait counts as far as the round trip shows it.
+   */
+  private static double computeTotalDelayNanos(double loopDelayNanos, double roundTripNanos) {
+    double unexplainedNanos = roundTripNanos - USUAL_ROUND_TRIP_NANOS - loopDelayNanos;
+    double secondWaitNanos = Math.min(unexplainedNanos, loopDelayNanos - MAX_BURST_DELAY_NANOS);
+    return loopDelayNanos + Math.max(0, secondWaitNanos);
   }
 
   private void startInterval(long nowNanos) {

@@ -4,7 +4,7 @@ import dev.lantern.common.health.LoopDelay;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.gateway.request.SessionProtocol;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
+import java.util.function.LongSupplier;
 
 /**
  * The credits that one gateway loop grants to each edge loop: how many requests may be on their way
@@ -12,11 +12,6 @@ import java.util.function.Supplier;
  * the acquirers. All sessions get the same number, so only the busiest ones are limited.
  */
 public final class EdgeCredits {
-  /** The requests that wait in the loop, and the time in which it starts as many. */
-  public record Backlog(int requestCount, long waitNanos) {
-    public static final Backlog NONE = new Backlog(0, 0);
-  }
-
   /** Counts one session's requests in consecutive periods. */
   public static final class Usage {
     private long periodNumber;
@@ -32,8 +27,14 @@ public final class EdgeCredits {
   private static final int MIN_COUNT = 4;
   private static final int MIN_REST_COUNT = 16;
 
-  /** A short backlog keeps the stores busy, and is in fair order. */
-  private static final long ALLOWED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  /**
+   * A backlog of this length halves the credits at once. They never reach zero, which would also
+   * stop every merchant that has used its burst at an edge (journal/credits.md).
+   */
+  private static final long HALVING_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** A short backlog keeps the stores busy and is in fair order, so it counts less than a delay. */
+  private static final int BACKLOG_DIVISOR = 5;
 
   /** An estimate for the edges, which affects only the size of each correction. */
   private static final long ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -42,23 +43,26 @@ public final class EdgeCredits {
   private static final long USAGE_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Scheduler scheduler;
-  private final Supplier<Backlog> backlogs;
+  private final LongSupplier backlogs;
   private final LoopDelay loopDelay;
   private final CreditLimit limit;
   private long periodNumber;
   private int sessionCount = 1;
-  private int backlogCount;
+  private long backlogNanos;
 
-  public EdgeCredits(Scheduler scheduler, Supplier<Backlog> backlogs) {
+  /** {@code backlogs} returns the time that the requests which wait in the loop need to start. */
+  public EdgeCredits(Scheduler scheduler, LongSupplier backlogs) {
     this.scheduler = scheduler;
     this.backlogs = backlogs;
     this.loopDelay = new LoopDelay(scheduler, this::recordSample);
     this.limit = new CreditLimit(computeBounds(1), scheduler.getMonotonicNanos());
   }
 
-  /** Returns each session's credits. A request that waits in the loop still takes one. */
+  /** Returns each session's credits. */
   public int getCount() {
-    return Math.max(0, limit.getCount() - backlogCount / sessionCount);
+    return (int)
+        Math.ceilDiv(
+            limit.getCount() * HALVING_BACKLOG_NANOS, HALVING_BACKLOG_NANOS + backlogNanos);
   }
 
   public void setSessionCount(int count) {
@@ -84,17 +88,16 @@ public final class EdgeCredits {
 
   /** Lets reduced credits recover while the edges send nothing else. */
   public void recordProbe() {
-    if (backlogCount > 0 || limit.isReduced()) {
+    if (backlogNanos > 0 || limit.isReduced()) {
       loopDelay.recordWork();
     }
   }
 
   private void recordSample() {
     long nowNanos = scheduler.getMonotonicNanos();
-    Backlog backlog = backlogs.get();
-    backlogCount = backlog.requestCount();
+    backlogNanos = backlogs.getAsLong();
     periodNumber = Math.floorDiv(nowNanos, USAGE_PERIOD_NANOS);
-    long delayNanos = Math.max(loopDelay.getDelayNanos(), backlog.waitNanos() - ALLOWED_WAIT_NANOS);
+    long delayNanos = Math.max(loopDelay.getDelayNanos(), backlogNanos / BACKLOG_DIVISOR);
     long roundTripNanos = ROUND_TRIP_NANOS + Math.min(delayNanos, ROUND_TRIP_NANOS);
     limit.recordDelay(delayNanos, nowNanos - roundTripNanos, nowNanos);
   }

@@ -29,8 +29,8 @@ public final class EdgeService {
     /** Returns whether the loop holds a lease and should get new requests. */
     boolean isServing();
 
-    /** Returns the requests that wait for the stores or the acquirers. */
-    EdgeCredits.Backlog getBacklog();
+    /** Returns the time that the requests which wait for the stores or acquirers need to start. */
+    long getBacklogNanos();
 
     /** Returns the recent latency of intents, or {@link PeerSignal#UNKNOWN_LATENCY}. */
     long getIntentLatencyNanos();
@@ -83,7 +83,7 @@ public final class EdgeService {
     this.scheduler = scheduler;
     this.network = network;
     this.host = host;
-    this.credits = new EdgeCredits(scheduler, host::getBacklog);
+    this.credits = new EdgeCredits(scheduler, host::getBacklogNanos);
     network.register(EdgeMessage.getDefaultInstance(), this::handleMessage);
     scheduler.schedulePeriodically(STALE_SESSION_NANOS, this::removeAbandonedSessions);
   }

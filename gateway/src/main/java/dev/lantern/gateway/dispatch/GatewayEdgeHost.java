@@ -1,7 +1,6 @@
 package dev.lantern.gateway.dispatch;
 
 import dev.lantern.gateway.admission.AdmissionController;
-import dev.lantern.gateway.admission.EdgeCredits;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
 import dev.lantern.payments.client.PaymentQueries;
@@ -17,8 +16,8 @@ public record GatewayEdgeHost(
   }
 
   @Override
-  public EdgeCredits.Backlog getBacklog() {
-    return admission.getBacklog();
+  public long getBacklogNanos() {
+    return admission.getBacklogNanos();
   }
 
   @Override

@@ -111,11 +111,11 @@ final class RequestQueueingTest {
   @Test
   void withholdsNoCreditsFromTheEdgesForOneShardThatCommitsNothing() {
     submitRequests(HEAVY_MERCHANT, 100);
-    assertThat(admission.getBacklog().requestCount()).isEqualTo(100);
+    assertThat(admission.getBacklogNanos()).isPositive();
     world.runFor(CreditQueue.WAIT_TIMEOUT_NANOS / 10);
 
     assertThat(admission.getWaitingRequestCount()).isEqualTo(100);
-    assertThat(admission.getBacklog().requestCount()).isZero();
+    assertThat(admission.getBacklogNanos()).isZero();
   }
 
   @Test

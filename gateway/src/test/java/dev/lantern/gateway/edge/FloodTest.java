@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Floods of a {@link ModelCluster} whose size, bottleneck and distance depend on the seed. */
 final class FloodTest {
@@ -35,8 +36,10 @@ final class FloodTest {
     return LongStream.range(firstSeed, firstSeed + Long.getLong("flood.seedCount", 2));
   }
 
+  /** Seed 102 has eight edges 30 ms away, and its stores are the bottleneck. */
   @ParameterizedTest
   @MethodSource("listSeeds")
+  @ValueSource(longs = 102)
   void protectsOtherMerchantsFromOneMerchantsPayments(long seed) {
     Traffic traffic = new Traffic(seed);
     Period flood = traffic.checkFlood(0.3, Flood.PAYMENTS, 3);

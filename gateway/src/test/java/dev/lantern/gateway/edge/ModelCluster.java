@@ -8,7 +8,6 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.gateway.admission.AdmissionController;
 import dev.lantern.gateway.admission.AdmissionRequest;
-import dev.lantern.gateway.admission.EdgeCredits;
 import dev.lantern.gateway.dispatch.EdgeService;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
@@ -191,8 +190,8 @@ final class ModelCluster implements EdgeDispatcher.Host {
     }
 
     @Override
-    public EdgeCredits.Backlog getBacklog() {
-      return admission.getBacklog();
+    public long getBacklogNanos() {
+      return admission.getBacklogNanos();
     }
 
     @Override

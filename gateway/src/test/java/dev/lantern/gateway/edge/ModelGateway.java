@@ -1,7 +1,6 @@
 package dev.lantern.gateway.edge;
 
 import dev.lantern.common.health.PeerSignal;
-import dev.lantern.gateway.admission.EdgeCredits;
 import dev.lantern.gateway.dispatch.EdgeService;
 import dev.lantern.gateway.request.MerchantRequest;
 import dev.lantern.gateway.request.MerchantResponse;
@@ -63,8 +62,8 @@ final class ModelGateway implements EdgeService.Host {
   }
 
   @Override
-  public EdgeCredits.Backlog getBacklog() {
-    return EdgeCredits.Backlog.NONE;
+  public long getBacklogNanos() {
+    return 0;
   }
 
   @Override
