@@ -1,5 +1,6 @@
 package dev.lantern.store.storage;
 
+import dev.lantern.store.storage.index.FilterBudget;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -22,7 +23,12 @@ import org.rocksdb.WriteOptions;
  */
 final class DatabaseOptions {
   private static final long MIB = 1 << 20;
-  private static final long BLOCK_CACHE_BYTES = 256 * MIB;
+
+  /** The block cache has this share of the memory, and the key filters have the rest. */
+  private static final int BLOCK_CACHE_DIVISOR = 8;
+
+  /** For each shard. Without a limit, a start would open every table and read its index. */
+  private static final int MAX_OPEN_TABLE_COUNT = 1_024;
 
   /** One flush and one compaction for the whole store. Compactions need 2.5 µs for each payment. */
   private static final int BACKGROUND_JOB_COUNT = 2;
@@ -33,7 +39,7 @@ final class DatabaseOptions {
   private static final double INDEX_MERGE_RATIO = 2.5;
   private static final long SMALL_FILE_BYTES = 16 * MIB;
 
-  private final Cache blockCache = new LRUCache(BLOCK_CACHE_BYTES);
+  private final Cache blockCache;
   private final BloomFilter filter = new BloomFilter(FILTER_BITS_PER_KEY);
   private final StringAppendOperator concatenation = new StringAppendOperator("");
 
@@ -41,6 +47,17 @@ final class DatabaseOptions {
   final DBOptions forNewDatabase =
       createDatabaseOptions().setCreateIfMissing(true).setCreateMissingColumnFamilies(true);
   final WriteOptions forWrites = new WriteOptions().setDisableWAL(true);
+  final FilterBudget filterBudget;
+
+  DatabaseOptions() {
+    this(StorageEngine.computeDefaultMemoryBytes());
+  }
+
+  DatabaseOptions(long memoryBytes) {
+    long cacheBytes = memoryBytes / BLOCK_CACHE_DIVISOR;
+    this.blockCache = new LRUCache(cacheBytes);
+    this.filterBudget = new FilterBudget(memoryBytes - cacheBytes);
+  }
 
   /**
    * Returns the column families of one database, in the order of {@link Table}. The caller closes
@@ -76,6 +93,7 @@ final class DatabaseOptions {
         .setBytesPerSync(MIB)
         .setAllowFAllocate(false)
         .setMaxBackgroundJobs(BACKGROUND_JOB_COUNT)
+        .setMaxOpenFiles(MAX_OPEN_TABLE_COUNT)
         .setMaxManifestFileSize(4 * MIB)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setStatsDumpPeriodSec(0)
@@ -84,7 +102,9 @@ final class DatabaseOptions {
   }
 
   private ColumnFamilyOptions createFamilyOptions(Table table) {
-    BlockBasedTableConfig format = new BlockBasedTableConfig().setBlockCache(blockCache);
+    BlockBasedTableConfig format = new BlockBasedTableConfig().setBlockCache(blockCache)
+ // Outside the cache, they would grow with the ledger.
+.setCacheIndexAndFilterBlocks(true).setPinL0FilterAndIndexBlocksInCache(true);
     ColumnFamilyOptions options =
         new ColumnFamilyOptions()
             .setCompressionType(CompressionType.LZ4_COMPRESSION)

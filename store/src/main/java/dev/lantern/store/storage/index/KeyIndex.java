@@ -28,11 +28,12 @@ public final class KeyIndex implements AutoCloseable {
   /** A merge pauses after each slice for as long as the slice took. */
   private static final int SLICE_ENTRY_COUNT = 1 << 16;
 
-  /** The summary of a larger run, over 2 MB, is loaded in the background. */
+  /** The summary of a larger run, over 2 MB, is loaded in the background, and can be shortened. */
   private static final int MAX_PRELOADED_ENTRY_COUNT = 1 << 20;
 
   private final Path directory;
   private final double mergeRatio;
+  private final FilterBudget budget;
   private final List<Run> runs = new ArrayList<>();
   private final ByteBuffer lookupBlock = ByteBuffer.allocateDirect(RunFile.BLOCK_BYTES);
   private final ExecutorService mergeThread =
@@ -46,7 +47,8 @@ public final class KeyIndex implements AutoCloseable {
   private volatile @Nullable IOException mergeFailure;
   private volatile boolean isClosed;
 
-  private KeyIndex(Path directory, double mergeRatio) {
+  private KeyIndex(Path directory, double mergeRatio, FilterBudget budget) {
+ this.budget = budget;
     this.directory = directory;
     this.mergeRatio = mergeRatio;
   }
@@ -55,18 +57,18 @@ public final class KeyIndex implements AutoCloseable {
    * Opens the first {@code batchCount} batches in {@code directory}, and deletes later ones. A run
    * is merged once the newer ones hold {@code mergeRatio} times its entries.
    */
-  public static KeyIndex openIndex(Path directory, long batchCount, double mergeRatio)
+  public static KeyIndex openIndex(Path directory, long batchCount, double mergeRatio, FilterBudget budget)
       throws IOException {
-    KeyIndex index = new KeyIndex(directory, mergeRatio);
+    KeyIndex index = new KeyIndex(directory, mergeRatio, budget);
     try {
       for (RunRange range : RunRange.recoverRanges(directory, batchCount)) {
         index.runs.add(Run.openRun(directory, range));
         if (index.runs.getLast().entryCount() <= MAX_PRELOADED_ENTRY_COUNT) {
-          index.runs.getLast().loadSummary();
+          index.loadSummary(index.runs.getLast());
         }
       }
-      List<Run> openedRuns = List.copyOf(index.runs);
-      index.mergeThread.execute(() -> index.loadSummaries(openedRuns));
+      index.reportEntryCount();
+      index.scheduleSummaryLoad();
       return index;
     } catch (IOException e) {
       index.close();
@@ -107,6 +109,21 @@ public final class KeyIndex implements AutoCloseable {
         writer.addEntry(entries[index], entries[index + 1]);
       }
       replaceRuns(List.of(), writer.finishRun());
+    }
+    reportEntryCount();
+    if (batch.getEntryCount() > MAX_PRELOADED_ENTRY_COUNT) {
+      scheduleSummaryLoad();
+    }
+  }
+
+  /** Returns the memory of the summaries that are loaded. */
+  synchronized long getSummaryBytes() {
+    return runs.stream().mapToLong(Run::getSummaryBytes).sum();
+  }
+
+  synchronized void scheduleSummaryLoad() {
+    if (!isClosed) {
+      mergeThread.execute(this::loadSummaries);
     }
   }
 
@@ -166,6 +183,7 @@ public final class KeyIndex implements AutoCloseable {
       isClosed = true;
     }
     mergeThread.close();
+    budget.setEntryCount(this, 0);
     for (Run run : runs) {
       run.close();
     }
@@ -176,22 +194,50 @@ public final class KeyIndex implements AutoCloseable {
   }
 
   /** Each run without a summary costs a lookup the same, so the smallest go first. */
-  private void loadSummaries(List<Run> openedRuns) {
+  private void loadSummaries() {
     try {
-      for (Run run : openedRuns.reversed()) {
-        if (!isClosed) {
-          run.loadSummary();
-        }
+      List<Run> currentRuns;
+      synchronized (this) {
+        currentRuns = List.copyOf(runs);
+      }
+      for (Run run : currentRuns.reversed()) {
+        loadSummary(run);
       }
     } catch (IOException e) {
       mergeFailure = e;
     }
   }
 
+  /** Gives {@code run} the summary that the budget allows. Lookups continue meanwhile. */
+  private void loadSummary(Run run) throws IOException {
+    int wordCount =
+        run.entryCount() <= MAX_PRELOADED_ENTRY_COUNT ? RunSummary.WORDS_PER_LINE : budget.getWordCount();
+    if (isClosed || run.hasSummary(wordCount)) {
+      return;
+    }
+    RunSummary summary = run.file().readSummary(run.entryCount(), wordCount);
+    RunSummary previous;
+    synchronized (this) {
+      previous = run.replaceSummary(summary);
+    }
+    if (previous != null) {
+      previous.close();
+    }
+  }
+
+  private void reportEntryCount() {
+    long entryCount;
+    synchronized (this) {
+      entryCount = runs.stream().mapToLong(Run::entryCount).sum();
+    }
+    budget.setEntryCount(this, entryCount);
+  }
+
   private void mergeDueRuns() {
     try {
       for (List<Run> inputs = selectDueRuns(); !inputs.isEmpty(); inputs = selectDueRuns()) {
         mergeRuns(inputs);
+        loadSummaries();
       }
     } catch (IOException e) {
       mergeFailure = e;

@@ -54,11 +54,19 @@ final class Run implements AutoCloseable {
         + RunSummary.getSize(entryCount);
   }
 
-  /** Reads the summary unless it is loaded. Lookups can continue on another thread. */
-  void loadSummary() throws IOException {
-    if (summary == null) {
-      summary = file.readSummary(entryCount);
-    }
+  boolean hasSummary(int wordCount) {
+    return summary instanceof RunSummary loaded && loaded.getWordCount() == wordCount;
+  }
+
+  long getSummaryBytes() {
+    return summary instanceof RunSummary loaded ? loaded.getBytes().capacity() : 0;
+  }
+
+  /** Returns the previous summary, which the caller closes once no lookup uses it. */
+  @Nullable RunSummary replaceSummary(RunSummary replacement) {
+    RunSummary previous = summary;
+    summary = replacement;
+    return previous;
   }
 
   /** See {@link RunSummary#prefetchLine}. */

@@ -14,6 +14,7 @@ public final class RunFile implements AutoCloseable {
   static final int ENTRIES_PER_BLOCK = (BLOCK_BYTES - Integer.BYTES) / ENTRY_BYTES;
 
   private static final int BLOCKS_PER_REPORT = 256;
+  private static final int SUMMARY_PART_BYTES = 2048 * RunSummary.LINE_BYTES;
 
   private final Path path;
   private final FileChannel channel;
@@ -34,7 +35,7 @@ public final class RunFile implements AutoCloseable {
           onRead.accept(BLOCKS_PER_REPORT * BLOCK_BYTES);
         }
       }
-      file.readSummary(entryCount).close();
+      file.readSummary(entryCount, 0).close();
     }
   }
 
@@ -64,10 +65,21 @@ public final class RunFile implements AutoCloseable {
     return entryCount;
   }
 
-  RunSummary readSummary(int entryCount) throws IOException {
-    RunSummary summary = new RunSummary(entryCount);
+  /** Verifies the whole summary, and keeps {@code wordCount} words of each filter line. */
+  RunSummary readSummary(int entryCount, int wordCount) throws IOException {
+    RunSummary summary = new RunSummary(entryCount, wordCount);
+    long startOffset = (long) getBlockCount(entryCount) * BLOCK_BYTES;
+    int contentBytes = (int) RunSummary.getSize(entryCount) - Integer.BYTES;
+    ByteBuffer part = ByteBuffer.allocate(SUMMARY_PART_BYTES);
+    CRC32C checksum = new CRC32C();
     try {
-      readSection(summary.getBytes(), getBlockCount(entryCount));
+      for (int offset = 0; offset < contentBytes; offset += SUMMARY_PART_BYTES) {
+        readFully(part.clear().limit(Math.min(SUMMARY_PART_BYTES, contentBytes - offset)), startOffset + offset);
+        summary.copyPart(part.flip(), offset);
+        checksum.update(part);
+      }
+      readFully(part.clear().limit(Integer.BYTES), startOffset + contentBytes);
+      requireChecksum(part.getInt(0), (int) checksum.getValue() ^ Long.hashCode(startOffset), startOffset);
       return summary;
     } catch (IOException e) {
       summary.close();
@@ -79,7 +91,11 @@ public final class RunFile implements AutoCloseable {
   void readSection(ByteBuffer section, int blockIndex) throws IOException {
     long offset = (long) blockIndex * BLOCK_BYTES;
     readFully(section.clear(), offset);
-    if (section.getInt(section.capacity() - Integer.BYTES) != computeChecksum(section, offset)) {
+    requireChecksum(section.getInt(section.capacity() - Integer.BYTES), computeChecksum(section, offset), offset);
+  }
+
+  private void requireChecksum(int stored, int computed, long offset) throws CorruptFileException {
+    if (stored != computed) {
       throw new CorruptFileException(path + " has a checksum mismatch at offset=" + offset);
     }
   }

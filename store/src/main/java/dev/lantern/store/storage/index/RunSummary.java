@@ -6,17 +6,20 @@ import java.nio.ByteBuffer;
 /**
  * The part of a run that stays in memory, outside the heap: a Bloom filter, the first hash of each
  * block, and a checksum. It is read, not mapped, so that a lookup never waits for a page fault.
+ * It can keep only the first words of each filter line; see {@link FilterBudget}.
  */
 final class RunSummary implements AutoCloseable {
   /** A hash sets one bit in each word of one cache line. About 0.2% of absent hashes pass. */
   private static final int FILTER_BITS_PER_ENTRY = 14;
 
-  private static final int LINE_BYTES = 64;
+  static final int WORDS_PER_LINE = 8;
+  static final int LINE_BYTES = WORDS_PER_LINE * Long.BYTES;
   private static final int BIT_INDEX_WIDTH = 6;
   private static final long BIT_MULTIPLIER = 0xBF58_476D_1CE4_E5B9L;
 
   private final Arena arena = Arena.ofShared();
   private final ByteBuffer bytes;
+  private final int wordCount;
   private final int lineCount;
   private final int blockCount;
 
@@ -24,16 +27,39 @@ final class RunSummary implements AutoCloseable {
   @SuppressWarnings("UnusedVariable")
   private int prefetchChecksum;
 
-  RunSummary(int entryCount) {
-    bytes = arena.allocate(getSize(entryCount), LINE_BYTES).asByteBuffer();
+  RunSummary(int entryCount, int wordCount) {
+    this.wordCount = wordCount;
+    bytes = arena.allocate(getSize(entryCount, wordCount), LINE_BYTES).asByteBuffer();
     lineCount = getLineCount(entryCount);
     blockCount = RunFile.getBlockCount(entryCount);
   }
 
+  /** Returns the size in a file. */
   static long getSize(int entryCount) {
-    return (long) getLineCount(entryCount) * LINE_BYTES
-        + (long) RunFile.getBlockCount(entryCount) * Long.BYTES
+    return getSize(entryCount, WORDS_PER_LINE);
+  }
+
+  static long getSize(long entryCount, int wordCount) {
+    return (long) getLineCount(entryCount) * wordCount * Long.BYTES
+        + Math.ceilDiv(entryCount, RunFile.ENTRIES_PER_BLOCK) * Long.BYTES
         + Integer.BYTES;
+  }
+
+  int getWordCount() {
+    return wordCount;
+  }
+
+  /** Copies what this summary keeps of {@code part}, which is at {@code offset} of the stored one. */
+  void copyPart(ByteBuffer part, int offset) {
+    int filterBytes = Math.clamp((long) lineCount * LINE_BYTES - offset, 0, part.limit());
+    int keptBytes = wordCount * Long.BYTES;
+    for (int start = 0; start < filterBytes; start += LINE_BYTES) {
+      bytes.put((offset + start) / LINE_BYTES * keptBytes, part, start, keptBytes);
+    }
+    if (filterBytes < part.limit()) {
+      int droppedBytes = lineCount * (LINE_BYTES - keptBytes);
+      bytes.put(offset + filterBytes - droppedBytes, part, filterBytes, part.limit() - filterBytes);
+    }
   }
 
   ByteBuffer getBytes() {
@@ -51,7 +77,7 @@ final class RunSummary implements AutoCloseable {
     for (int index = 0; index < entryCount; index++) {
       long hash = block.getLong(index * RunFile.ENTRY_BYTES);
       int lineOffset = getLineOffset(hash);
-      for (int word = 0; word < LINE_BYTES / Long.BYTES; word++) {
+      for (int word = 0; word < WORDS_PER_LINE; word++) {
         int offset = lineOffset + word * Long.BYTES;
         bytes.putLong(offset, bytes.getLong(offset) | getBitMask(hash, word));
       }
@@ -70,7 +96,7 @@ final class RunSummary implements AutoCloseable {
     int lineOffset = getLineOffset(hash);
     // An early exit would be an unpredictable branch.
     long missingBits = 0;
-    for (int word = 0; word < LINE_BYTES / Long.BYTES; word++) {
+    for (int word = 0; word < wordCount; word++) {
       missingBits |= getBitMask(hash, word) & ~bytes.getLong(lineOffset + word * Long.BYTES);
     }
     return missingBits == 0;
@@ -96,13 +122,13 @@ final class RunSummary implements AutoCloseable {
     arena.close();
   }
 
-  private static int getLineCount(int entryCount) {
-    return (int) Math.ceilDiv((long) entryCount * FILTER_BITS_PER_ENTRY, LINE_BYTES * Byte.SIZE);
+  private static int getLineCount(long entryCount) {
+    return (int) Math.ceilDiv(entryCount * FILTER_BITS_PER_ENTRY, LINE_BYTES * Byte.SIZE);
   }
 
   /** Uses the low half of {@code hash}: a run from a snapshot covers a narrow range of the high. */
   private int getLineOffset(long hash) {
-    return (int) ((Integer.toUnsignedLong((int) hash) * lineCount) >>> Integer.SIZE) * LINE_BYTES;
+    return (int) ((Integer.toUnsignedLong((int) hash) * lineCount) >>> Integer.SIZE) * wordCount * Long.BYTES;
   }
 
   private static long getBitMask(long hash, int word) {
@@ -110,6 +136,6 @@ final class RunSummary implements AutoCloseable {
   }
 
   private int getFirstHashOffset(int blockIndex) {
-    return lineCount * LINE_BYTES + blockIndex * Long.BYTES;
+    return (lineCount * wordCount + blockIndex) * Long.BYTES;
   }
 }

@@ -36,7 +36,7 @@ final class RunWriter implements AutoCloseable {
     this.range = range;
     this.entryCount = entryCount;
     this.channel = FileChannel.open(range.getUnfinishedPath(directory), CREATE_NEW, WRITE);
-    this.summary = new RunSummary(entryCount);
+    this.summary = new RunSummary(entryCount, RunSummary.WORDS_PER_LINE);
   }
 
   void addEntry(long hash, long sequence) throws IOException {

@@ -28,12 +28,13 @@ final class KeyIndexTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<Long, Long> model = new TreeMap<>();
+  private final FilterBudget budget = new FilterBudget(Long.MAX_VALUE);
   @TempDir private Path directory;
   private KeyIndex index;
 
   @BeforeEach
   void openIndex() throws IOException {
-    index = KeyIndex.openIndex(directory, 0, MERGE_RATIO);
+    index = KeyIndex.openIndex(directory, 0, MERGE_RATIO, budget);
   }
 
   @AfterEach
@@ -156,7 +157,7 @@ final class KeyIndexTest {
     addBatches(3, 300);
     mergeInto("1-3.keys");
 
-    assertThatThrownBy(() -> KeyIndex.openIndex(directory, batchCount, MERGE_RATIO))
+    assertThatThrownBy(() -> KeyIndex.openIndex(directory, batchCount, MERGE_RATIO, budget))
         .isInstanceOf(CorruptFileException.class);
     assertThat(directory.toFile().list()).containsExactly("1-3.keys");
   }
@@ -225,7 +226,7 @@ final class KeyIndexTest {
 
   private void reopenIndex(long batchCount) throws IOException {
     index.close();
-    index = KeyIndex.openIndex(directory, batchCount, MERGE_RATIO);
+    index = KeyIndex.openIndex(directory, batchCount, MERGE_RATIO, budget);
   }
 
   private void assertFindsModel() throws IOException {
