@@ -57,6 +57,9 @@ public final class StoreProcess {
     ColdStores coldStores =
         ColdStores.open(runtime.getConfiguration(), runtime.getNode(), shardsDirectory);
     StorageEngine storageEngine = new StorageEngine(shardsDirectory, coldStores);
+    if (runtime.getNode().storageMemoryMib() instanceof Integer memoryMib) {
+      storageEngine.setMemoryBytes((long) memoryMib << 20);
+    }
     ClassPreloader.initializeJars(
         StoreProcess.class, PaymentShard.class, ReplicaNode.class, NodeRuntime.class);
     storageEngine.registerMetrics(runtime.getMetrics());

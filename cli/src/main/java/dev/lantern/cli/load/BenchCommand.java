@@ -6,5 +6,10 @@ import picocli.CommandLine.Command;
 @Command(
     name = "bench",
     description = "Run a benchmark on a new sandbox cluster.",
-    subcommands = {ThroughputCommand.class, TakeoverCommand.class, IncidentCommand.class})
+    subcommands = {
+      ThroughputCommand.class,
+      TakeoverCommand.class,
+      IncidentCommand.class,
+      LedgerBenchmarkCommand.class
+    })
 public final class BenchCommand {}

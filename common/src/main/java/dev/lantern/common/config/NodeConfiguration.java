@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param workerCount event loops besides the control loop; a witness needs none
  * @param peer the port for other nodes; outbound connections bind to its listen host
  * @param merchant the merchant API, present exactly on gateways and edges
+ * @param storageMemoryMib a store's memory outside the heap, or null for a quarter of the machine's
  */
 public record NodeConfiguration(
     String name,
@@ -26,8 +27,11 @@ public record NodeConfiguration(
     Path dataDirectory,
     ServiceAddress peer,
     ServiceAddress admin,
-    @Nullable ServiceAddress merchant) {
+    @Nullable ServiceAddress merchant,
+    @Nullable Integer storageMemoryMib) {
   public static final int MAX_WORKER_COUNT = 256;
+
+  private static final int MIN_STORAGE_MEMORY_MIB = 256;
 
   public NodeConfiguration {
     requireName("name", name);
@@ -49,6 +53,24 @@ public record NodeConfiguration(
     } else {
       require(merchant == null, "merchant is valid only for a gateway or an edge");
     }
+    if (storageMemoryMib != null) {
+      require(role == Role.STORE, "storage_memory_mib is valid only for a store");
+      requireRange(
+          "storage_memory_mib", storageMemoryMib, MIN_STORAGE_MEMORY_MIB, Integer.MAX_VALUE);
+    }
+  }
+
+  /** Creates a node with the default storage memory. */
+  public NodeConfiguration(
+      String name,
+      Role role,
+      Location location,
+      int workerCount,
+      Path dataDirectory,
+      ServiceAddress peer,
+      ServiceAddress admin,
+      @Nullable ServiceAddress merchant) {
+    this(name, role, location, workerCount, dataDirectory, peer, admin, merchant, null);
   }
 
   public Topology.Node toTopologyNode() {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -40,6 +41,9 @@ final class DiskImages {
   void corruptDisk() throws IOException {
     for (Path path : listTree(dataDirectory)) {
       if (Files.isRegularFile(path)) {
+        // The replicas of a generated ledger share files by hard links.
+        Path copy = Files.copy(path, path.resolveSibling(path.getFileName() + ".copy"));
+        Files.move(copy, path, StandardCopyOption.REPLACE_EXISTING);
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
           long length = file.length();
           long firstOffset = Math.min(length, CORRUPTION_STRIDE_BYTES) / 2;

@@ -78,7 +78,10 @@ final class Database implements AutoCloseable {
       this.segments = new SegmentDirectory(directory);
       this.index =
           KeyIndex.openIndex(
-              directory, header.getIndexBatchCount(), DatabaseOptions.drawMergeRatio());
+              directory,
+              header.getIndexBatchCount(),
+              DatabaseOptions.drawMergeRatio(),
+              options.filterBudget);
     } catch (IOException | RocksDBException | OperationException e) {
       closeRocks();
       throw e;

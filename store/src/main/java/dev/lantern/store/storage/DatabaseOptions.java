@@ -1,6 +1,8 @@
 package dev.lantern.store.storage;
 
+import com.sun.management.OperatingSystemMXBean;
 import dev.lantern.store.storage.index.FilterBudget;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -49,8 +51,9 @@ final class DatabaseOptions {
   final WriteOptions forWrites = new WriteOptions().setDisableWAL(true);
   final FilterBudget filterBudget;
 
+  /** Takes a quarter of the machine's memory, as the heap does. */
   DatabaseOptions() {
-    this(StorageEngine.computeDefaultMemoryBytes());
+    this(ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 4);
   }
 
   DatabaseOptions(long memoryBytes) {
@@ -102,9 +105,12 @@ final class DatabaseOptions {
   }
 
   private ColumnFamilyOptions createFamilyOptions(Table table) {
-    BlockBasedTableConfig format = new BlockBasedTableConfig().setBlockCache(blockCache)
- // Outside the cache, they would grow with the ledger.
-.setCacheIndexAndFilterBlocks(true).setPinL0FilterAndIndexBlocksInCache(true);
+    BlockBasedTableConfig format =
+        new BlockBasedTableConfig()
+            .setBlockCache(blockCache)
+            // Outside the cache, they would grow with the ledger.
+            .setCacheIndexAndFilterBlocks(true)
+            .setPinL0FilterAndIndexBlocksInCache(true);
     ColumnFamilyOptions options =
         new ColumnFamilyOptions()
             .setCompressionType(CompressionType.LZ4_COMPRESSION)

@@ -27,7 +27,7 @@ import org.rocksdb.RocksDBException;
 /** Opens the shard replicas of one store. Thread-safe. */
 public final class StorageEngine implements AutoCloseable {
   private final Path directory;
-  private final DatabaseOptions options;
+  private volatile DatabaseOptions options;
   private final DiskSpace space;
   private final ColdStores coldStores;
   private final Lock importSyncLock = new ReentrantLock(true);
@@ -63,6 +63,11 @@ public final class StorageEngine implements AutoCloseable {
     loadNativeLibrary();
     this.options = new DatabaseOptions();
     scrubber.startPasses();
+  }
+
+  /** Sets the memory of the block cache and the key filters. No shard may have been opened. */
+  public void setMemoryBytes(long memoryBytes) {
+    options = new DatabaseOptions(memoryBytes);
   }
 
   /**
@@ -123,6 +128,11 @@ public final class StorageEngine implements AutoCloseable {
         .callback(gauge ->
             storagesByShard.forEach((shard, storage) ->
                 gauge.call((double) storage.getStoredBytes(), shard.toString())))
+        .register(registry);
+    GaugeWithCallback.builder()
+        .name("lantern_storage_key_filter_ratio")
+        .help("Share of the key filters that fits in storage_memory_mib")
+        .callback(gauge -> gauge.call(options.filterBudget.getKeptShare()))
         .register(registry);
     CounterWithCallback.builder()
         .name("lantern_storage_corruptions_total")

@@ -2,9 +2,9 @@ package dev.lantern.store.storage.index;
 
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
 
 /**
  * The memory that the key filters of all of a store's shards share. When the keys outgrow it, the
@@ -23,13 +23,12 @@ public final class FilterBudget {
   }
 
   /** Returns the words of each line that a large run keeps, from 0 to 8. */
-  public int getWordCount() {
+  int getWordCount() {
     return wordCount;
   }
 
-  /** Returns the memory that the filters would take without a budget. */
-  public synchronized long computeRequiredBytes() {
-    return computeBytes(RunSummary.WORDS_PER_LINE);
+  public double getKeptShare() {
+    return (double) wordCount / RunSummary.WORDS_PER_LINE;
   }
 
   /** Records the size of {@code index}, 0 once it is closed. Its monitor must not be held. */
@@ -51,7 +50,9 @@ public final class FilterBudget {
       LOG.warn(
           "Key filters are shortened to fit storage_memory_mib, so new payments read the disk more"
               + " often: requiredBytes={} maxBytes={} wordCount={}",
-          computeRequiredBytes(), maxBytes, newWordCount);
+          computeBytes(RunSummary.WORDS_PER_LINE),
+          maxBytes,
+          newWordCount);
     }
     wordCount = newWordCount;
     return List.copyOf(entryCounts.keySet());

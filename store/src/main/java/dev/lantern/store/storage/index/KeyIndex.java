@@ -48,7 +48,7 @@ public final class KeyIndex implements AutoCloseable {
   private volatile boolean isClosed;
 
   private KeyIndex(Path directory, double mergeRatio, FilterBudget budget) {
- this.budget = budget;
+    this.budget = budget;
     this.directory = directory;
     this.mergeRatio = mergeRatio;
   }
@@ -57,8 +57,8 @@ public final class KeyIndex implements AutoCloseable {
    * Opens the first {@code batchCount} batches in {@code directory}, and deletes later ones. A run
    * is merged once the newer ones hold {@code mergeRatio} times its entries.
    */
-  public static KeyIndex openIndex(Path directory, long batchCount, double mergeRatio, FilterBudget budget)
-      throws IOException {
+  public static KeyIndex openIndex(
+      Path directory, long batchCount, double mergeRatio, FilterBudget budget) throws IOException {
     KeyIndex index = new KeyIndex(directory, mergeRatio, budget);
     try {
       for (RunRange range : RunRange.recoverRanges(directory, batchCount)) {
@@ -211,7 +211,9 @@ public final class KeyIndex implements AutoCloseable {
   /** Gives {@code run} the summary that the budget allows. Lookups continue meanwhile. */
   private void loadSummary(Run run) throws IOException {
     int wordCount =
-        run.entryCount() <= MAX_PRELOADED_ENTRY_COUNT ? RunSummary.WORDS_PER_LINE : budget.getWordCount();
+        run.entryCount() <= MAX_PRELOADED_ENTRY_COUNT
+            ? RunSummary.WORDS_PER_LINE
+            : budget.getWordCount();
     if (isClosed || run.hasSummary(wordCount)) {
       return;
     }

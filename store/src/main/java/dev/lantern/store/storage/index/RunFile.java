@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.function.LongConsumer;
+import java.util.zip.CRC32C;
 
 /** Reads the file of a run: its blocks, then its {@link RunSummary}, then its entry count. */
 public final class RunFile implements AutoCloseable {
@@ -74,12 +75,15 @@ public final class RunFile implements AutoCloseable {
     CRC32C checksum = new CRC32C();
     try {
       for (int offset = 0; offset < contentBytes; offset += SUMMARY_PART_BYTES) {
-        readFully(part.clear().limit(Math.min(SUMMARY_PART_BYTES, contentBytes - offset)), startOffset + offset);
+        readFully(
+            part.clear().limit(Math.min(SUMMARY_PART_BYTES, contentBytes - offset)),
+            startOffset + offset);
         summary.copyPart(part.flip(), offset);
         checksum.update(part);
       }
       readFully(part.clear().limit(Integer.BYTES), startOffset + contentBytes);
-      requireChecksum(part.getInt(0), (int) checksum.getValue() ^ Long.hashCode(startOffset), startOffset);
+      requireChecksum(
+          part.getInt(0), (int) checksum.getValue() ^ Long.hashCode(startOffset), startOffset);
       return summary;
     } catch (IOException e) {
       summary.close();
@@ -91,7 +95,10 @@ public final class RunFile implements AutoCloseable {
   void readSection(ByteBuffer section, int blockIndex) throws IOException {
     long offset = (long) blockIndex * BLOCK_BYTES;
     readFully(section.clear(), offset);
-    requireChecksum(section.getInt(section.capacity() - Integer.BYTES), computeChecksum(section, offset), offset);
+    requireChecksum(
+        section.getInt(section.capacity() - Integer.BYTES),
+        computeChecksum(section, offset),
+        offset);
   }
 
   private void requireChecksum(int stored, int computed, long offset) throws CorruptFileException {

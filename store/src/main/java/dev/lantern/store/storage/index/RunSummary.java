@@ -5,8 +5,8 @@ import java.nio.ByteBuffer;
 
 /**
  * The part of a run that stays in memory, outside the heap: a Bloom filter, the first hash of each
- * block, and a checksum. It is read, not mapped, so that a lookup never waits for a page fault.
- * It can keep only the first words of each filter line; see {@link FilterBudget}.
+ * block, and a checksum. It is read, not mapped, so that a lookup never waits for a page fault. It
+ * can keep only the first words of each filter line; see {@link FilterBudget}.
  */
 final class RunSummary implements AutoCloseable {
   /** A hash sets one bit in each word of one cache line. About 0.2% of absent hashes pass. */
@@ -49,7 +49,9 @@ final class RunSummary implements AutoCloseable {
     return wordCount;
   }
 
-  /** Copies what this summary keeps of {@code part}, which is at {@code offset} of the stored one. */
+  /**
+   * Copies what this summary keeps of {@code part}, which is at {@code offset} of the stored one.
+   */
   void copyPart(ByteBuffer part, int offset) {
     int filterBytes = Math.clamp((long) lineCount * LINE_BYTES - offset, 0, part.limit());
     int keptBytes = wordCount * Long.BYTES;
@@ -128,7 +130,9 @@ final class RunSummary implements AutoCloseable {
 
   /** Uses the low half of {@code hash}: a run from a snapshot covers a narrow range of the high. */
   private int getLineOffset(long hash) {
-    return (int) ((Integer.toUnsignedLong((int) hash) * lineCount) >>> Integer.SIZE) * wordCount * Long.BYTES;
+    return (int) ((Integer.toUnsignedLong((int) hash) * lineCount) >>> Integer.SIZE)
+        * wordCount
+        * Long.BYTES;
   }
 
   private static long getBitMask(long hash, int word) {

@@ -1,16 +1,17 @@
 package dev.lantern.store.storage.index;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class FilterBudgetTest {
   /** Large enough for the budget to apply to the run. */
@@ -22,7 +23,8 @@ final class FilterBudgetTest {
 
   @ParameterizedTest
   @CsvSource({"8, 0.004", "5, 0.025", "2, 0.21", "0, 1"})
-  void shortenedFilterPassesEveryStoredHash(int wordCount, double maxPassedShare) throws IOException {
+  void shortenedFilterPassesEveryStoredHash(int wordCount, double maxPassedShare)
+      throws IOException {
     try (KeyIndex index = KeyIndex.openIndex(directory, 0, 2, new FilterBudget(Long.MAX_VALUE))) {
       addEntries(index);
     }
