@@ -728,13 +728,15 @@ paths:
   /v1/balance_transactions:
     get:
       operationId: listBalanceTransactions
-      summary: List the charges and refunds that make up the balance
+      summary: List the transactions that make up the balance
       parameters:
         - $ref: "#/components/parameters/Limit"
         - $ref: "#/components/parameters/StartingAfter"
         - $ref: "#/components/parameters/EndingBefore"
         - $ref: "#/components/parameters/Created"
-        - {name: type, in: query, schema: {enum: [charge, refund]}}
+        - {name: type, in: query, schema: {enum: [charge, refund, adjustment, payout, payout_failure]}}
+        - {name: currency, in: query, schema: {type: string}}
+        - {name: payout, in: query, description: "A payout's id: what it paid, and its own transaction.", schema: {type: string}}
       responses:
         "200":
           description: One page, newest first.
@@ -761,6 +763,47 @@ paths:
           content:
             application/json:
               schema: {$ref: "#/components/schemas/BalanceTransaction"}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/payouts:
+    get:
+      operationId: listPayouts
+      summary: List payouts
+      parameters:
+        - $ref: "#/components/parameters/Limit"
+        - $ref: "#/components/parameters/StartingAfter"
+        - $ref: "#/components/parameters/EndingBefore"
+        - $ref: "#/components/parameters/Created"
+        - {name: status, in: query, schema: {enum: [paid, failed, pending, in_transit, canceled]}}
+      responses:
+        "200":
+          description: One page, newest first.
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/List"
+                properties:
+                  data: {items: {$ref: "#/components/schemas/Payout"}}
+        "408": {$ref: "#/components/responses/Retryable"}
+        "429": {$ref: "#/components/responses/Retryable"}
+        4XX: {$ref: "#/components/responses/Refusal"}
+        5XX: {$ref: "#/components/responses/Retryable"}
+
+  /v1/payouts/{id}:
+    get:
+      operationId: retrievePayout
+      summary: Get a payout
+      parameters:
+        - $ref: "#/components/parameters/Id"
+      responses:
+        "200":
+          description: The payout.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Payout"}
         "408": {$ref: "#/components/responses/Retryable"}
         "429": {$ref: "#/components/responses/Retryable"}
         4XX: {$ref: "#/components/responses/Refusal"}
@@ -1739,23 +1782,62 @@ components:
       additionalProperties: false
       required:
         [id, object, created, available_on, status, amount, fee, net, currency, balance_type,
-         reporting_category, type, source, fee_details]
+         reporting_category, type, source, description, fee_details]
       properties:
         id: {type: string, pattern: "^txn_"}
         object: {const: balance_transaction}
         created: {type: integer}
-        available_on: {type: integer, description: An estimate; status gives the fact.}
+        available_on: {type: integer, description: An estimate while the status is pending.}
         status: {enum: [available, pending]}
-        amount: {type: integer, description: Negative for a refund.}
-        fee: {const: 0}
+        amount: {type: integer, description: Negative for a debit.}
+        fee: {type: integer, minimum: 0}
         net: {type: integer}
         currency: {$ref: "#/components/schemas/Currency"}
         balance_type: {const: payments}
-        reporting_category: {enum: [charge, refund, dispute, dispute_reversal]}
-        type: {enum: [charge, refund, adjustment]}
+        reporting_category:
+          enum: [charge, refund, dispute, dispute_reversal, other_adjustment, payout, payout_reversal]
+        type: {enum: [charge, refund, adjustment, payout, payout_failure]}
+        source: {type: [string, "null"], pattern: "^(ch|re|du|po)_"}
         description: {$ref: "#/components/schemas/Text"}
-        source: {type: string, pattern: "^(ch|re|du)_"}
-        fee_details: {const: []}
+        fee_details:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            properties:
+              amount: {type: integer}
+              application: {type: "null"}
+              currency: {$ref: "#/components/schemas/Currency"}
+              description: {type: string}
+              type: {const: stripe_fee}
+    Payout:
+      type: object
+      additionalProperties: false
+      required: [id, object, created, arrival_date, amount, currency, status, balance_transaction]
+      properties:
+        id: {type: string, pattern: "^po_"}
+        object: {const: payout}
+        created: {type: integer}
+        arrival_date: {type: integer, description: The date on which the bank is asked to pay.}
+        amount: {type: integer, minimum: 1}
+        currency: {$ref: "#/components/schemas/Currency"}
+        status: {enum: [paid, failed], description: A paid payout fails if the bank returns it.}
+        balance_transaction: {type: string, pattern: "^txn_"}
+        destination: {type: [string, "null"], pattern: "^ba_"}
+        description: {$ref: "#/components/schemas/Text"}
+        failure_balance_transaction: {type: [string, "null"], pattern: "^txn_"}
+        failure_code: {$ref: "#/components/schemas/Text"}
+        failure_message: {$ref: "#/components/schemas/Text"}
+        automatic: {const: true}
+        livemode: {type: boolean}
+        metadata: {const: {}}
+        method: {const: standard}
+        original_payout: {type: "null"}
+        reconciliation_status: {const: completed}
+        reversed_by: {type: "null"}
+        source_type: {const: card}
+        statement_descriptor: {type: "null"}
+        type: {const: bank_account}
     Event:
       type: object
       additionalProperties: false
@@ -1785,6 +1867,9 @@ components:
             - charge.dispute.closed
             - charge.dispute.funds_withdrawn
             - charge.dispute.funds_reinstated
+            - payout.created
+            - payout.paid
+            - payout.failed
             - customer.created
             - customer.updated
             - customer.deleted
@@ -1816,6 +1901,7 @@ components:
                 - $ref: "#/components/schemas/Refund"
                 - $ref: "#/components/schemas/Dispute"
                 - $ref: "#/components/schemas/Charge"
+                - $ref: "#/components/schemas/Payout"
                 - $ref: "#/components/schemas/Customer"
                 - $ref: "#/components/schemas/PaymentMethod"
                 - $ref: "#/components/schemas/SetupIntent"

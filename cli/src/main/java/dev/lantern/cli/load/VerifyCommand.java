@@ -4,6 +4,7 @@ import dev.lantern.common.Json;
 import dev.lantern.common.OperationException;
 import dev.lantern.sandbox.history.FaultLog;
 import dev.lantern.sandbox.history.FaultRecord;
+import dev.lantern.sandbox.verify.PayoutInputs;
 import dev.lantern.sandbox.verify.RecordSource;
 import dev.lantern.sandbox.verify.RecordSources;
 import dev.lantern.sandbox.verify.VerificationInputs;
@@ -66,6 +67,13 @@ public final class VerifyCommand implements Callable<Integer> {
   private @Nullable Path faultLogFile;
 
   @Option(
+      names = "--payouts",
+      paramLabel = "DIRECTORY",
+      description =
+          "Holds every file that the bank has received. Default: D/payouts, if it exists.")
+  private @Nullable Path payoutDirectory;
+
+  @Option(
       names = "--before-settlement",
       description = "Settlement is still open: skip the checks that need it.")
   private boolean isBeforeSettlement;
@@ -87,7 +95,8 @@ public final class VerifyCommand implements Callable<Integer> {
                     : RecordSources.fromLedgerExport(requireDirectory("--ledger")),
                 findExceptions(),
                 readFaults(),
-                !isBeforeSettlement));
+                !isBeforeSettlement,
+                findPayouts()));
     var output = spec.commandLine().getOut();
     output.print(isJson ? Json.MAPPER.writeValueAsString(report) + "\n" : report.format());
     output.flush();
@@ -114,6 +123,18 @@ public final class VerifyCommand implements Callable<Integer> {
     return directory == null || ledgerFile != null
         ? _ -> {}
         : RecordSources.fromExceptions(directory);
+  }
+
+  private @Nullable PayoutInputs findPayouts() throws IOException {
+    if (payoutDirectory == null) {
+      return directory == null || ledgerFile != null
+          ? null
+          : PayoutInputs.fromSandbox(directory, directory.resolve("payouts"));
+    }
+    if (directory == null || !Files.isDirectory(payoutDirectory)) {
+      throw new OperationException("--payouts=" + payoutDirectory + " must exist, and needs --dir");
+    }
+    return PayoutInputs.fromSandbox(directory, payoutDirectory);
   }
 
   private List<FaultRecord> readFaults() throws IOException {

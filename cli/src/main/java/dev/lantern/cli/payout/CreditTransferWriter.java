@@ -2,7 +2,7 @@ package dev.lantern.cli.payout;
 
 import dev.lantern.common.money.Currencies;
 import dev.lantern.payments.merchants.BankAccounts;
-import dev.lantern.payments.payout.PayoutKeys;
+import dev.lantern.payments.operation.PayoutKeys;
 import dev.lantern.payments.proto.BankAccount;
 import dev.lantern.payments.proto.PayoutOrder;
 import dev.lantern.payments.proto.PayoutRun;

@@ -13,6 +13,7 @@ import dev.lantern.gateway.admin.payouts.PayoutAdminApi.Plan;
 import dev.lantern.gateway.admin.payouts.PayoutAdminApi.PostingView;
 import dev.lantern.gateway.admin.payouts.PayoutAdminApi.ReturnRequest;
 import dev.lantern.payments.proto.RunRecord;
+import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -188,6 +190,25 @@ public final class PayoutCommands {
   void printTrialBalance(@Mixin ClusterOptions cluster, @Mixin PeriodOptions period)
       throws IOException {
     printReport(cluster, PayoutAdminApi.TRIAL_BALANCE_PATH + period.formatQuery());
+  }
+
+  @Command(name = "balances", description = "Print every merchant's balances as JSON Lines.")
+  void printBalances(@Mixin ClusterOptions cluster) throws IOException {
+    printReport(cluster, PayoutAdminApi.BALANCES_PATH);
+  }
+
+  @Command(
+      name = "postings",
+      description = "Print the adjustments, payouts, returns and disputes as JSON Lines.")
+  void printPostings(
+      @Mixin ClusterOptions cluster, @ArgGroup(exclusive = false) @Nullable PeriodOptions period)
+      throws IOException {
+    try (AdminClient client = cluster.createAdminClient(Role.GATEWAY)) {
+      PostingExport.writePostings(
+          client,
+          period == null ? "" : period.formatQuery(),
+          new BufferedOutputStream(openStandardOutput()));
+    }
   }
 
   static void printLine(Object value) {

@@ -96,11 +96,12 @@ final class LifecycleApiIT extends CustomerCases {
     merchant.post(checkout + "/confirm", "").requireSuccess();
     merchant.get("/ready");
     merchant.get("/v1/account");
+    merchant.get("/v1/payouts");
     checkCustomerRoutes(createMerchant(), createMerchant());
     WebhookEndpointChecks.checkRoutes(createMerchant(), createMerchant());
     merchant.get("/v1/disputes");
-    // A dispute needs a close, so DisputeIT retrieves one.
-    assertThat(openApi.listUncoveredOperations()).isSubsetOf("retrieveDispute");
+    // A dispute and a payout need a close, so DisputeIT and PayoutIT retrieve them.
+    assertThat(openApi.listUncoveredOperations()).isSubsetOf("retrieveDispute", "retrievePayout");
   }
 
   @Test

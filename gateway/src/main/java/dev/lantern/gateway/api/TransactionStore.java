@@ -2,7 +2,7 @@ package dev.lantern.gateway.api;
 
 import dev.lantern.gateway.api.OperationStore.ObjectId;
 import dev.lantern.payments.client.PaymentQueries;
-import dev.lantern.payments.payout.PayoutKeys;
+import dev.lantern.payments.operation.PayoutKeys;
 import dev.lantern.payments.payout.TransactionPages;
 import dev.lantern.payments.proto.FindPayout;
 import dev.lantern.payments.proto.FoundPayout;

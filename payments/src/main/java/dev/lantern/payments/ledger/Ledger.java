@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -143,15 +144,21 @@ public final class Ledger implements SettlementPostings {
 
   /** Returns what the last cut covers of the funds of the ascending {@code merchants}. */
   public PayoutTotals readCoveredTotals(List<Integer> merchants) {
+    return readTotals(merchants, cuts::coversSource);
+  }
+
+  /** Returns those funds of the ascending {@code merchants} whose source passes {@code filter}. */
+  public PayoutTotals readTotals(List<Integer> merchants, Predicate<FundsSource> filter) {
     PayoutTotals.Builder totals = PayoutTotals.newBuilder();
     accounts.scanFunds(
         merchants,
         (merchant, source, amount) -> {
-          if (amount != 0 && cuts.coversSource(source)) {
+          if (amount != 0 && filter.test(source)) {
             totals.addTotals(
                 PayoutTotals.Total.newBuilder()
                     .setMerchant(merchant)
                     .setCurrency(source.currency())
+                    .setIsPending(!source.isAvailable() && !isSettled(source))
                     .setAmount(amount));
           }
         });

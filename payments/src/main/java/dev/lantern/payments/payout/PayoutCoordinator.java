@@ -5,6 +5,7 @@ import dev.lantern.payments.merchants.BankAccounts;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.merchants.proto.MerchantRecord;
+import dev.lantern.payments.operation.PayoutKeys;
 import dev.lantern.payments.proto.BankAccount;
 import dev.lantern.payments.proto.CarriedBalances;
 import dev.lantern.payments.proto.GetPayoutStatus;
@@ -45,6 +46,11 @@ public final class PayoutCoordinator implements PayoutCluster {
   private static final int MAX_OPEN_STEP_COUNT = 2;
 
   private static final OptionalLong NO_REPLAY = OptionalLong.empty();
+
+  /** A command that has been sent. */
+  private interface Step {
+    PayoutStatus awaitStatus();
+  }
 
   private record AccountKey(int merchant, String currency) {}
 
@@ -183,7 +189,10 @@ public final class PayoutCoordinator implements PayoutCluster {
           "No account to pay from is set. Use 'lantern payout set-account'");
     }
     PayoutRun started =
-        startStep(1, PayoutCommand.newBuilder().setCut(run), NO_REPLAY).get().getLastCut().getRun();
+        startStep(1, PayoutCommand.newBuilder().setCut(run), NO_REPLAY)
+            .awaitStatus()
+            .getLastCut()
+            .getRun();
     if (started.getId() != proposal.getId()) {
       throw createSupersededError(proposal.getId());
     }
@@ -193,21 +202,21 @@ public final class PayoutCoordinator implements PayoutCluster {
   /** A shard that lost runs whose records are lost too gets an empty run for each. */
   private void cutShards(PayoutRun run, OptionalLong replayId) {
     List<PayoutStatus> statuses = readStatuses();
-    List<Supplier<PayoutStatus>> calls = new ArrayList<>();
+    List<Step> calls = new ArrayList<>();
     for (int shard = 1; shard <= statuses.size(); shard++) {
       int lastRunId = statuses.get(shard - 1).getLastCut().getRun().getId();
       for (int runId = lastRunId + 1; runId <= run.getId(); runId++) {
-        Supplier<PayoutStatus> call =
+        Step call =
             startStep(
                 shard, PayoutCommand.newBuilder().setCut(run.toBuilder().setId(runId)), replayId);
         if (runId < run.getId()) {
-          call.get();
+          call.awaitStatus();
         } else {
           calls.add(call);
         }
       }
     }
-    calls.forEach(Supplier::get);
+    calls.forEach(Step::awaitStatus);
   }
 
   private List<PayoutOrder> createOrders(
@@ -282,22 +291,21 @@ public final class PayoutCoordinator implements PayoutCluster {
               _ -> PayoutOrders.newBuilder().setRunId(runId))
           .addOrders(order);
     }
-    List<Supplier<PayoutStatus>> calls = new ArrayList<>();
+    List<Step> calls = new ArrayList<>();
     ordersByShard.forEach((shard, part) ->
         calls.add(startStep(shard, PayoutCommand.newBuilder().setPostPayouts(part), replayId)));
-    return () -> calls.forEach(Supplier::get);
+    return () -> calls.forEach(Step::awaitStatus);
   }
 
   private void closeShards(int runId, OptionalLong replayId) {
-    List<Supplier<PayoutStatus>> calls = new ArrayList<>();
+    List<Step> calls = new ArrayList<>();
     for (int shard = 1; shard <= shards.getShardCount(); shard++) {
       calls.add(startStep(shard, PayoutCommand.newBuilder().setCloseRunId(runId), replayId));
     }
-    calls.forEach(Supplier::get);
+    calls.forEach(Step::awaitStatus);
   }
 
-  private Supplier<PayoutStatus> startStep(
-      int shard, PayoutCommand.Builder command, OptionalLong replayId) {
+  private Step startStep(int shard, PayoutCommand.Builder command, OptionalLong replayId) {
     replayId.ifPresent(command::setReplayRecoveryId);
     Supplier<PayoutStatus> call =
         shards.startCall(shard, command.build(), PayoutStatus.getDefaultInstance());

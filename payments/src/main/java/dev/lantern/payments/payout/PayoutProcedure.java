@@ -22,6 +22,8 @@ public final class PayoutProcedure {
   }
 
   /**
+   * The times and the choices of the operator.
+   *
    * @param dueAtMs no run starts if one has started at or after this time
    * @param acceptsNewDirectory the operator states that no record is missing from the directory
    */

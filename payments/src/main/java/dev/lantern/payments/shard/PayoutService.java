@@ -13,6 +13,7 @@ import dev.lantern.payments.proto.PayoutKey;
 import dev.lantern.payments.proto.PayoutOrder;
 import dev.lantern.payments.proto.PayoutStatus;
 import dev.lantern.payments.proto.PayoutTotals;
+import dev.lantern.payments.proto.ReadBalances;
 import dev.lantern.payments.proto.ReadBooks;
 import dev.lantern.payments.proto.ReadOpeningBalance;
 import dev.lantern.payments.proto.ReadPayoutTotals;
@@ -58,6 +59,13 @@ final class PayoutService {
     leadership.registerConfirmedRead(
         ReadBooks.getDefaultInstance(),
         query -> state.getLedger().getBooks().readSnapshot(query.getTimeMs()));
+    leadership.registerHandler(
+        ReadBalances.getDefaultInstance(),
+        (query, responder) ->
+            leadership.confirmLeadership(() ->
+                leader.submitBulkRead(() ->
+                    responder.accept(
+                        state.getLedger().readTotals(query.getMerchantsList(), _ -> true)))));
     // The totals of a cut and the payouts of a closed run never change, so they need no round (R7).
     leadership.registerHandler(
         ReadPayoutTotals.getDefaultInstance(),

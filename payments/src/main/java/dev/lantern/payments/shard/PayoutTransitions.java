@@ -1,9 +1,9 @@
 package dev.lantern.payments.shard;
 
 import dev.lantern.payments.ledger.LedgerKeys;
+import dev.lantern.payments.operation.PayoutKeys;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.References;
-import dev.lantern.payments.payout.PayoutKeys;
 import dev.lantern.payments.proto.Adjustment;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;

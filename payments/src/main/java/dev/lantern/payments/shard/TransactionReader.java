@@ -4,7 +4,7 @@ import dev.lantern.payments.account.MerchantListings;
 import dev.lantern.payments.ledger.PayoutCuts;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.BalanceChanges;
-import dev.lantern.payments.payout.PayoutKeys;
+import dev.lantern.payments.operation.PayoutKeys;
 import dev.lantern.payments.proto.Balance;
 import dev.lantern.payments.proto.ListCursor;
 import dev.lantern.payments.proto.ListOperations;

@@ -85,7 +85,15 @@ public enum Check {
   RESPONSES_VALID(
       "Every response follows the API contract and agrees with the ledger",
       "responses",
-      "the history has no response");
+      "the history has no response"),
+  SETTLED_MONEY_ACCOUNTED(
+      "Each merchant's settled money equals its payouts, fees, disputes and balance",
+      "balances",
+      "nothing was settled"),
+  PAYOUT_SENT_ONCE(
+      "The bank's files hold each payout of the ledger once, and no other",
+      "transfers",
+      "no payout was made");
 
   private final String statement;
   private final String unit;
@@ -95,6 +103,11 @@ public enum Check {
     this.statement = statement;
     this.unit = unit;
     this.notExercisedReason = notExercisedReason;
+  }
+
+  /** Returns whether a report has this check only if payouts were run. Such checks come last. */
+  public boolean needsPayouts() {
+    return this == SETTLED_MONEY_ACCOUNTED || this == PAYOUT_SENT_ONCE;
   }
 
   public String getStatement() {

@@ -38,8 +38,12 @@ final class Findings {
     entries[check.ordinal()].notes.add(note);
   }
 
-  synchronized VerificationReport createReport() {
-    return new VerificationReport(Arrays.stream(Check.values()).map(this::createResult).toList());
+  synchronized VerificationReport createReport(boolean hasPayouts) {
+    return new VerificationReport(
+        Arrays.stream(Check.values())
+            .filter(check -> hasPayouts || !check.needsPayouts())
+            .map(this::createResult)
+            .toList());
   }
 
   private CheckResult createResult(Check check) {

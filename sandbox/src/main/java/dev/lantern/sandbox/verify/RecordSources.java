@@ -79,7 +79,7 @@ public final class RecordSources {
   }
 
   /** The checker reads what an auditor would: the commands' output, not the product's classes. */
-  private static <M extends Message> RecordSource<M> fromCommand(M prototype, String... arguments) {
+  static <M extends Message> RecordSource<M> fromCommand(M prototype, String... arguments) {
     String description = "lantern " + String.join(" ", arguments);
     return consumer -> {
       Process process =

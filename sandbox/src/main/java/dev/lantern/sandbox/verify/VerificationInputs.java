@@ -9,12 +9,14 @@ import dev.lantern.sandbox.verify.proto.LedgerPayment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The three independent records of a run, its settlement exceptions and its faults. See {@link
  * RecordSources}.
  *
  * @param isSettled whether {@code settlement close} has returned since the last payment
+ * @param payouts null if no payout was run
  */
 public record VerificationInputs(
     RecordSource<Exchange> history,
@@ -22,7 +24,8 @@ public record VerificationInputs(
     RecordSource<LedgerPayment> ledger,
     RecordSource<ExceptionRecord> exceptions,
     List<FaultRecord> faults,
-    boolean isSettled) {
+    boolean isSettled,
+    @Nullable PayoutInputs payouts) {
 
   /** Returns the records of the running sandbox in {@code directory}. */
   public static VerificationInputs fromSandbox(
@@ -33,6 +36,7 @@ public record VerificationInputs(
         RecordSources.fromLedgerExport(directory),
         RecordSources.fromExceptions(directory),
         FaultLog.read(directory.resolve(FaultLog.FILE_NAME)),
-        isSettled);
+        isSettled,
+        PayoutInputs.fromSandbox(directory, directory.resolve("payouts")));
   }
 }

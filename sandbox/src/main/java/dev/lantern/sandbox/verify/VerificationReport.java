@@ -5,7 +5,7 @@ import dev.lantern.sandbox.verify.CheckResult.Status;
 import java.util.List;
 import java.util.Locale;
 
-/** The result of every {@link Check}, in declaration order. */
+/** The result of every {@link Check} that applies, in declaration order. */
 public record VerificationReport(List<CheckResult> results) {
   public CheckResult getResult(Check check) {
     return results.get(check.ordinal());

@@ -105,6 +105,7 @@ public final class Verifier {
     KeyChecker keys = new KeyChecker(faults, inputs.isSettled(), findings);
     ReferenceChecker references =
         new ReferenceChecker(faults, exceptions, refunds, inputs.isSettled(), findings);
+    MoneyChecker money = new MoneyChecker(findings);
     SavedCardChecker cards = new SavedCardChecker(findings);
     runTasks(
         executor, createJoinTasks(history, ledgerByKey, List.of(keys::checkKey, cards::checkKey)));
@@ -113,14 +114,20 @@ public final class Verifier {
         createJoinTasks(
             acquirerRecords,
             ledgerByReference,
-            List.of(references::checkReference, cards::checkReference)));
+            List.of(
+                references::checkReference,
+                cards::checkReference,
+                (_, records, entries) -> money.addReference(records, entries))));
     JoinedGroupChecker<Exchange> checkouts = new CheckoutChecker(findings)::checkCheckout;
     runTasks(executor, createJoinTasks(rejectedConfirmations, attemptsById, List.of(checkouts)));
     fencing.finish();
     outages.finish();
     keys.finish();
     refunds.finish();
-    return findings.createReport();
+    if (inputs.payouts() != null) {
+      money.finish(inputs.payouts());
+    }
+    return findings.createReport(inputs.payouts() != null);
   }
 
   private static PartitionedSpool<LedgerPayment> createLedgerSpool(
@@ -134,6 +141,7 @@ public final class Verifier {
     for (LedgerPayment refund : payment.getRefundsList()) {
       LedgerPayment.Builder attempt =
           refund.toBuilder()
+              .setMerchantId(payment.getMerchantId())
               .setAcquirer(payment.getAcquirer())
               .setCurrency(payment.getCurrency())
               .setIsRefund(true);

@@ -195,6 +195,7 @@ final class RunRecords {
         consumer -> ledger.forEach(row -> consumer.accept(row.build())),
         consumer -> exceptions.forEach(row -> consumer.accept(row.build())),
         faults,
-        isSettled);
+        isSettled,
+        null);
   }
 }

@@ -26,15 +26,20 @@ import dev.lantern.sandbox.history.proto.Operation;
 import dev.lantern.sandbox.history.proto.Result;
 import dev.lantern.sandbox.verify.CheckResult.Status;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Each test falsifies the records of a correct run, and names exactly the checks that notice. */
 class VerifierTest {
+  /** {@link MoneyCheckerTest} has the others. */
+  private static final List<Check> PAYMENT_CHECKS =
+      Stream.of(Check.values()).filter(check -> !check.needsPayouts()).toList();
+
   private final RunRecords records = new RunRecords();
 
   @Test
   void passesEveryCheckOnCorrectRun() throws Exception {
-    assertThat(findChecks(Status.PASS)).containsExactly(Check.values());
+    assertThat(findChecks(Status.PASS)).isEqualTo(PAYMENT_CHECKS);
   }
 
   @Test
@@ -43,7 +48,7 @@ class VerifierTest {
     records.ledger.clear();
     records.acquirerLog.clear();
 
-    assertThat(findChecks(Status.NOT_EXERCISED)).containsExactly(Check.values());
+    assertThat(findChecks(Status.NOT_EXERCISED)).isEqualTo(PAYMENT_CHECKS);
     assertThatThrownBy(Verifier.verify(records.toInputs())::requirePassed)
         .hasMessageContaining("no approval");
   }

@@ -13,6 +13,7 @@ import dev.lantern.payments.acquirer.AcquirerReferences;
 import dev.lantern.payments.acquirer.TransactionIds;
 import dev.lantern.payments.merchants.MerchantIds;
 import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.BalanceChanges;
 import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.PaymentStatus;
@@ -133,6 +134,10 @@ public final class LedgerExport {
             "capture_method", payment.getKind() == OperationKind.SALE ? "automatic" : "manual")
         .writeStringProperty("status", PaymentStatus.getStatus(payment, state).getLabel())
         .writeNumberProperty("amount_captured", state.getCapturedAmount());
+    if (payment.hasFeeTerms()) {
+      Operation captured = payment.toBuilder().setAmount(state.getCapturedAmount()).build();
+      json.writeNumberProperty("fee", BalanceChanges.computeFee(captured));
+    }
     writeCardUsage(json, payment);
     json.writeArrayPropertyStart("refunds");
     for (Operation followUp : followUps.getOperationsList()) {

@@ -1,5 +1,6 @@
 package dev.lantern.gateway.admin.payouts;
 
+import dev.lantern.common.Json;
 import dev.lantern.common.admin.AdminRequest;
 import dev.lantern.common.admin.AdminServer;
 import dev.lantern.common.config.ConfigurationChecks;
@@ -8,13 +9,17 @@ import dev.lantern.gateway.admin.settlement.SpreadsheetCells;
 import dev.lantern.gateway.objects.BalanceTransaction;
 import dev.lantern.payments.merchants.Merchant;
 import dev.lantern.payments.merchants.MerchantDirectory;
+import dev.lantern.payments.merchants.MerchantIds;
 import dev.lantern.payments.operation.KeyEncodings;
 import dev.lantern.payments.payout.ShardCaller;
 import dev.lantern.payments.payout.StatementReader;
 import dev.lantern.payments.proto.AcquirerBalances;
 import dev.lantern.payments.proto.BookSnapshot;
 import dev.lantern.payments.proto.OperationView;
+import dev.lantern.payments.proto.PayoutTotals;
+import dev.lantern.payments.proto.ReadBalances;
 import dev.lantern.payments.proto.ReadBooks;
+import java.io.BufferedOutputStream;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,19 +27,25 @@ import java.io.OutputStreamWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Gatherers;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.QuoteMode;
 
-/** Writes a merchant's statement and the trial balance as CSV, in major units. */
-record FinanceReports(ShardCaller shards, MerchantDirectory directory) {
+/** Writes a merchant's statement and the trial balance as CSV, and every balance as JSON Lines. */
+record FinanceReports(ShardCaller shards, MerchantDirectory directory, Runnable awaitDirectory) {
   private static final String CONTENT_TYPE = "text/csv; charset=utf-8";
+  private static final int MERCHANTS_PER_READ = 500;
+  private static final int MAX_OPEN_READ_COUNT = 8;
   private static final long HOUR_MS = TimeUnit.HOURS.toMillis(1);
   private static final CSVFormat FORMAT =
       CSVFormat.RFC4180.builder().setQuoteMode(QuoteMode.ALL).get();
@@ -46,10 +57,58 @@ record FinanceReports(ShardCaller shards, MerchantDirectory directory) {
 
   private record AccountKey(String currency, String account, String acquirer) {}
 
+  private record BalanceLine(String merchantId, String currency, long available, long pending) {}
+
   void addRoutes(AdminServer server) {
+    server.addStreamRoute(
+        "GET", PayoutAdminApi.BALANCES_PATH, "application/jsonl", (_, body) -> writeBalances(body));
     server.addStreamRoute("GET", PayoutAdminApi.STATEMENT_PATH, CONTENT_TYPE, this::writeStatement);
     server.addStreamRoute(
         "GET", PayoutAdminApi.TRIAL_BALANCE_PATH, CONTENT_TYPE, this::writeTrialBalance);
+  }
+
+  /** Each read waits for a replication round, so several are open at a time. */
+  private void writeBalances(OutputStream body) throws IOException {
+    awaitDirectory.run();
+    List<List<Merchant>> pages =
+        directory.listMerchants(0, Integer.MAX_VALUE).stream()
+            .gather(Gatherers.windowFixed(MERCHANTS_PER_READ))
+            .toList();
+    OutputStream output = new BufferedOutputStream(body);
+    Iterator<Collection<BalanceLine>> results =
+        pages.stream()
+            .gather(Gatherers.mapConcurrent(MAX_OPEN_READ_COUNT, this::readBalances))
+            .iterator();
+    while (results.hasNext()) {
+      for (BalanceLine line : results.next()) {
+        output.write(Json.MAPPER.writeValueAsBytes(line));
+        output.write('\n');
+      }
+    }
+    output.flush();
+  }
+
+  private Collection<BalanceLine> readBalances(List<Merchant> merchants) {
+    ReadBalances.Builder query = ReadBalances.newBuilder();
+    merchants.forEach(merchant -> query.addMerchants(merchant.number()));
+    Map<String, BalanceLine> lines = new TreeMap<>();
+    for (PayoutTotals totals :
+        shards.callAllShards(query.build(), PayoutTotals.getDefaultInstance())) {
+      for (PayoutTotals.Total total : totals.getTotalsList()) {
+        String id = MerchantIds.formatId(total.getMerchant());
+        long pending = total.getIsPending() ? total.getAmount() : 0;
+        lines.merge(
+            id + total.getCurrency(),
+            new BalanceLine(id, total.getCurrency(), total.getAmount() - pending, pending),
+            (sum, part) ->
+                new BalanceLine(
+                    id,
+                    sum.currency(),
+                    sum.available() + part.available(),
+                    sum.pending() + part.pending()));
+      }
+    }
+    return lines.values();
   }
 
   private void writeStatement(AdminRequest request, OutputStream body) throws IOException {

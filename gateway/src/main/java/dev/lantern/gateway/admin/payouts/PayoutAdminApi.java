@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class PayoutAdminApi {
   public static final String BILLING_PATH = "/v1/billing";
   public static final String ADJUSTMENTS_PATH = "/v1/adjustments";
+  public static final String BALANCES_PATH = "/v1/balances";
   public static final String STATEMENT_PATH = "/v1/statement";
   public static final String TRIAL_BALANCE_PATH = "/v1/trial_balance";
   public static final String RETURNS_PATH = "/v1/payouts/returns";

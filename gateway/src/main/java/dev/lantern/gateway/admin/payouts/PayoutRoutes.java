@@ -17,8 +17,8 @@ import dev.lantern.gateway.admin.payouts.PayoutAdminApi.ReviewRequest;
 import dev.lantern.gateway.objects.ObjectType;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.merchants.MerchantIds;
+import dev.lantern.payments.operation.PayoutKeys;
 import dev.lantern.payments.payout.PayoutCoordinator;
-import dev.lantern.payments.payout.PayoutKeys;
 import dev.lantern.payments.payout.ShardCaller;
 import dev.lantern.payments.proto.Adjustment;
 import dev.lantern.payments.proto.Operation;
@@ -61,7 +61,7 @@ public final class PayoutRoutes {
 
   public void addRoutes(AdminServer server) {
     billing.addRoutes(server);
-    new FinanceReports(shards, directory).addRoutes(server);
+    new FinanceReports(shards, directory, billing::awaitCurrentDirectory).addRoutes(server);
     server.addRoute("POST", PayoutAdminApi.ADJUSTMENTS_PATH, this::postAdjustment);
     server.addRoute("POST", PayoutAdminApi.RETURNS_PATH, this::postReturn);
     server.addRoute(

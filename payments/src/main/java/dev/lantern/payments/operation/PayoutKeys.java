@@ -1,4 +1,4 @@
-package dev.lantern.payments.payout;
+package dev.lantern.payments.operation;
 
 import dev.lantern.payments.proto.PayoutKey;
 import dev.lantern.payments.proto.PayoutOrder;
