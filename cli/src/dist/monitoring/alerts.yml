@@ -193,6 +193,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found a corrupt replica"
           runbook: docs/runbook.md#lanternstoragecorruption
+      - alert: LanternColdStorageFailing
+        expr: sum by (instance) (increase(lantern_cold_storage_failures_total[15m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its cold storage, or found an object lost"
+          runbook: docs/runbook.md#lanterncoldstoragefailing
       - alert: LanternHistoryIncomplete
         expr: max by (instance) (lantern_shard_history_incomplete) == 1
         for: 5m

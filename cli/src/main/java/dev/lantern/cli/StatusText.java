@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import dev.lantern.common.runtime.Role;
 import dev.lantern.replication.witness.AcquirerStatus;
 import dev.lantern.replication.witness.ClusterStatus;
+import dev.lantern.replication.witness.SegmentSummary;
 import dev.lantern.witness.ExternalSystems;
 import dev.lantern.witness.InDoubtSummary;
 import java.time.Duration;
@@ -88,6 +89,10 @@ final class StatusText {
     for (ClusterStatus.Node node : status.nodes()) {
       if (node.rebuild() != null) {
         rows.add(List.of("Rebuild", node.name() + " is " + node.rebuild().description()));
+      }
+      if (node.segments() instanceof SegmentSummary segments
+          && (segments.evictedCount() > 0 || segments.hasUploadFailed())) {
+        rows.add(List.of("Cold", node.name() + " " + segments.describeColdStorage()));
       }
     }
     if (!status.upgradeWaitingFor().isEmpty()) {

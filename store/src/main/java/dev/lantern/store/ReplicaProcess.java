@@ -10,6 +10,7 @@ import dev.lantern.replication.proto.NodeSettings;
 import dev.lantern.replication.shard.ReplicaNode;
 import dev.lantern.replication.shard.ReplicationSettings;
 import dev.lantern.replication.shard.StateMachineFactory;
+import dev.lantern.store.backup.BackupRoutes;
 import dev.lantern.store.erasure.ErasurePasses;
 import dev.lantern.store.erasure.ErasureRoutes;
 import dev.lantern.store.storage.StorageEngine;
@@ -36,7 +37,9 @@ public final class ReplicaProcess {
   /** Attaches a log replica to {@code runtime}. */
   public static void startLogReplica(NodeRuntime runtime) throws IOException {
     Journal journal = openNodeJournal(runtime);
-    reportSettings(runtime, startReplicas(runtime, journal, null), _ -> {});
+    ReplicaNode node = startReplicas(runtime, journal, null);
+    reportSettings(runtime, node, _ -> {});
+    new BackupRoutes(runtime, node).addEntriesRoute();
     ErasurePasses.start(runtime, journal, () -> {});
     new ErasureRoutes(runtime, Map.of(), null).addRoutes();
   }

@@ -119,6 +119,19 @@ public record ClusterConfiguration(
         erasure);
   }
 
+  public ClusterConfiguration withColdStorage(ColdStorageSettings settings) {
+    return new ClusterConfiguration(
+        sandbox,
+        secretsDirectory,
+        paymentShardCount,
+        replicasPerSite,
+        sites,
+        nodes,
+        acquirers,
+        settings,
+        erasure);
+  }
+
   public Topology toTopology() {
     return new Topology(
         nodes.stream().map(NodeConfiguration::toTopologyNode).toList(), paymentShardCount);

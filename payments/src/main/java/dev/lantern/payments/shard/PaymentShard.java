@@ -150,7 +150,8 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
   }
 
   private boolean canApply(List<ByteString> commands) {
-    return state.getStorage().getInventory().isEverySegmentLocal()
+    // The start of a term reads outside of applying, so it must find a damaged block here.
+    return (state.getStorage().getInventory().isEverySegmentLocal() && !commands.isEmpty())
         || dependencies.canApply(decodeCommands(commands));
   }
 

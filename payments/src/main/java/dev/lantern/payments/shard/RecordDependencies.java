@@ -6,6 +6,8 @@ import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.PaymentState;
+import dev.lantern.payments.proto.PayoutCommand;
+import dev.lantern.payments.proto.PayoutKey;
 import dev.lantern.payments.proto.RecordOutcome;
 import dev.lantern.payments.proto.ShardCommand;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
@@ -92,13 +94,16 @@ record RecordDependencies(AppliedState state) {
                   SettlementCommand.getDefaultInstance(), command.getSettlement()),
               references);
       case SKIPPED_SEQUENCE_COUNT -> addPendingReferences(references);
-      case PAYOUT -> {
-        if (command.getPayout().hasPayoutReturn()) {
-          addNamedReferences(command.getPayout(), references);
-        }
-      }
+      case PAYOUT -> addPayoutReference(command.getPayout(), references);
       case WEBHOOK_PROGRESS, SEALED_SEGMENT, AUDIT_CHECKPOINT, ERASURE -> {}
       default -> addNamedReferences(command, references);
+    }
+  }
+
+  private void addPayoutReference(PayoutCommand command, List<Long> references) {
+    if (command.hasPayoutReturn()) {
+      PayoutKey key = command.getPayoutReturn().getKey();
+      references.add(new PayoutTransitions(state).readPayout(key).getReference());
     }
   }
 

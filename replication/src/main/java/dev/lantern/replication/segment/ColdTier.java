@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.replication.proto.SealedSegment;
 import dev.lantern.replication.proto.SegmentCounts;
+import dev.lantern.replication.proto.SegmentRevision;
 import dev.lantern.replication.shard.SegmentCopies;
 import dev.lantern.replication.storage.SegmentFiles;
 import java.util.List;
@@ -137,6 +138,30 @@ public final class ColdTier implements SegmentCopies {
         && inventory.findDemand(found) instanceof SegmentInventory.Demand demand
         && demand.onDurable.size() < MAX_LOAD_CALLBACK_COUNT) {
       demand.onDurable.add(onLoaded);
+    }
+  }
+
+  @Override
+  public List<SegmentRevision> listSegments(long afterSequence, int maxCount) {
+    return inventory.listSegments(afterSequence, maxCount).stream()
+        .map(segment ->
+            SegmentRevision.newBuilder()
+                .setSegment(segment)
+                .setErasureRevision(codec.getRevision(segment))
+                .build())
+        .toList();
+  }
+
+  @Override
+  public void readSegment(String name, Consumer<byte[]> onRead) {
+    Runnable onFailure = () -> onRead.accept(new byte[0]);
+    SealedSegment segment = inventory.findSegment(name).filter(this::isBuilt).orElse(null);
+    if (segment == null) {
+      onFailure.run();
+    } else if (inventory.isAbsent(segment)) {
+      loadFile(name, () -> codec.readLocalFile(segment, onRead, onFailure));
+    } else {
+      codec.readLocalFile(segment, onRead, onFailure);
     }
   }
 

@@ -220,7 +220,8 @@ public final class SegmentFormat {
   }
 
   /** Returns whether {@code file} is intact, and has the records that {@code segment} commits. */
-  static boolean matchesSegment(byte[] file, SealedSegment segment, RetainedBytes retainedBytes) {
+  public static boolean matchesSegment(
+      byte[] file, SealedSegment segment, RetainedBytes retainedBytes) {
     try {
       byte[][] records = decodeFile(file);
       long firstSequence = ByteBuffer.wrap(file).getLong(FIRST_SEQUENCE_OFFSET);

@@ -282,6 +282,16 @@ public final class SegmentInventory {
     return catalog.getSegment(endSequence - 1);
   }
 
+  List<SealedSegment> listSegments(long afterSequence, int maxCount) {
+    List<SealedSegment> segments = new ArrayList<>();
+    long sequence = afterSequence;
+    while (sequence < catalog.getSealedEnd() && segments.size() < maxCount) {
+      segments.add(catalog.getSegment(sequence));
+      sequence = segments.getLast().getEndSequence();
+    }
+    return segments;
+  }
+
   long getSealedEnd() {
     return catalog.getSealedEnd();
   }

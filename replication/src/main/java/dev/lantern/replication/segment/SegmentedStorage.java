@@ -226,13 +226,7 @@ public final class SegmentedStorage extends ForwardingShardStorage {
 
   /** Returns up to {@code maxCount} committed segments that end after {@code afterSequence}. */
   public List<SealedSegment> listSegments(long afterSequence, int maxCount) {
-    List<SealedSegment> segments = new ArrayList<>();
-    long sequence = afterSequence;
-    while (sequence < catalog.getSealedEnd() && segments.size() < maxCount) {
-      segments.add(catalog.getSegment(sequence));
-      sequence = segments.getLast().getEndSequence();
-    }
-    return segments;
+    return inventory.listSegments(afterSequence, maxCount);
   }
 
   public boolean hasUnbuiltSegments() {

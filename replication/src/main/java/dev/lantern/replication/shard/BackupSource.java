@@ -2,18 +2,20 @@ package dev.lantern.replication.shard;
 
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.EntryRange;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Read access to what one store replica knows to be committed. Used on the shard's loop. */
+/** Read access to what one store or log replica knows to be committed. Used on the shard's loop. */
 public final class BackupSource {
   private final ShardContext context;
-  private final StateMachine stateMachine;
+  private final @Nullable Applier applier;
   private final boolean isServingLeader;
 
-  BackupSource(ShardContext context, StateMachine stateMachine, boolean isServingLeader) {
+  BackupSource(ShardContext context, @Nullable Applier applier, boolean isServingLeader) {
     this.isServingLeader = isServingLeader;
     this.context = context;
-    this.stateMachine = stateMachine;
+    this.applier = applier;
   }
 
   /** Any other replica, such as one that has restarted, knows only a part of what is committed. */
@@ -21,8 +23,18 @@ public final class BackupSource {
     return isServingLeader;
   }
 
-  public SnapshotReader openSnapshot() {
-    return stateMachine.openSnapshot();
+  /** Returns nothing on a log replica, and while the state is replaced. */
+  public Optional<SnapshotReader> openSnapshot() {
+    return Optional.ofNullable(applier)
+        .filter(it -> !it.isSuspended())
+        .map(it -> it.getStateMachine().openSnapshot());
+  }
+
+  /** Returns the segments that a snapshot leaves out, under the same conditions. */
+  public Optional<SegmentCopies> findSegments() {
+    return Optional.ofNullable(applier)
+        .flatMap(Applier::findHistory)
+        .map(History::getSegmentCopies);
   }
 
   /**

@@ -1,8 +1,10 @@
 package dev.lantern.replication.shard;
 
 import dev.lantern.replication.proto.SegmentCounts;
+import dev.lantern.replication.proto.SegmentRevision;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** The copies of one loaded state's segments: on the local disk, and in cold storage. */
 public interface SegmentCopies {
@@ -25,6 +27,15 @@ public interface SegmentCopies {
    * onLoaded} runs if it arrives in time.
    */
   void loadFile(String name, Runnable onLoaded);
+
+  /** Returns up to {@code maxCount} committed segments that end after {@code afterSequence}. */
+  List<SegmentRevision> listSegments(long afterSequence, int maxCount);
+
+  /**
+   * Reads a whole segment, at its current erasure revision, wherever it is. The result is empty if
+   * that fails, and never comes if the segment stays unreachable.
+   */
+  void readSegment(String name, Consumer<byte[]> onRead);
 
   /** Returns the files beyond the hot window whose objects are verified. */
   List<String> selectEvictionCandidates();

@@ -77,7 +77,7 @@ final class ShardHost {
   }
 
   Optional<BackupSource> findBackupSource(int shard) {
-    return Optional.ofNullable(replicasByShard.get(shard)).flatMap(ShardReplica::findBackupSource);
+    return Optional.ofNullable(replicasByShard.get(shard)).map(ShardReplica::getBackupSource);
   }
 
   void close() {

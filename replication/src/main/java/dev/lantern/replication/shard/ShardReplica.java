@@ -13,7 +13,6 @@ import dev.lantern.replication.proto.ShardConfiguration;
 import dev.lantern.replication.proto.ShardMessage;
 import java.util.HashSet;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -178,11 +177,9 @@ final class ShardReplica {
     return context.replicatedLog();
   }
 
-  Optional<BackupSource> findBackupSource() {
+  BackupSource getBackupSource() {
     boolean isServing = role instanceof Leader leader && leader.isServing();
-    return Optional.ofNullable(applier)
-        .filter(it -> !it.hasMissingSegments())
-        .map(it -> new BackupSource(context, it.getStateMachine(), isServing));
+    return new BackupSource(context, applier, isServing);
   }
 
   void close(boolean deleteData) {

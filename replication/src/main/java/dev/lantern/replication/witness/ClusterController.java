@@ -116,9 +116,9 @@ final class ClusterController {
       leaders.relieveSlowLeaders(view);
       leaders.rebalanceLeaders(view);
       new ReplicaPlacement(topology, next, Location.A, health::isRunning, eventLog)
-          .advancePlacement();
+          .advancePlacement(health::isWholeCopy);
       new ReplicaPlacement(topology, next, Location.B, health::isRunning, eventLog)
-          .advancePlacement();
+          .advancePlacement(health::isWholeCopy);
     }
     gateways.updateGateways(view);
     records.assignClusterId(previous, view, wallClockMillis);

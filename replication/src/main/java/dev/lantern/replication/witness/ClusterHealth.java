@@ -6,6 +6,7 @@ import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.EdgeReport;
 import dev.lantern.replication.proto.NodeReport;
+import dev.lantern.replication.proto.ReplicaReport;
 import dev.lantern.replication.proto.WitnessObservation;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -76,6 +77,12 @@ final class ClusterHealth {
 
   boolean isRunning(String node) {
     return getProcessCondition(node) != NodeCondition.FAILED;
+  }
+
+  /** Returns whether {@code store} has reported a replica of {@code shard} with all its history. */
+  boolean isWholeCopy(String store, int shard) {
+    ReplicaReport replica = getNode(store).getReplica(shard);
+    return replica.hasLast() && !replica.hasRebuild() && !replica.getHasMissingSegments();
   }
 
   /** Returns the condition of {@code node} as a shard leader or as a lease holder. */

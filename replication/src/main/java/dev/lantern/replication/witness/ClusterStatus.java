@@ -103,6 +103,7 @@ public record ClusterStatus(
    * @param fault why the node counts as failed, or null
    * @param inService false for a store that is retired or not yet added
    * @param rebuild null unless a working store rebuilds replicas
+   * @param segments null except for a working store of release 0.4.0 or later
    * @param speed null for a witness, and from a witness of release 0.3.0
    */
   public record Node(
@@ -115,6 +116,7 @@ public record ClusterStatus(
       int leaderCount,
       long journalBytes,
       @Nullable RebuildSummary rebuild,
+      @Nullable SegmentSummary segments,
       @Nullable Speed speed) {
     public Optional<String> findSlowness() {
       return Optional.ofNullable(speed).map(Speed::slowness);

@@ -132,7 +132,8 @@ public final class InitialState {
       WitnessState previousState;
       do {
         previousState = state.build();
-        new ReplicaPlacement(topology, state, site, _ -> true, _ -> {}).advancePlacement();
+        new ReplicaPlacement(topology, state, site, _ -> true, _ -> {})
+            .advancePlacement((_, _) -> true);
       } while (!state.build().equals(previousState));
     }
     return state.build();

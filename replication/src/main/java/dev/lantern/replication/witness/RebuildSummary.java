@@ -27,17 +27,18 @@ public record RebuildSummary(
     boolean lacksSpace,
     String description) {
 
-  /** Returns null if none of {@code replicas} is being rebuilt. */
+  /** Returns null if none of {@code replicas} is being rebuilt, or lacks a segment. */
   static @Nullable RebuildSummary summarizeReplicas(List<ReplicaReport> replicas) {
     List<RebuildProgress> rebuilds =
         replicas.stream().filter(ReplicaReport::hasRebuild).map(ReplicaReport::getRebuild).toList();
-    if (rebuilds.isEmpty()) {
+    long missingCount = replicas.stream().mapToLong(it -> it.getSegments().getMissingCount()).sum();
+    if (rebuilds.isEmpty() && missingCount == 0) {
       return null;
     }
     long copiedBytes = rebuilds.stream().mapToLong(RebuildProgress::getCopiedBytes).sum();
     long totalBytes = rebuilds.stream().mapToLong(RebuildProgress::getTotalBytes).sum();
     Long remainingSeconds =
-        rebuilds.stream().allMatch(RebuildProgress::hasRemainingSeconds)
+        !rebuilds.isEmpty() && rebuilds.stream().allMatch(RebuildProgress::hasRemainingSeconds)
             ? rebuilds.stream()
                 .map(rebuild -> Integer.toUnsignedLong(rebuild.getRemainingSeconds()))
                 .reduce(0L, Math::max)
@@ -50,6 +51,9 @@ public record RebuildSummary(
       facts.add(
           String.format(Locale.ROOT, "%,d of %,d MiB copied", copiedBytes >> 20, totalBytes >> 20));
     }
+    if (missingCount > 0) {
+      facts.add(String.format(Locale.ROOT, "%,d segments to fetch", missingCount));
+    }
     if (remainingSeconds != null) {
       facts.add(
           "about "
@@ -57,7 +61,10 @@ public record RebuildSummary(
               + " left in this phase");
     }
     return new RebuildSummary(
-        rebuilds.size(),
+        (int)
+            replicas.stream()
+                .filter(it -> it.hasRebuild() || it.getSegments().getMissingCount() > 0)
+                .count(),
         copiedBytes,
         totalBytes,
         remainingSeconds,

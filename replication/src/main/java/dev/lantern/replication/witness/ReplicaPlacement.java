@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -69,12 +70,16 @@ final class ReplicaPlacement {
     return replicas;
   }
 
-  /** Makes at most one change to one shard's {@code replicas}. */
-  void advancePlacement() {
+  /**
+   * Makes at most one change to one shard's {@code replicas}.
+   *
+   * @param isWholeCopy whether a store has every segment of a shard, which a member may not (R2)
+   */
+  void advancePlacement(BiPredicate<String, Integer> isWholeCopy) {
     Optional<Integer> movingShard = findMovingShard();
     Optional<Integer> misplacedShard = findMisplacedShard();
     if (movingShard.isPresent()) {
-      finishMove(movingShard.get());
+      finishMove(movingShard.get(), isWholeCopy);
     } else if (misplacedShard.isPresent()) {
       startMove(misplacedShard.get());
     } else if (findIncompleteShard().isPresent()) {
@@ -153,7 +158,7 @@ final class ReplicaPlacement {
     setReplicas(shard, replicas);
   }
 
-  private void finishMove(int shard) {
+  private void finishMove(int shard, BiPredicate<String, Integer> isWholeCopy) {
     List<String> members = listMembers(shard);
     List<String> replicas = new ArrayList<>(replicasByShard.get(shard));
     replicas.remove(
@@ -174,7 +179,7 @@ final class ReplicaPlacement {
             && replicas.stream()
                 .filter(stores::contains)
                 .filter(store -> !isDown(store) || store.equals(getMoveTarget(shard)))
-                .allMatch(members::contains);
+                .allMatch(store -> members.contains(store) && isWholeCopy.test(store, shard));
     if (isReplaced || members.isEmpty()) {
       setReplicas(shard, replicas);
     }

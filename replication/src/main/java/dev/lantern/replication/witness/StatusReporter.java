@@ -133,6 +133,7 @@ record StatusReporter(
         (int) shards.stream().filter(shard -> shard.getLeader().getNode().equals(name)).count(),
         replicas.stream().mapToLong(ReplicaReport::getJournalBytes).sum(),
         fault == null ? RebuildSummary.summarizeReplicas(replicas) : null,
+        fault == null ? SegmentSummary.summarizeReplicas(replicas) : null,
         node.role() == Role.WITNESS ? null : controller.createSpeedReporter().describeNode(name));
   }
 

@@ -11,14 +11,17 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.security.Secrets;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.witness.ClusterStatus;
+import dev.lantern.store.backup.ShardArchiveWriter.GapException;
 import dev.lantern.store.backup.ShardArchiveWriter.LeaderBehindException;
 import dev.lantern.store.backup.ShardArchiveWriter.Progress;
+import dev.lantern.store.backup.ShardArchiveWriter.SnapshotOptions;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -290,11 +293,16 @@ public final class Archiver implements AutoCloseable {
    */
   private boolean copyEntries(ShardArchiveWriter writer) throws IOException {
     Progress progress = Progress.MORE_ENTRIES;
+    long maxStartIndex = 0;
     while (progress == Progress.MORE_ENTRIES) {
       String path = BackupRoutes.getEntriesPath(writer.getShard(), writer.startRead());
       boolean isServing = status.shards().get(writer.getShard()).state().equals("serving");
       try (InputStream source = openStream(listStores(writer.getShard(), true), path)) {
-        progress = writer.appendEntries(source, isServing);
+        progress = writer.appendEntries(source, isServing, maxStartIndex);
+      } catch (GapException e) {
+        copyFromLogReplicas(writer, e.startIndex);
+        maxStartIndex = e.startIndex;
+        continue;
       } catch (IOException | RuntimeException e) {
         matchingShards.remove(writer.getShard());
         throw e;
@@ -308,6 +316,26 @@ public final class Archiver implements AutoCloseable {
       writer.recordSync();
     }
     return progress == Progress.UP_TO_DATE;
+  }
+
+  /** A leader that has skipped its tail lacks those entries, and the log replicas have them. */
+  private void copyFromLogReplicas(ShardArchiveWriter writer, long endIndex) {
+    for (NodeConfiguration node : client.getConfiguration().getNodes(Role.LOG_REPLICA)) {
+      long index = 0;
+      while (index < writer.getLastIndex() && writer.getLastIndex() < endIndex) {
+        index = writer.getLastIndex();
+        String path = BackupRoutes.getEntriesPath(writer.getShard(), index);
+        try (InputStream source = openStream(List.of(node), path)) {
+          writer.appendEntries(source, false, 0);
+        } catch (IOException | AdminException e) {
+          LOG.warn(
+              "Cannot close a gap: shard={} node={} cause={}",
+              writer.getShard(),
+              node.name(),
+              e.getMessage());
+        }
+      }
+    }
   }
 
   private synchronized void recordComparison(int shard) throws IOException {
@@ -333,17 +361,41 @@ public final class Archiver implements AutoCloseable {
   }
 
   private void copySnapshotIfDue(ShardArchiveWriter writer) throws IOException {
+    Duration passInterval = client.getConfiguration().getErasure().getPassInterval();
     if (!matchingShards.contains(writer.getShard())
-        || !writer.needsSnapshot(settings.snapshotInterval())) {
+        || !writer.needsSnapshot(
+            Collections.min(List.of(settings.snapshotInterval(), passInterval)))) {
       return;
     }
     int shard = writer.getShard();
     List<NodeConfiguration> followers = listStores(shard, false);
     List<NodeConfiguration> stores = followers.isEmpty() ? listStores(shard, true) : followers;
     try (InputStream source = openStream(stores, BackupRoutes.getSnapshotPath(shard))) {
-      LogPosition position = writer.addSnapshot(source, settings.snapshotBytesPerSecond());
+      LogPosition position =
+          writer.addSnapshot(
+              source,
+              new SnapshotOptions(
+                  settings.snapshotBytesPerSecond(),
+                  passInterval.multipliedBy(2),
+                  name -> readSegment(shard, name)));
       LOG.info("Stored a snapshot: shard={} index={}", shard, position.getIndex());
     }
+  }
+
+  /** Any store has any segment, so a takeover during a long copy costs nothing. */
+  private byte[] readSegment(int shard, String name) throws IOException {
+    List<NodeConfiguration> stores = new ArrayList<>(listStores(shard, false));
+    stores.addAll(listStores(shard, true));
+    IOException failure = new IOException("No store is in sync for shard " + shard);
+    for (NodeConfiguration store : stores) {
+      try (InputStream source =
+          openStream(List.of(store), BackupRoutes.getSegmentPath(shard, name))) {
+        return source.readAllBytes();
+      } catch (IOException | AdminException e) {
+        failure = new IOException(e.getMessage(), e);
+      }
+    }
+    throw failure;
   }
 
   private List<NodeConfiguration> listStores(int shard, boolean isLeader) {

@@ -9,13 +9,16 @@ import dev.lantern.common.admin.LoopCalls;
 import dev.lantern.common.node.NodeLoop;
 import dev.lantern.common.node.NodeRuntime;
 import dev.lantern.replication.proto.EntryRange;
+import dev.lantern.replication.proto.SegmentRevision;
 import dev.lantern.replication.shard.BackupSource;
 import dev.lantern.replication.shard.ReplicaNode;
+import dev.lantern.replication.shard.SegmentCopies;
 import dev.lantern.replication.shard.SnapshotReader;
 import dev.lantern.store.proto.BackupRecord;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -24,6 +27,7 @@ public final class BackupRoutes {
   private static final String PATH = "/v1/backup/shards/";
   private static final String CONTENT_TYPE = "application/octet-stream";
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
+  private static final int SEGMENTS_PER_CHUNK = 128;
   private static final int MAX_RANGES_PER_RESPONSE = 64;
 
   private final NodeRuntime runtime;
@@ -42,10 +46,22 @@ public final class BackupRoutes {
     return PATH + shard + "/snapshot";
   }
 
-  public void addRoutes() {
+  static String getSegmentPath(int shard, String name) {
+    return PATH + shard + "/segments/" + name;
+  }
+
+  /** Adds the only route of a log replica. */
+  public void addEntriesRoute() {
     runtime
         .getAdminServer()
         .addStreamRoute("GET", PATH + "{shard}/entries", CONTENT_TYPE, this::sendEntries);
+  }
+
+  public void addRoutes() {
+    addEntriesRoute();
+    runtime
+        .getAdminServer()
+        .addStreamRoute("GET", PATH + "{shard}/segments/{name}", CONTENT_TYPE, this::sendSegment);
     runtime
         .getAdminServer()
         .addStreamRoute("GET", PATH + "{shard}/snapshot", CONTENT_TYPE, this::sendSnapshot);
@@ -81,13 +97,15 @@ public final class BackupRoutes {
           awaitResult(
               shard,
               done -> {
-                openedReader.complete(getSource(shard).openSnapshot());
+                openedReader.complete(
+                    getSource(shard).openSnapshot().orElseThrow(() -> refuseShard(shard)));
                 done.accept(openedReader.join());
               });
       BackupRecord.newBuilder()
           .setSnapshotPosition(reader.getPosition())
           .build()
           .writeDelimitedTo(body);
+      sendSegmentList(shard, body);
       ByteString chunk;
       do {
         chunk = awaitResult(shard, reader::readChunk);
@@ -97,6 +115,46 @@ public final class BackupRoutes {
       // This also closes a reader that the loop opens after the wait has timed out.
       openedReader.thenAcceptAsync(SnapshotReader::close, getLoop(shard));
     }
+  }
+
+  /** The applied state has every segment of the snapshot, and perhaps a few later ones. */
+  private void sendSegmentList(int shard, OutputStream body) throws IOException {
+    for (long sequence = 0; ; ) {
+      long afterSequence = sequence;
+      List<SegmentRevision> segments =
+          awaitResult(
+              shard,
+              done ->
+                  done.accept(getSegments(shard).listSegments(afterSequence, SEGMENTS_PER_CHUNK)));
+      if (!segments.isEmpty()) {
+        BackupRecord.newBuilder()
+            .setSnapshotChunk(ArchivedSegments.encodeList(segments))
+            .build()
+            .writeDelimitedTo(body);
+      }
+      if (segments.size() < SEGMENTS_PER_CHUNK) {
+        return;
+      }
+      sequence = segments.getLast().getSegment().getEndSequence();
+    }
+  }
+
+  private void sendSegment(AdminRequest request, OutputStream body) throws IOException {
+    int shard = parseShard(request);
+    String name = request.getPathParameter("name");
+    byte[] file = awaitResult(shard, done -> getSegments(shard).readSegment(name, done));
+    if (file.length == 0) {
+      throw new AdminException(HTTP_UNAVAILABLE, "has no intact segment name=" + name);
+    }
+    body.write(file);
+  }
+
+  private SegmentCopies getSegments(int shard) {
+    return getSource(shard).findSegments().orElseThrow(() -> refuseShard(shard));
+  }
+
+  private static AdminException refuseShard(int shard) {
+    return new AdminException(HTTP_UNAVAILABLE, "has no replica of shard " + shard);
   }
 
   private int parseShard(AdminRequest request) {
@@ -112,9 +170,7 @@ public final class BackupRoutes {
   }
 
   private BackupSource getSource(int shard) {
-    return node.findBackupSource(getLoopIndex(shard), shard)
-        .orElseThrow(
-            () -> new AdminException(HTTP_UNAVAILABLE, "has no replica of shard " + shard));
+    return node.findBackupSource(getLoopIndex(shard), shard).orElseThrow(() -> refuseShard(shard));
   }
 
   private NodeLoop getLoop(int shard) {

@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 
 /** The format of backup files: magic, version, then records with a length and a CRC-32C. */
 final class RecordFile {
@@ -26,13 +27,20 @@ final class RecordFile {
 
   /** Visits the records before the first damaged one, and returns whether none was damaged. */
   static boolean visitRecords(Path file, RecordVisitor visitor) throws IOException {
+    return visitRecords(file, () -> true, visitor);
+  }
+
+  /** Does the same, but ends early once {@code shouldContinue} is false. */
+  static boolean visitRecords(Path file, BooleanSupplier shouldContinue, RecordVisitor visitor)
+      throws IOException {
     try (DataInputStream input =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       // The archive's format marker has already refused the files of a newer release.
       if (input.readInt() != MAGIC || input.readInt() != VERSION) {
         return false;
       }
-      for (long remainingBytes = Files.size(file) - HEADER_BYTES; remainingBytes > 0; ) {
+      for (long remainingBytes = Files.size(file) - HEADER_BYTES;
+          remainingBytes > 0 && shouldContinue.getAsBoolean(); ) {
         int length = input.readInt();
         int checksum = input.readInt();
         if (length <= 0 || length > MAX_RECORD_BYTES) {

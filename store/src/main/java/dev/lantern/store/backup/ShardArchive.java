@@ -8,10 +8,12 @@ import dev.lantern.replication.journal.EncodedEntries;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.proto.SegmentRevision;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +48,9 @@ public final class ShardArchive {
 
     /** The last chunk is empty. */
     default void visitChunk(ByteString chunk) {}
+
+    /** Receives the snapshot's verified segments after its last chunk, newest first. */
+    default void visitSegment(SegmentRevision segment, byte[] file) {}
 
     default void visitEntry(Entry entry) {}
   }
@@ -166,7 +171,22 @@ public final class ShardArchive {
         name.group(3).equals("snapshot"));
   }
 
-  private static LogPosition visitSnapshot(Path file, Visitor visitor) throws IOException {
+  /** Returns the segments that {@code snapshot} needs. It reads only the start of the file. */
+  static List<SegmentRevision> listSegments(Path snapshot) throws IOException {
+    List<SegmentRevision> segments = new ArrayList<>();
+    AtomicBoolean isInList = new AtomicBoolean(true);
+    RecordFile.visitRecords(
+        snapshot,
+        isInList::get,
+        record ->
+            isInList.set(
+                record.hasSnapshotPosition()
+                    || segments.addAll(ArchivedSegments.decodeList(record.getSnapshotChunk()))));
+    return segments;
+  }
+
+  private LogPosition visitSnapshot(Path file, Visitor visitor) throws IOException {
+    List<SegmentRevision> segments = new ArrayList<>();
     AtomicReference<LogPosition> position = new AtomicReference<>();
     AtomicBoolean hasLastChunk = new AtomicBoolean();
     RecordFile.visitRecords(
@@ -175,7 +195,7 @@ public final class ShardArchive {
           if (record.hasSnapshotPosition()) {
             position.set(record.getSnapshotPosition());
             visitor.startSnapshot(record.getSnapshotPosition());
-          } else {
+          } else if (!segments.addAll(ArchivedSegments.decodeList(record.getSnapshotChunk()))) {
             hasLastChunk.set(record.getSnapshotChunk().isEmpty());
             visitor.visitChunk(record.getSnapshotChunk());
           }
@@ -184,6 +204,10 @@ public final class ShardArchive {
     if (snapshotPosition == null || !hasLastChunk.get()) {
       throw new OperationException(
           file + " is damaged. Move it out of the archive to use the previous snapshot");
+    }
+    ArchivedSegments files = new ArchivedSegments(this);
+    for (SegmentRevision segment : segments.reversed()) {
+      visitor.visitSegment(segment, files.readSegment(segment));
     }
     return snapshotPosition;
   }

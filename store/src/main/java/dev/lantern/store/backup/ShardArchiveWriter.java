@@ -7,6 +7,7 @@ import dev.lantern.common.DurableFiles;
 import dev.lantern.common.OperationException;
 import dev.lantern.replication.proto.EntryRange;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.proto.SegmentRevision;
 import dev.lantern.store.proto.BackupRecord;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -41,6 +43,27 @@ final class ShardArchiveWriter implements AutoCloseable {
     }
   }
 
+  /** A node has none of the entries between the archive's last one and {@code startIndex}. */
+  static final class GapException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final long startIndex;
+
+    GapException(long startIndex) {
+      super("The node's journal starts after index " + startIndex);
+      this.startIndex = startIndex;
+    }
+  }
+
+  /**
+   * How a snapshot is stored.
+   *
+   * @param maxFileAge older files go even if they are among the two newest snapshots', because they
+   *     can hold erased data
+   */
+  record SnapshotOptions(
+      long bytesPerSecond, Duration maxFileAge, ArchivedSegments.Source segments) {}
+
   private static final long MAX_JOURNAL_FILE_BYTES = 64L << 20;
   private static final int RETAINED_SNAPSHOT_COUNT = 2;
   static final String LOST_ENTRIES_ADVICE =
@@ -48,6 +71,8 @@ final class ShardArchiveWriter implements AutoCloseable {
 
   private final ShardArchive archive;
   private volatile long chain;
+  private volatile boolean needsNewJournal;
+  private long journalIndex;
   private LogPosition last = LogPosition.getDefaultInstance();
   private LastCommands lastCommands = LastCommands.NONE;
   private boolean hasLastReadSucceeded;
@@ -99,10 +124,16 @@ final class ShardArchiveWriter implements AutoCloseable {
    * Appends the ranges in {@code source} durably.
    *
    * @param isShardServing what the witnesses say, for a store that does not state whether it leads
+   * @param maxStartIndex a gap up to this index starts a new chain, and any other throws
    */
-  Progress appendEntries(InputStream source, boolean isShardServing) throws IOException {
+  Progress appendEntries(InputStream source, boolean isShardServing, long maxStartIndex)
+      throws IOException {
     Progress progress = Progress.MORE_ENTRIES;
     for (BackupRecord record; (record = BackupRecord.parseDelimitedFrom(source)) != null; ) {
+      long startIndex = record.getEntries().getPrevious().getIndex();
+      if (startIndex > Math.max(last.getIndex(), maxStartIndex)) {
+        throw new GapException(startIndex);
+      }
       appendRange(removeArchivedEntries(record));
       boolean isFromLeader = record.hasIsFromLeader() ? record.getIsFromLeader() : isShardServing;
       if (last.getIndex() < record.getEntries().getCommitIndex()) {
@@ -152,7 +183,7 @@ final class ShardArchiveWriter implements AutoCloseable {
   }
 
   /** Stores the snapshot in {@code source}, and deletes the files that it makes unnecessary. */
-  LogPosition addSnapshot(InputStream source, long bytesPerSecond) throws IOException {
+  LogPosition addSnapshot(InputStream source, SnapshotOptions options) throws IOException {
     long snapshotChain = chain;
     Path partialFile = archive.getDirectory().resolve("snapshot.partial");
     BackupRecord record = readRecord(source);
@@ -165,15 +196,27 @@ final class ShardArchiveWriter implements AutoCloseable {
       do {
         record = readRecord(source);
         file.appendRecord(record);
-        LockSupport.parkNanos(record.getSerializedSize() * 1_000_000_000L / bytesPerSecond);
+        pauseAfterCopy(record.getSerializedSize(), options);
       } while (!record.getSnapshotChunk().isEmpty());
     }
+    ArchivedSegments segments = new ArchivedSegments(archive);
+    for (SegmentRevision segment : ShardArchive.listSegments(partialFile)) {
+      pauseAfterCopy(segments.copyIfOutdated(segment, options.segments()), options);
+    }
+    DurableFiles.syncPath(archive.getDirectory());
     Files.move(
         partialFile,
         archive.getPath(snapshotChain, position.getIndex(), true),
         StandardCopyOption.ATOMIC_MOVE);
     DurableFiles.syncPath(archive.getDirectory());
-    deleteObsoleteFiles();
+    needsNewJournal = true;
+    deleteObsoleteFiles(Instant.now().minus(options.maxFileAge()));
+    Set<String> names = new HashSet<>();
+    for (ShardArchive.File snapshot : archive.listFiles(true)) {
+      ShardArchive.listSegments(snapshot.path())
+          .forEach(it -> names.add(ArchivedSegments.getName(it)));
+    }
+    segments.retainSegments(names);
     return position;
   }
 
@@ -286,12 +329,19 @@ final class ShardArchiveWriter implements AutoCloseable {
                   last.getIndex(), last.getTerm(), archive.getDirectory(), previous.getTerm()));
     }
     boolean isNewChain = previous.getIndex() > last.getIndex();
-    if (!isNewChain && range.getEntriesCount() == 0) {
+    // A file can be deleted only once another follows it, also in an idle shard.
+    boolean shouldRoll = needsNewJournal && last.getIndex() > journalIndex;
+    needsNewJournal = false;
+    if (!isNewChain && !shouldRoll && range.getEntriesCount() == 0) {
       return;
     }
     long rangeChain = isNewChain ? previous.getIndex() : chain;
-    if (journal == null || isNewChain || journal.getByteCount() > MAX_JOURNAL_FILE_BYTES) {
+    if (journal == null
+        || isNewChain
+        || shouldRoll
+        || journal.getByteCount() > MAX_JOURNAL_FILE_BYTES) {
       close();
+      journalIndex = previous.getIndex();
       journal = new RecordFile.Writer(archive.getPath(rangeChain, previous.getIndex(), false));
       DurableFiles.syncPath(archive.getDirectory());
     }
@@ -307,19 +357,33 @@ final class ShardArchiveWriter implements AutoCloseable {
     last = ShardArchive.getLastPosition(range);
   }
 
-  private void deleteObsoleteFiles() throws IOException {
+  private void deleteObsoleteFiles(Instant expiryTime) throws IOException {
     List<ShardArchive.File> snapshots = archive.listFiles(true);
     int obsoleteCount = Math.max(0, snapshots.size() - RETAINED_SNAPSHOT_COUNT);
+    if (obsoleteCount + 1 < snapshots.size()
+        && precedesTime(snapshots.get(obsoleteCount), expiryTime)) {
+      obsoleteCount++;
+    }
     for (ShardArchive.File snapshot : snapshots.subList(0, obsoleteCount)) {
       Files.delete(snapshot.path());
     }
     long oldestIndex = snapshots.get(obsoleteCount).index();
     List<ShardArchive.File> journals = archive.listFiles(false);
-    for (int index = 1;
-        index < journals.size() && journals.get(index).index() < oldestIndex;
-        index++) {
-      Files.delete(journals.get(index - 1).path());
+    for (int index = 1; index < journals.size(); index++) {
+      long endIndex = journals.get(index).index();
+      if (endIndex < oldestIndex
+          || (endIndex == oldestIndex && precedesTime(journals.get(index - 1), expiryTime))) {
+        Files.delete(journals.get(index - 1).path());
+      }
     }
+  }
+
+  private static boolean precedesTime(ShardArchive.File file, Instant time) throws IOException {
+    return Files.getLastModifiedTime(file.path()).toInstant().isBefore(time);
+  }
+
+  private static void pauseAfterCopy(long byteCount, SnapshotOptions options) {
+    LockSupport.parkNanos(byteCount * 1_000_000_000L / options.bytesPerSecond());
   }
 
   private static BackupRecord readRecord(InputStream source) throws IOException {

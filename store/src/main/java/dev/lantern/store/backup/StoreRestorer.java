@@ -12,11 +12,15 @@ import dev.lantern.replication.journal.Journal;
 import dev.lantern.replication.journal.ShardLog;
 import dev.lantern.replication.proto.Entry;
 import dev.lantern.replication.proto.LogPosition;
+import dev.lantern.replication.proto.SegmentRevision;
 import dev.lantern.replication.shard.SnapshotWriter;
+import dev.lantern.replication.storage.ColdStorage;
+import dev.lantern.replication.storage.SegmentFiles;
 import dev.lantern.replication.storage.ShardStorage;
 import dev.lantern.replication.witness.InitialState;
 import dev.lantern.store.ReplicaProcess;
 import dev.lantern.store.StoreProcess;
+import dev.lantern.store.cold.ColdStores;
 import dev.lantern.store.storage.StorageEngine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -80,8 +84,10 @@ public final class StoreRestorer {
       Journal journal =
           ReplicaProcess.openJournal(
               dataDirectory, restorer.loopTasks::add, restorer.loopTasks::add);
+      Path shardsDirectory = dataDirectory.resolve(StoreProcess.SHARDS_DIRECTORY);
       try (StorageEngine engine =
-          new StorageEngine(dataDirectory.resolve(StoreProcess.SHARDS_DIRECTORY))) {
+          new StorageEngine(
+              shardsDirectory, ColdStores.open(configuration, store, shardsDirectory))) {
         for (int shard :
             InitialState.listHostedShards(
                 configuration.toTopology(), configuration.replicasPerSite(), store.name())) {
@@ -134,11 +140,22 @@ public final class StoreRestorer {
     }
   }
 
+  private boolean awaitSuccess(Consumer<Consumer<Boolean>> operation) {
+    AtomicBoolean isSuccessful = new AtomicBoolean();
+    awaitCompletion(done ->
+        operation.accept(result -> {
+          isSuccessful.set(result);
+          done.run();
+        }));
+    return isSuccessful.get();
+  }
+
   private final class Installer implements ShardArchive.Visitor {
     private final ShardLog log;
     private final ShardStorage storage;
     private @Nullable SnapshotWriter writer;
     private long unsyncedBytes;
+    private long segmentBytes;
 
     Installer(ShardLog log, ShardStorage storage) {
       this.log = log;
@@ -156,6 +173,38 @@ public final class StoreRestorer {
       SnapshotWriter snapshot = Objects.requireNonNull(writer);
       awaitCompletion(
           chunk.isEmpty() ? snapshot::finishInstall : done -> snapshot.writeChunk(chunk, done));
+    }
+
+    /** Segments beyond the hot window go to cold storage, since the disk may not hold them. */
+    @Override
+    public void visitSegment(SegmentRevision segment, byte[] file) {
+      String name = ArchivedSegments.getName(segment);
+      SegmentFiles files = storage.getSegmentFiles();
+      ColdStorage cold = files.getColdStorage();
+      boolean isHot = segmentBytes <= cold.getHotWindowBytes();
+      segmentBytes += file.length;
+      if (isHot) {
+        awaitCompletion(done -> files.writeFile(name, file, done));
+        return;
+      }
+      boolean isStored =
+          hasObject(cold, segment)
+              || (awaitSuccess(done -> cold.writeObject(name, file, done))
+                  && hasObject(cold, segment));
+      // With revision 0, the store checks the object's erasure itself.
+      if (!isStored || !awaitSuccess(done -> cold.recordVerification(name, 0, done))) {
+        throw new OperationException(
+            "Cannot write segment name=%s to cold storage. Repair that, or raise cold_storage.hot_window_mib, and repeat the restore"
+                .formatted(name));
+      }
+    }
+
+    private boolean hasObject(ColdStorage cold, SegmentRevision segment) {
+      return awaitSuccess(done ->
+          cold.readObject(
+              ArchivedSegments.getName(segment),
+              object -> ArchivedSegments.matchesSegment(object, segment),
+              result -> done.accept(result instanceof ColdStorage.Content)));
     }
 
     @Override

@@ -8,7 +8,6 @@ import dev.lantern.store.proto.CheckpointHeader;
 import dev.lantern.store.proto.TableChunk;
 import dev.lantern.store.storage.index.IndexCursor;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -20,14 +19,11 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
 
 /**
- * Streams a checkpoint as rows, for backups and for a cluster whose format is not current. Every
- * block's checksum is verified on the way out, and the reader may run another version of RocksDB.
- * The rows have format version 1, so it may also run release 0.1.0.
+ * Streams a checkpoint as rows, without its segments, for backups and for a cluster whose format is
+ * not current. Every block's checksum is verified on the way out, and the reader may run another
+ * version of RocksDB. The rows have format version 1, so it may also run release 0.1.0.
  */
 final class DatabaseSnapshotReader implements SnapshotReader {
-  /** The table of the chunks that hold segments. A row is a file's name and its next bytes. */
-  static final String SEGMENT_TABLE = "segments";
-
   private static final int CHUNK_BYTES = 768 * 1024;
   private static final int ROW_OVERHEAD_BYTES = 4;
 
@@ -49,8 +45,6 @@ final class DatabaseSnapshotReader implements SnapshotReader {
   // Used on the storage thread.
   private final Queue<Table> remainingTables = new ArrayDeque<>(List.of(Table.values()));
   private @Nullable RocksIterator iterator;
-  private final Queue<Path> remainingSegments;
-  private ByteString segmentRemainder = ByteString.EMPTY;
 
   DatabaseSnapshotReader(Database database, StorageThread thread, Executor loop) {
     this.database = database;
@@ -61,8 +55,6 @@ final class DatabaseSnapshotReader implements SnapshotReader {
     // A checkpoint is one batch, so the snapshot holds all or none of one that is in progress.
     this.header = database.readHeader(readOptions);
     this.indexCursor = database.openIndexCursor(header);
-    // A segment is durable before any checkpoint deletes its records.
-    this.remainingSegments = new ArrayDeque<>(database.getSegments().listFiles());
   }
 
   boolean isClosed() {
@@ -106,7 +98,7 @@ final class DatabaseSnapshotReader implements SnapshotReader {
   private ByteString readNextChunk() {
     Table table = remainingTables.peek();
     if (table == null) {
-      return readSegmentChunk();
+      return ByteString.EMPTY;
     }
     TableChunk.Builder chunk = TableChunk.newBuilder().setTable(table.getFamilyName());
     for (int byteCount = 0; byteCount < CHUNK_BYTES; ) {
@@ -119,31 +111,6 @@ final class DatabaseSnapshotReader implements SnapshotReader {
       byteCount += ROW_OVERHEAD_BYTES + row.key().size() + row.value().size();
     }
     return chunk.build().toByteString();
-  }
-
-  private ByteString readSegmentChunk() {
-    Path file = remainingSegments.peek();
-    if (file == null) {
-      return ByteString.EMPTY;
-    }
-    if (segmentRemainder.isEmpty()) {
-      try {
-        segmentRemainder = UnsafeByteOperations.unsafeWrap(SegmentDirectory.readVerifiedFile(file));
-      } catch (IOException e) {
-        throw database.recordFailure(e);
-      }
-    }
-    ByteString part = segmentRemainder.substring(0, Math.min(CHUNK_BYTES, segmentRemainder.size()));
-    segmentRemainder = segmentRemainder.substring(part.size());
-    if (segmentRemainder.isEmpty()) {
-      remainingSegments.remove();
-    }
-    return TableChunk.newBuilder()
-        .setTable(SEGMENT_TABLE)
-        .addKeys(ByteString.copyFromUtf8(file.getFileName().toString()))
-        .addValues(part)
-        .build()
-        .toByteString();
   }
 
   private @Nullable Row readIndexRow() {

@@ -2,7 +2,6 @@ package dev.lantern.store.storage;
 
 import dev.lantern.store.proto.TableChunk;
 import dev.lantern.store.storage.index.IndexBatch;
-import java.io.IOException;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -43,13 +42,7 @@ final class RowImporter {
     return database;
   }
 
-  void importChunk(TableChunk chunk) throws IOException, RocksDBException {
-    if (chunk.getTable().equals(DatabaseSnapshotReader.SEGMENT_TABLE)) {
-      database
-          .getSegments()
-          .appendBytes(chunk.getKeys(0).toStringUtf8(), chunk.getValues(0).toByteArray());
-      return;
-    }
+  void importChunk(TableChunk chunk) throws RocksDBException {
     Table table = Table.parseFamilyName(chunk.getTable());
     try (WriteBatch batch = new WriteBatch()) {
       for (int index = 0; index < chunk.getKeysCount(); index++) {
@@ -66,8 +59,7 @@ final class RowImporter {
   }
 
   /** Makes the imported rows durable. */
-  void finishImport() throws IOException, RocksDBException {
-    database.getSegments().syncFiles();
+  void finishImport() throws RocksDBException {
     try (WriteBatch batch = new WriteBatch()) {
       commitRows(batch);
     }

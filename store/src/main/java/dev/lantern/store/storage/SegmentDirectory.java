@@ -1,8 +1,5 @@
 package dev.lantern.store.storage;
 
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
-
 import dev.lantern.common.DurableFiles;
 import dev.lantern.replication.segment.SegmentFormat;
 import dev.lantern.replication.storage.SegmentFiles;
@@ -177,22 +174,6 @@ final class SegmentDirectory implements AutoCloseable {
       names.add(name);
     }
     return names;
-  }
-
-  /** Extends a file of a database that is not current yet. {@link #syncFiles} must follow. */
-  void appendBytes(String name, byte[] bytes) throws IOException {
-    if (!ImportDirectory.isValidName(name) || !name.endsWith(SegmentFiles.NAME_SUFFIX)) {
-      throw new CorruptFileException("name=" + name + " is not that of a segment");
-    }
-    Files.write(directory.resolve(name), bytes, CREATE, APPEND);
-    addBytes(name, bytes.length);
-  }
-
-  void syncFiles() throws IOException {
-    for (Path file : listFiles()) {
-      DurableFiles.syncPath(file);
-    }
-    DurableFiles.syncPath(directory);
   }
 
   /** Links the segments in the database {@code source} into {@code target}, which lacks them. */
