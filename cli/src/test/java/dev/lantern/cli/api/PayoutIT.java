@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import org.apache.commons.csv.CSVFormat;
@@ -137,10 +138,10 @@ final class PayoutIT {
     outcome.requirePassed();
     assertThat(List.of(Check.SETTLED_MONEY_ACCOUNTED, Check.PAYOUT_SENT_ONCE))
         .allMatch(check -> outcome.verification().getResult(check).caseCount() > 100);
-    assertThat(readReport("trial-balance"))
-        .anyMatch(row -> row.get("account").equals("merchant_fees"))
-        .map(row -> new BigDecimal(row.get("closing")))
-        .satisfies(amounts -> assertThat(amounts.stream().reduce(BigDecimal::add).get()).isZero());
+    List<CSVRecord> accounts = readReport("trial-balance");
+    assertThat(accounts).anyMatch(row -> row.get("account").equals("merchant_fees"));
+    Stream<BigDecimal> balances = accounts.stream().map(row -> new BigDecimal(row.get("closing")));
+    assertThat(balances.reduce(BigDecimal.ZERO, BigDecimal::add)).isZero();
     cluster.runCommand("ledger", "check");
   }
 
