@@ -1675,11 +1675,11 @@ components:
         created: {type: integer}
         livemode: {type: boolean}
         status: {enum: [requires_payment_method, requires_confirmation, succeeded, canceled]}
-        client_secret: {type: string}
+        client_secret: {type: [string, "null"], description: Null once redacted.}
         next_action: {type: "null"}
         payment_method_types: {const: [card]}
         customer: {$ref: "#/components/schemas/CustomerId"}
-        usage: {enum: [off_session, on_session]}
+        usage: {enum: [off_session, on_session, null]}
         payment_method:
           oneOf:
             - {type: [string, "null"], pattern: "^pm_"}

@@ -111,13 +111,15 @@ class ErasureIT {
     Path oldArchive = copyArchive();
     assertThat(findMarkers(oldArchive, erasedMarkers).keySet()).containsAll(erasedMarkers);
 
-    merchant.post("/v1/payment_methods/" + detachedId + "/detach", "").requireSuccess();
+    // Site a misses the requests, and returns with files that have everything.
+cluster.injectFault("kill a");
+merchant.post("/v1/payment_methods/" + detachedId + "/detach", "").requireSuccess();
     redactObjects(
         merchant,
         "objects[payment_intents][]=%s&objects[payment_intents][]=%s&objects[customers][]=%s"
             .formatted(saleId, checkoutId, customerId));
     Instant deadline = Instant.now().plus(LIFETIME).plus(DEADLINE);
-    cluster.runCommand("switchover");
+    cluster.injectFault("restart a");
 
     Response replay = merchant.post(PAYMENTS, saleForm, "sale");
     assertThat(replay.getId()).isEqualTo(saleId);

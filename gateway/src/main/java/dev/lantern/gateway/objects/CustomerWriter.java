@@ -91,9 +91,9 @@ public final class CustomerWriter {
   private void writeSetup(JsonGenerator json, Operation change, Expansions expansions) {
     SetupDetails setup = personalData.readSetup(change);
     startObject(json, ObjectType.SETUP_INTENT, change);
-    json.writeStringProperty("status", getSetupStatus(change, setup))
-        .writeStringProperty("client_secret", formatClientSecret(change, setup))
-        .writeNullProperty("next_action")
+    json.writeStringProperty("status", getSetupStatus(change, setup));
+ObjectFields.writeNullableString(json, "client_secret", setup.getClientSecretSuffix().isEmpty() ? "" : formatClientSecret(change, setup));
+json.writeNullProperty("next_action")
         .writeArrayPropertyStart("payment_method_types")
         .writeString("card")
         .writeEndArray();
