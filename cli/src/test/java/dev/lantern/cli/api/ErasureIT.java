@@ -112,8 +112,8 @@ class ErasureIT {
     assertThat(findMarkers(oldArchive, erasedMarkers).keySet()).containsAll(erasedMarkers);
 
     // Site a misses the requests, and returns with files that have everything.
-cluster.injectFault("kill a");
-merchant.post("/v1/payment_methods/" + detachedId + "/detach", "").requireSuccess();
+    cluster.injectFault("kill a");
+    merchant.post("/v1/payment_methods/" + detachedId + "/detach", "").requireSuccess();
     redactObjects(
         merchant,
         "objects[payment_intents][]=%s&objects[payment_intents][]=%s&objects[customers][]=%s"

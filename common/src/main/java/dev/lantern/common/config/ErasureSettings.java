@@ -16,13 +16,17 @@ import org.jspecify.annotations.Nullable;
  * @param cardLifetime how long a payment keeps its encrypted card number
  * @param tokenLifetime how long a card that a publishable key stored lasts without a customer
  * @param deadline the time in which an erasure reaches every file
+ * @param retention how long payments and idempotency keys are kept; absent keeps them for ever
  */
 public record ErasureSettings(
-    @Nullable String cardLifetime, @Nullable String tokenLifetime, @Nullable String deadline) {
+    @Nullable String cardLifetime,
+    @Nullable String tokenLifetime,
+    @Nullable String deadline,
+    @Nullable String retention) {
   private static final Pattern DURATION =
       Pattern.compile("(\\d{1,6}) ?(s|seconds?|m|minutes?|h|hours?|d|days?)");
 
-  public static final ErasureSettings DEFAULT = new ErasureSettings(null, null, null);
+  public static final ErasureSettings DEFAULT = new ErasureSettings(null, null, null, null);
 
   /** An erasure reaches an archive through at most five passes, and two more are the margin. */
   private static final int PASSES_PER_DEADLINE = 7;
@@ -31,6 +35,7 @@ public record ErasureSettings(
     parseDuration("card_lifetime", cardLifetime);
     parseDuration("token_lifetime", tokenLifetime);
     parseDuration("deadline", deadline);
+    parseDuration("retention", retention);
   }
 
   public Duration getCardLifetime() {
@@ -45,16 +50,21 @@ public record ErasureSettings(
     return parseDuration("deadline", deadline).orElse(Duration.ofDays(7));
   }
 
+  public Optional<Duration> findRetention() {
+    return parseDuration("retention", retention);
+  }
+
   /** Returns how often each process replaces the files that can hold erased data. */
   public Duration getPassInterval() {
     return getDeadline().dividedBy(PASSES_PER_DEADLINE);
   }
 
-  /** Refuses a value that would erase what a reversal or a checkout needs. */
+  /** Refuses a value that would erase what a reversal, a checkout or a dispute needs. */
   void requireLiveMinimums() {
     requireDays("card_lifetime", getCardLifetime(), 10);
     requireDays("token_lifetime", getTokenLifetime(), 1);
     requireDays("deadline", getDeadline(), 1);
+    findRetention().ifPresent(duration -> requireDays("retention", duration, 550));
   }
 
   private static void requireDays(String key, Duration duration, int minDayCount) {

@@ -92,8 +92,11 @@ public final class CustomerWriter {
     SetupDetails setup = personalData.readSetup(change);
     startObject(json, ObjectType.SETUP_INTENT, change);
     json.writeStringProperty("status", getSetupStatus(change, setup));
-ObjectFields.writeNullableString(json, "client_secret", setup.getClientSecretSuffix().isEmpty() ? "" : formatClientSecret(change, setup));
-json.writeNullProperty("next_action")
+    ObjectFields.writeNullableString(
+        json,
+        "client_secret",
+        setup.getClientSecretSuffix().isEmpty() ? "" : formatClientSecret(change, setup));
+    json.writeNullProperty("next_action")
         .writeArrayPropertyStart("payment_method_types")
         .writeString("card")
         .writeEndArray();

@@ -11,6 +11,7 @@ import dev.lantern.replication.storage.ShardStorage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Each merchant's operations in time order, for one shard. The newest page of a listing is part of
@@ -42,8 +43,12 @@ public final class MerchantListings {
   private final ShardStorage storage;
   private final MerchantAccounts accounts;
   private final SubsetListings subsets;
+  private final LongSupplier expiredTimeSource;
 
-  public MerchantListings(int shard, ShardStorage storage, MerchantAccounts accounts) {
+  /** Entries before the time of {@code expiredTimeSource} can name expired records. */
+  public MerchantListings(
+      int shard, ShardStorage storage, MerchantAccounts accounts, LongSupplier expiredTimeSource) {
+    this.expiredTimeSource = expiredTimeSource;
     this.shard = shard;
     this.storage = storage;
     this.accounts = accounts;
@@ -71,8 +76,15 @@ public final class MerchantListings {
         new ListingUpdate(storage, merchant, listing, timeMs, References.getSequence(reference)));
   }
 
-  /** Returns the entries that {@code query} selects, and one more if there is one. */
-  public ListEntries findEntries(ListOperations query) {
+  /** Returns the entries that {@code request} selects, and one more if there is one. */
+  public ListEntries findEntries(ListOperations request) {
+    long expiredTimeMs = expiredTimeSource.getAsLong();
+    ListOperations query =
+        request.getNewerThan().getTimeMs() >= expiredTimeMs || expiredTimeMs == 0
+            ? request
+            : request.toBuilder()
+                .setNewerThan(ListCursor.newBuilder().setTimeMs(expiredTimeMs))
+                .build();
     int count = query.getLimit() + 1;
     MerchantAccount account = accounts.readAccount(query.getMerchant());
     List<ListCursor> entries = new ArrayList<>();

@@ -39,7 +39,7 @@ public enum TableKeys {
   INVALID_KEY_SLOT(22),
   /** The number of the next mark, under 0. */
   INVALID_KEY_COUNT(23),
-  /** One entry, under 0. */
+  /** The state of erasure under 0, and that of expiry under 1. */
   ERASURE_STATE(32),
   /** By sequence number. */
   ERASURE_MARK(33),

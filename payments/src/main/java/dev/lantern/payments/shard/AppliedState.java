@@ -36,6 +36,7 @@ final class AppliedState implements ShardState {
   private final int shard;
   private final SegmentedStorage storage;
   private final ShardErasure erasure;
+  private final RecordExpiry expiry;
   private final OperationTable operations;
   private final PaymentLifecycle lifecycle;
   private final AttemptOutcomes attemptOutcomes = new AttemptOutcomes(this);
@@ -65,17 +66,19 @@ final class AppliedState implements ShardState {
     this.journalTimeMs = image.getJournalTimeMs();
     this.recoveryId = image.getRecoveryId();
     ErasureTable erasures = new ErasureTable(storage);
+    this.expiry = new RecordExpiry(storage, erasures);
     this.erasure = new ShardErasure(storage, erasures, this::streamUnresolvedReferences);
     this.operations = new OperationTable(shard, scheduler, storage, erasures, image);
     this.lifecycle =
         new PaymentLifecycle(
             storage, operations, payment -> getSettlement().findLostCapture(payment));
     this.accounts = new MerchantAccounts(storage);
-    this.listings = new MerchantListings(shard, storage, accounts);
+    this.listings = new MerchantListings(shard, storage, accounts, expiry::getExpiredTimeMs);
     this.eventLog = new EventLog(storage, image.getEventLog());
     this.webhookOutbox = new WebhookOutbox(storage);
     this.ledger = new Ledger(storage, accounts, image.getLedger());
     this.auditor = new LedgerAuditor(bulkReads, storage, operations, ledger);
+    auditor.setMinStartSequence(expiry.getAuditSequence());
     this.transitions = new OperationTransitions(this);
     this.adopter = new OperationAdopter(this);
     this.settlement = settlementLoader.loadState(this, image.getSettlement());
@@ -113,6 +116,10 @@ final class AppliedState implements ShardState {
       case SEALED_SEGMENT -> {
         storage.applySeal(command.getSealedSegment());
         erasure.getTable().handleSeal(command.getSealedSegment());
+      }
+      case EXPIRY -> {
+        expiry.applyCommand(command.getExpiry());
+        auditor.setMinStartSequence(expiry.getAuditSequence());
       }
       case ERASURE ->
           skipSequences(
@@ -189,6 +196,8 @@ final class AppliedState implements ShardState {
   public SegmentedStorage getStorage() {
     return storage;
   }
+
+  
 
   @Override
   public Ledger getLedger() {
@@ -337,6 +346,10 @@ final class AppliedState implements ShardState {
   /** Returns the id of the last recovery whose gap is applied. */
   long getRecoveryId() {
     return recoveryId;
+  }
+
+  RecordExpiry getExpiry() {
+    return expiry;
   }
 
   ShardErasure getErasure() {

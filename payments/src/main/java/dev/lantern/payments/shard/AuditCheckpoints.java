@@ -31,6 +31,16 @@ final class AuditCheckpoints {
     return findFirstInRange(previous.getEndSequence() + 1, Long.MAX_VALUE, false);
   }
 
+  /** Returns the first checkpoint whose sums include every record below {@code sequence}. */
+  Optional<AuditCheckpoint> findFirstCovering(long sequence) {
+    Optional<AuditCheckpoint> checkpoint = findFirstInRange(sequence, Long.MAX_VALUE, false);
+    while (checkpoint.isPresent()
+        && checkpoint.get().getOpenSequencesList().stream().anyMatch(open -> open < sequence)) {
+      checkpoint = findNext(checkpoint.get());
+    }
+    return checkpoint;
+  }
+
   long getAdoptionCount() {
     byte[] value = storage.findEntry(createKey(ADOPTION_COUNT_KEY));
     return value == null ? 0 : ByteBuffer.wrap(value).getLong();

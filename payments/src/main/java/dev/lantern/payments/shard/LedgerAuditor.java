@@ -38,6 +38,7 @@ final class LedgerAuditor {
   private final Ledger ledger;
   private final AuditCheckpoints checkpoints;
   private @Nullable Run run;
+  private long minStartSequence;
 
   LedgerAuditor(
       BulkReadQueue bulkReads, SegmentedStorage storage, OperationTable operations, Ledger ledger) {
@@ -57,6 +58,16 @@ final class LedgerAuditor {
     if (run == null || run.auditId != command.getAuditId()) {
       run = new Run(command, journalIndex);
       bulkReads.submitSteps(run::runStep);
+    }
+  }
+
+  /** Makes audits start after the expired records, and cancels one that would miss some. */
+  void setMinStartSequence(long sequence) {
+    minStartSequence = sequence;
+    if (run != null
+        && run.report.getStatus() == AuditReport.Status.RUNNING
+        && run.mayReadBelow(storage.getExpiredEnd())) {
+      cancelAudit();
     }
   }
 
@@ -109,7 +120,8 @@ final class LedgerAuditor {
     private Run(ShardCommand command, long journalIndex) {
       AuditScope scope = command.getAuditScope();
       boolean isBounded = scope.getMaxRecordCount() > 0;
-      AuditCheckpoint start = checkpoints.findLast(scope.getFirstSequence());
+      AuditCheckpoint start =
+          checkpoints.findLast(Math.max(scope.getFirstSequence(), minStartSequence));
       this.auditId = command.getAuditId();
       this.hasScope = command.hasAuditScope();
       this.audit = new LedgerAudit(ledger, start.getSums());
@@ -149,6 +161,11 @@ final class LedgerAuditor {
         return false;
       }
       return true;
+    }
+
+    private boolean mayReadBelow(long sequence) {
+      return nextSequence < sequence
+          || earlierSequences.stream().anyMatch(earlier -> earlier < sequence);
     }
 
     private boolean isPartial() {

@@ -11,6 +11,7 @@ import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.ShardImage;
+import dev.lantern.replication.segment.SegmentedStorage;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.Collection;
 import java.util.HashMap;
@@ -28,7 +29,7 @@ final class OperationTable {
 
   private final int shard;
   private final Scheduler scheduler;
-  private final ShardStorage storage;
+  private final SegmentedStorage storage;
   private final ErasureTable erasures;
   private final SequenceMap<OpenOperation> openOperations = new SequenceMap<>();
   private final Map<String, int[]> openCountsByAcquirer = new HashMap<>();
@@ -42,7 +43,7 @@ final class OperationTable {
   OperationTable(
       int shard,
       Scheduler scheduler,
-      ShardStorage storage,
+      SegmentedStorage storage,
       ErasureTable erasures,
       ShardImage image) {
     this.erasures = erasures;
@@ -146,6 +147,12 @@ final class OperationTable {
     return operation;
   }
 
+  /** Returns the operation that an index names, or null if that has expired. */
+  @Nullable Operation findUnexpiredOperation(long sequence) {
+    long reference = References.createReference(shard, sequence);
+    return sequence < storage.getExpiredEnd() ? findOperation(reference) : getOperation(reference);
+  }
+
   /** Probes linearly from {@code keyHash}, comparing the whole key, so collisions are harmless. */
   KeySlot probeKey(long keyHash, int merchant, ByteString idempotencyKey) {
     for (long slot = keyHash; ; slot++) {
@@ -153,8 +160,9 @@ final class OperationTable {
       if (sequence == ShardStorage.NO_SEQUENCE) {
         return new KeySlot(slot, null);
       }
-      Operation operation = getOperation(References.createReference(shard, sequence));
-      if (operation.getMerchant() == merchant
+      Operation operation = findUnexpiredOperation(sequence);
+      if (operation != null
+          && operation.getMerchant() == merchant
           && operation.getIdempotencyKey().equals(idempotencyKey)) {
         return new KeySlot(slot, operation);
       }

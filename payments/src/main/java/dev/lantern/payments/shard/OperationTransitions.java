@@ -53,6 +53,10 @@ final class OperationTransitions {
   }
 
   @Nullable Operation applyIntent(IntentCommand command) {
+    if (state.getExpiry().hasExpiredRoot(command.getRequest())) {
+      return null;
+    }
+
     // The leader checked this too, but an earlier proposal may have changed the payment since.
     if (!(lifecycle.checkAdmission(command.getRequest(), state.getFormatVersion())
         instanceof Admission.Admitted admitted)) {
@@ -86,6 +90,7 @@ final class OperationTransitions {
       operations.indexKey(keySlot, intent.getReference());
     }
     state.getErasure().recordIntent(intent);
+    state.getExpiry().recordIntent(intent);
     listIntent(intent);
     if (!Operations.isExternal(kind)) {
       return decideOperation(intent, Outcome.APPROVED, Decision.getDefaultInstance());

@@ -56,6 +56,7 @@ final class PaymentShardLeader implements ShardLeader {
   private final AcquirerUsageTracker usageTracker;
   private final SegmentSealer sealer;
   private final ErasureScheduler erasureScheduler;
+  private final RecordExpirer recordExpirer;
   private Cancellable sweepTimer;
   private boolean isStopped;
 
@@ -97,6 +98,7 @@ final class PaymentShardLeader implements ShardLeader {
         new LostCancellationSearch(scheduler, state, leadership, settlement, expirer);
     this.usageTracker = new AcquirerUsageTracker(state, environment, proposer);
     this.sealer = new SegmentSealer(scheduler, state, leadership, proposer);
+    this.recordExpirer = new RecordExpirer(environment, state, leadership, proposer);
     this.erasureScheduler = new ErasureScheduler(environment, state, leadership, proposer);
     this.sweepTimer = scheduler.schedule(0, this::sweepOperations);
     leadership.registerHandler(BeginIntent.getDefaultInstance(), intents::handleBeginIntent);
@@ -161,6 +163,7 @@ final class PaymentShardLeader implements ShardLeader {
     usageTracker.stop();
     sealer.stop();
     erasureScheduler.stop();
+    recordExpirer.stop();
     settlement.stop();
   }
 

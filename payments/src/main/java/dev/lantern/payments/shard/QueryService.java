@@ -4,7 +4,6 @@ import com.google.protobuf.Message;
 import dev.lantern.payments.operation.Attempts;
 import dev.lantern.payments.operation.KeyHash;
 import dev.lantern.payments.operation.Operations;
-import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.EventBatch;
 import dev.lantern.payments.proto.FindOperation;
@@ -111,8 +110,11 @@ final class QueryService {
     EventBatch.Builder batch = EventBatch.newBuilder().setEventCount(eventLog.getEventCount());
     int byteCount = 0;
     for (long sequence : eventLog.readSequences(query.getFirstPosition(), query.getLimit())) {
-      long reference = References.createReference(state.getShard(), sequence);
-      OperationView event = createView(state.getOperations().getOperation(reference), true);
+      // An empty view belongs to no merchant, and keeps the positions of the others.
+      OperationView event =
+          state.getOperations().findUnexpiredOperation(sequence) instanceof Operation operation
+              ? createView(operation, true)
+              : OperationView.getDefaultInstance();
       batch.addViews(event);
       byteCount += event.getSerializedSize();
       if (byteCount >= MAX_EVENT_BATCH_BYTES) {

@@ -95,7 +95,7 @@ record RecordDependencies(AppliedState state) {
               references);
       case SKIPPED_SEQUENCE_COUNT -> addPendingReferences(references);
       case PAYOUT -> addPayoutReference(command.getPayout(), references);
-      case WEBHOOK_PROGRESS, SEALED_SEGMENT, AUDIT_CHECKPOINT, ERASURE -> {}
+      case WEBHOOK_PROGRESS, SEALED_SEGMENT, AUDIT_CHECKPOINT, ERASURE, EXPIRY -> {}
       default -> addNamedReferences(command, references);
     }
   }
@@ -160,7 +160,7 @@ record RecordDependencies(AppliedState state) {
     }
   }
 
-  private void addRelatives(Operation operation, List<Long> references) {
+  void addRelatives(Operation operation, List<Long> references) {
     references.add(operation.getPaymentReference());
     references.add(operation.getParentReference());
     references.add(operation.getDeferral().getOpenReference());

@@ -2,7 +2,6 @@ package dev.lantern.payments.shard;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.payments.operation.KeyHash;
-import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.Revision;
@@ -75,11 +74,9 @@ final class RevisionIndex {
       if (sequence == ShardStorage.NO_SEQUENCE) {
         return new OperationTable.KeySlot(slot, null);
       }
-      Operation operation =
-          operations.getOperation(
-              References.createReference(References.getShard(rootReference), sequence));
-      Revision revision = operation.getRevision();
-      if (revision.getRootReference() == rootReference && revision.getNumber() == number) {
+      if (operations.findUnexpiredOperation(sequence) instanceof Operation operation
+          && operation.getRevision().getRootReference() == rootReference
+          && operation.getRevision().getNumber() == number) {
         return new OperationTable.KeySlot(slot, operation);
       }
     }

@@ -21,7 +21,7 @@ final class MerchantListingsTest {
   private final ShardStorage storage =
       new MemoryShardStorage(new SimulatedWorld(1).startProcess("store"));
   private final MerchantListings listings =
-      new MerchantListings(1, storage, new MerchantAccounts(storage));
+      new MerchantListings(1, storage, new MerchantAccounts(storage), () -> 0);
 
   @ParameterizedTest
   @ValueSource(ints = {1, 7, 200})

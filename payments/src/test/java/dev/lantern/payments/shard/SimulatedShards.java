@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.lantern.common.config.ErasureSettings;
 import dev.lantern.common.rpc.Rpc;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
@@ -80,6 +81,7 @@ final class SimulatedShards {
   final Topology topology;
   private final Map<String, Rpc> rpcs = new HashMap<>();
   private final TestShardGroup systemShard;
+  private final ErasureSettings erasureSettings;
   private long epoch = 1;
 
   SimulatedShards(int shardCount) {
@@ -87,6 +89,11 @@ final class SimulatedShards {
   }
 
   SimulatedShards(int shardCount, long seed) {
+    this(shardCount, seed, ErasureSettings.DEFAULT);
+  }
+
+  SimulatedShards(int shardCount, long seed, ErasureSettings erasureSettings) {
+    this.erasureSettings = erasureSettings;
     world = new SimulatedWorld(seed);
     topology =
         new Topology(
@@ -366,7 +373,7 @@ final class SimulatedShards {
         List.of(),
         loader,
         usageByShard,
-        ErasureContext.createDefault());
+        new ErasureContext(erasureSettings, new HashMap<>()));
   }
 
   void publishView() {

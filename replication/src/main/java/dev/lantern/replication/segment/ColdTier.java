@@ -60,10 +60,18 @@ public final class ColdTier implements SegmentCopies {
 
   /** Deletes the file and the object of an expired segment. False means: repeat. */
   public void deleteSegment(SealedSegment segment, Consumer<Boolean> onDeleted) {
-    inventory.removeSegment(segment);
+    String name = SegmentFormat.getFileName(segment);
+    // The verification stays until the object is gone, so that a failed deletion is repeated.
     files
         .getColdStorage()
-        .deleteObject(SegmentFormat.getFileName(segment), inventory.bindToState(onDeleted));
+        .deleteObject(
+            name,
+            inventory.bindToState(isDeleted -> {
+              if (isDeleted) {
+                inventory.removeSegment(segment);
+              }
+              onDeleted.accept(isDeleted);
+            }));
   }
 
   /** Stores another node's copy. The result is false if {@code file} does not match. */

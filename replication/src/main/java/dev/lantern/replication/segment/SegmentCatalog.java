@@ -18,13 +18,38 @@ import org.jspecify.annotations.Nullable;
 final class SegmentCatalog {
   private static final byte KEY_PREFIX = 0x3E;
 
+  /** The row with the expired end and the released end. */
+  private static final byte[] EXPIRY_KEY = {0x3B};
+
   private final ShardStorage storage;
+  private long expiredEnd;
+  private long releasedEnd;
   private long[] endSequences = new long[16];
   private int segmentCount;
   private @Nullable SealedSegment lastRead;
 
   SegmentCatalog(ShardStorage storage) {
     this.storage = storage;
+    if (storage.findEntry(EXPIRY_KEY) instanceof byte[] value) {
+      expiredEnd = ByteBuffer.wrap(value).getLong(0);
+      releasedEnd = ByteBuffer.wrap(value).getLong(Long.BYTES);
+    }
+  }
+
+  long getExpiredEnd() {
+    return expiredEnd;
+  }
+
+  long getReleasedEnd() {
+    return releasedEnd;
+  }
+
+  void storeExpiry(long newExpiredEnd, long newReleasedEnd) {
+    expiredEnd = newExpiredEnd;
+    releasedEnd = newReleasedEnd;
+    storage.putEntry(
+        EXPIRY_KEY,
+        ByteBuffer.allocate(2 * Long.BYTES).putLong(expiredEnd).putLong(releasedEnd).array());
   }
 
   /** Loads the catalog, and passes each segment to {@code visitor} in ascending order. */

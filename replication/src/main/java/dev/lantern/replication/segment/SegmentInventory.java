@@ -149,7 +149,17 @@ public final class SegmentInventory {
     addAbsent(SegmentFormat.getFileName(segment), segment.getEndSequence());
   }
 
+  void forgetReleasedSegments() {
+    long releasedEnd = catalog.getReleasedEnd();
+    missingEnds.headSet(releasedEnd, true).clear();
+    evictedEnds.headSet(releasedEnd, true).clear();
+    demands.keySet().removeIf(endSequence -> endSequence <= releasedEnd);
+  }
+
   private void addAbsent(String name, long endSequence) {
+    if (endSequence <= catalog.getReleasedEnd()) {
+      return;
+    }
     if (cold.findVerifiedRevision(name).isPresent()) {
       evictedEnds.add(endSequence);
     } else {
@@ -284,7 +294,7 @@ public final class SegmentInventory {
 
   List<SealedSegment> listSegments(long afterSequence, int maxCount) {
     List<SealedSegment> segments = new ArrayList<>();
-    long sequence = afterSequence;
+    long sequence = Math.max(afterSequence, catalog.getReleasedEnd());
     while (sequence < catalog.getSealedEnd() && segments.size() < maxCount) {
       segments.add(catalog.getSegment(sequence));
       sequence = segments.getLast().getEndSequence();

@@ -6,14 +6,14 @@ import dev.lantern.replication.proto.SealedSegment;
 import dev.lantern.replication.storage.SegmentFiles;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Brings one replica's segment files and cold objects up to their erasure revisions, one segment at
- * a time. Each copy's header says how far it is, so a pass after a restart repeats no rewrite.
+ * Brings one replica's segment files and cold objects up to their erasure revisions, and deletes
+ * those that have expired. Each copy's header says how far it is, so a pass after a restart repeats
+ * no rewrite.
  */
 public final class SegmentRewriter {
   private static final long MAX_FIRST_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -62,13 +62,19 @@ public final class SegmentRewriter {
   }
 
   private void visitSegmentAfter(long sequence) {
-    List<SealedSegment> next = storage.listSegments(sequence, 1);
-    if (next.isEmpty()) {
+    if (sequence >= storage.getSealedEnd()) {
       scheduleStep(0, periodNanos);
       return;
     }
-    SealedSegment segment = next.getFirst();
-    updateLocalFile(segment, isRewritten -> updateObject(segment, isRewritten));
+    SealedSegment segment = inventory.getSegment(sequence + 1);
+    if (segment.getEndSequence() > storage.getReleasedEnd()) {
+      updateLocalFile(segment, isRewritten -> updateObject(segment, isRewritten));
+    } else if (isLocal(segment) || coldTier.findObjectRevision(segment).isPresent()) {
+      coldTier.deleteSegment(
+          segment, _ -> scheduleStep(segment.getEndSequence(), STEP_DELAY_NANOS));
+    } else {
+      scheduleStep(segment.getEndSequence(), STEP_DELAY_NANOS);
+    }
   }
 
   /** Passes to {@code onUpdated} whether the whole file was read. */

@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>from the sealed end on, in the hot table;
  *   <li>below it, in a segment;
- *   <li>in the general table, if it was not final when its range was sealed.
+ *   <li>in the general table, if it was not final when its range was sealed, or if it has outlived
+ *       its expired segment.
  * </ul>
  *
  * <p>Until a segment has a local file, the hot table has either all of its records or none. The
@@ -112,6 +113,9 @@ public final class SegmentedStorage extends ForwardingShardStorage {
     if (sequence >= catalog.getSealedEnd()) {
       return storage.findRecord(sequence);
     }
+    if (sequence < catalog.getExpiredEnd()) {
+      return storage.findEntry(createLateKey(sequence));
+    }
     SealedSegment segment = catalog.getSegment(sequence);
     if (!SegmentCatalog.hasRecord(segment, sequence)) {
       return storage.findEntry(createLateKey(sequence));
@@ -131,7 +135,10 @@ public final class SegmentedStorage extends ForwardingShardStorage {
 
   @Override
   public void scanRecords(long firstSequence, RecordVisitor visitor) {
-    long sequence = Math.max(0, firstSequence);
+    if (!scanLateRecords(Math.max(0, firstSequence), catalog.getExpiredEnd(), visitor)) {
+      return;
+    }
+    long sequence = Math.max(catalog.getExpiredEnd(), firstSequence);
     while (sequence < catalog.getSealedEnd()) {
       SealedSegment segment = catalog.getSegment(sequence);
       if (!scanLateRecords(sequence, segment.getFirstSequence(), visitor)) {
@@ -279,7 +286,38 @@ public final class SegmentedStorage extends ForwardingShardStorage {
     return storage.findRecord(sequence) != null;
   }
 
-  /** Overwrites a record that {@link #scanLateRecords} has visited. */
+  /** Returns the end of the segments whose records no read returns. */
+  public long getExpiredEnd() {
+    return catalog.getExpiredEnd();
+  }
+
+  /** Returns the end of the expired segments whose copies may be deleted. */
+  public long getReleasedEnd() {
+    return catalog.getReleasedEnd();
+  }
+
+  /** Leaves only the late records below {@code endSequence}, which is the end of a segment. */
+  public void expireSegments(long endSequence) {
+    catalog.storeExpiry(Math.max(endSequence, getExpiredEnd()), getReleasedEnd());
+  }
+
+  /** Stops keeping copies of the expired segments up to {@code endSequence}. */
+  public void releaseSegments(long endSequence) {
+    if (endSequence > getReleasedEnd() && endSequence <= getExpiredEnd()) {
+      catalog.storeExpiry(getExpiredEnd(), endSequence);
+      inventory.forgetReleasedSegments();
+    }
+  }
+
+  public boolean hasLateRecord(long sequence) {
+    return storage.findEntry(createLateKey(sequence)) != null;
+  }
+
+  public void deleteLateRecord(long sequence) {
+    storage.deleteEntry(createLateKey(sequence));
+  }
+
+  /** Overwrites a late record, or stores a copy of a record whose segment is about to expire. */
   public void replaceLateRecord(long sequence, byte[] record) {
     storage.putEntry(createLateKey(sequence), record);
   }

@@ -143,7 +143,7 @@ final class ClusterLayout {
         /* coldStorage= */ null,
         settings.erasureSeconds() == 0
             ? null
-            : new ErasureSettings(lifetime, lifetime, settings.erasureSeconds() + "s"));
+            : new ErasureSettings(lifetime, lifetime, settings.erasureSeconds() + "s", null));
   }
 
   /** Returns the nodes as those of {@code site} see them with direct links. */

@@ -5,6 +5,7 @@ import dev.lantern.common.config.ErasureSettings;
 import dev.lantern.common.runtime.MessageTypes;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.erasure.RecordErasure;
+import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.proto.ErasureMark;
@@ -19,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -105,7 +107,16 @@ public final class Inspection {
   }
 
   public void checkSegment(byte[] file) {
-    Stream.of(SegmentFormat.decodeFile(file)).filter(Objects::nonNull).forEach(this::checkRecord);
+    List<byte[]> records =
+        Stream.of(SegmentFormat.decodeFile(file)).filter(Objects::nonNull).toList();
+    records.forEach(this::checkRecord);
+    if (settings.findRetention().orElse(null) instanceof Duration retention
+        && records.stream()
+            .map(Records::parseOperation)
+            .allMatch(operation ->
+                Operations.getDecidedAtMs(operation) < dueTimeMs - retention.toMillis())) {
+      addProblem("holds only records that are past the retention");
+    }
   }
 
   public void checkRecord(byte[] record) {

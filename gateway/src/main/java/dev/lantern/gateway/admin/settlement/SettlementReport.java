@@ -4,6 +4,7 @@ import static dev.lantern.gateway.admin.settlement.SpreadsheetCells.formatAmount
 import static dev.lantern.gateway.admin.settlement.SpreadsheetCells.formatText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lantern.common.admin.AdminException;
 import dev.lantern.gateway.admin.settlement.SettlementAdminApi.TransactionView;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
@@ -20,6 +21,7 @@ import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
+import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +144,12 @@ final class SettlementReport {
     for (int shard = 1; shard <= reader.getShardCount(); shard++) {
       do {
         BatchPage page = reader.callShard(shard, request.build(), BatchPage.getDefaultInstance());
+        if (page.getIsExpired()) {
+          throw new AdminException(
+              HttpURLConnection.HTTP_GONE,
+              "The payments of acquirer=%s batch_id=%d are older than erasure.retention"
+                  .formatted(batch.getAcquirer(), batch.getBatchId()));
+        }
         for (int i = 0; i < page.getItemsCount(); i++) {
           visitor.visitLine(page.getItems(i), page.getOwners(i));
         }

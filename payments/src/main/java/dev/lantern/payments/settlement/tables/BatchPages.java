@@ -67,6 +67,9 @@ final class BatchPages {
   /** Returns a page of the added lines, followed by the records. */
   public BatchPage readPage(
       ReadBatchPage request, long firstSequence, long endSequence, boolean isSettled) {
+    if (isSettled && Math.max(1, firstSequence) < shard.getStorage().getExpiredEnd()) {
+      return BatchPage.newBuilder().setIsExpired(true).build();
+    }
     long cursor = request.getCursor();
     if (cursor != 0 && cursor < ADJUSTMENT_CURSOR) {
       return scanRecords(request, firstSequence, endSequence, isSettled);

@@ -1,0 +1,160 @@
+package dev.lantern.payments.shard;
+
+import dev.lantern.common.config.ErasureSettings;
+import dev.lantern.common.runtime.Cancellable;
+import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.common.runtime.WallClock;
+import dev.lantern.payments.proto.AuditCheckpoint;
+import dev.lantern.payments.proto.ExpiryCommand;
+import dev.lantern.payments.proto.ShardCommand;
+import dev.lantern.replication.cluster.ClusterFormat;
+import dev.lantern.replication.proto.ClusterView;
+import dev.lantern.replication.proto.SealedSegment;
+import dev.lantern.replication.segment.SegmentedStorage;
+import dev.lantern.replication.shard.Leadership;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+
+/** Proposes one term's expiries, oldest segment first, if the operator has set a retention. */
+final class RecordExpirer {
+  private static final long STEP_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(10);
+
+  /** Every replica has a checkpoint after an expiry by then, so no replay reads its segments. */
+  private static final long RELEASE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final Scheduler scheduler;
+  private final AppliedState state;
+  private final SegmentedStorage storage;
+  private final Leadership leadership;
+  private final Proposer proposer;
+  private final Optional<Duration> retention;
+  private final long periodNanos;
+  private Cancellable timer;
+  private long releasableEnd;
+  private long releaseDueNanos;
+
+  RecordExpirer(
+      PaymentShard.Environment environment,
+      AppliedState state,
+      Leadership leadership,
+      Proposer proposer) {
+    ErasureSettings settings = environment.erasure().settings();
+    this.scheduler = environment.scheduler();
+    this.state = state;
+    this.storage = state.getStorage();
+    this.leadership = leadership;
+    this.proposer = proposer;
+    this.retention = settings.findRetention();
+    this.periodNanos = Math.min(MAX_PERIOD_NANOS, settings.getPassInterval().toNanos() / 4);
+    this.timer =
+        retention.isEmpty() ? () -> {} : scheduler.schedule(RETRY_DELAY_NANOS, this::startPass);
+  }
+
+  void stop() {
+    timer.cancel();
+  }
+
+  private void startPass() {
+    if (!canExpire()) {
+      schedulePass();
+      return;
+    }
+    releaseSegmentsIfDue();
+    WallClock clock = scheduler.getWallClock();
+    long cutoffMs =
+        Math.min(clock.getMillis(), clock.getSystemMillis()) - retention.orElseThrow().toMillis();
+    List<SealedSegment> oldest = storage.listSegments(storage.getExpiredEnd(), 1);
+    if (oldest.isEmpty() || findCheckpoint(oldest.getFirst()).isEmpty()) {
+      schedulePass();
+      return;
+    }
+    // The first scan commits nothing, and shows whether the segment can expire.
+    SealedSegment segment = oldest.getFirst();
+    runSteps(
+        new ExpiryPlanner(state, segment, cutoffMs),
+        (command, continuation) -> {
+          if (command.getIsLast()) {
+            proposeCommand(
+                ExpiryCommand.newBuilder()
+                    .setEndSequence(segment.getEndSequence())
+                    .setIsFirst(true),
+                () -> expireSegment(segment, cutoffMs));
+          } else {
+            continuation.run();
+          }
+        });
+  }
+
+  private void expireSegment(SealedSegment segment, long cutoffMs) {
+    runSteps(
+        new ExpiryPlanner(state, segment, cutoffMs),
+        (command, continuation) -> {
+          Optional<AuditCheckpoint> checkpoint = findCheckpoint(segment);
+          if (!canExpire() || checkpoint.isEmpty()) {
+            schedulePass();
+            return;
+          }
+          proposeCommand(
+              command.setAuditSequence(checkpoint.get().getEndSequence()),
+              command.getIsLast()
+                  ? () -> scheduleTask(RETRY_DELAY_NANOS, this::startPass)
+                  : continuation);
+        });
+  }
+
+  /** Passes each command of {@code planner} to {@code onPlanned}, with the task that continues. */
+  private void runSteps(
+      ExpiryPlanner planner, BiConsumer<ExpiryCommand.Builder, Runnable> onPlanned) {
+    Runnable nextStep = () -> runSteps(planner, onPlanned);
+    if (!storage.tryRead(planner::planRecords)) {
+      scheduleTask(RETRY_DELAY_NANOS, nextStep);
+    } else if (planner.isBlocked()) {
+      schedulePass();
+    } else if (planner.isComplete() || planner.hasFullCommand()) {
+      onPlanned.accept(planner.takeCommand(), () -> scheduleTask(STEP_DELAY_NANOS, nextStep));
+    } else {
+      scheduleTask(STEP_DELAY_NANOS, nextStep);
+    }
+  }
+
+  /** An adoption would delete the audit checkpoint that stands for the expired records. */
+  private boolean canExpire() {
+    ClusterView view = leadership.getClusterView();
+    return ClusterFormat.hasFormat4(view)
+        && !view.getRecoveryHold()
+        && !leadership.isAtCapacity()
+        && scheduler.getWallClock().hasReference()
+        && !state.getSettlement().mayLackTransactions(/* isHeld= */ false);
+  }
+
+  private Optional<AuditCheckpoint> findCheckpoint(SealedSegment segment) {
+    return state.getAuditor().getCheckpoints().findFirstCovering(segment.getEndSequence());
+  }
+
+  private void releaseSegmentsIfDue() {
+    long nowNanos = scheduler.getMonotonicNanos();
+    if (releasableEnd > storage.getReleasedEnd() && nowNanos - releaseDueNanos >= 0) {
+      proposeCommand(ExpiryCommand.newBuilder().setReleasedEnd(releasableEnd), () -> {});
+    } else if (releasableEnd <= storage.getReleasedEnd()) {
+      releasableEnd = storage.getExpiredEnd();
+      releaseDueNanos = nowNanos + RELEASE_DELAY_NANOS;
+    }
+  }
+
+  private void proposeCommand(ExpiryCommand.Builder command, Runnable onApplied) {
+    proposer.proposeCommand(ShardCommand.newBuilder().setExpiry(command), _ -> onApplied.run());
+  }
+
+  private void schedulePass() {
+    scheduleTask(periodNanos, this::startPass);
+  }
+
+  private void scheduleTask(long delayNanos, Runnable task) {
+    timer = scheduler.schedule(delayNanos, task);
+  }
+}

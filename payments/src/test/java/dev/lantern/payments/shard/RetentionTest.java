@@ -1,0 +1,242 @@
+package dev.lantern.payments.shard;
+
+import static dev.lantern.payments.shard.SimulatedShards.MERCHANT;
+import static dev.lantern.payments.shard.SimulatedShards.STORES;
+import static dev.lantern.payments.shard.SimulatedShards.createFollowUp;
+import static dev.lantern.payments.shard.SimulatedShards.createPayment;
+import static dev.lantern.payments.shard.SimulatedShards.createSale;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.lantern.common.config.ErasureSettings;
+import dev.lantern.payments.client.SubmissionResult;
+import dev.lantern.payments.operation.Records;
+import dev.lantern.payments.operation.Revisions;
+import dev.lantern.payments.proto.AuditReport;
+import dev.lantern.payments.proto.AuditScope;
+import dev.lantern.payments.proto.AuditStarted;
+import dev.lantern.payments.proto.Balance;
+import dev.lantern.payments.proto.EventBatch;
+import dev.lantern.payments.proto.FindOperation;
+import dev.lantern.payments.proto.ListOperations;
+import dev.lantern.payments.proto.Listing;
+import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.OperationKind;
+import dev.lantern.payments.proto.OperationPage;
+import dev.lantern.payments.proto.OperationView;
+import dev.lantern.payments.proto.ReadEvents;
+import dev.lantern.payments.proto.Rejection;
+import dev.lantern.payments.proto.StartAudit;
+import dev.lantern.replication.proto.SealedSegment;
+import dev.lantern.replication.segment.SegmentFormat;
+import dev.lantern.replication.storage.SegmentFiles;
+import dev.lantern.replication.storage.ShardStorage;
+import dev.lantern.testkit.SimulatedProcess;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** The first minute's payments are in batch 1, which is the only one that can settle. */
+class RetentionTest {
+  private static final ErasureSettings SETTINGS = new ErasureSettings("10s", null, "28s", "600d");
+
+  private SimulatedShards cluster = new SimulatedShards(1, 1, SETTINGS);
+
+  @Test
+  void expiresRecordsAndKeysTogetherAndKeepsTheBalances() {
+    Operation sale = submit(createSale("sale", 500));
+    submit(createFollowUp(OperationKind.REFUND, "refund", sale, 100));
+    Operation card =
+        submit(
+            createPayment(OperationKind.PAYMENT_METHOD, "card", 0).toBuilder()
+                .setEncryptedCard(ByteString.copyFromUtf8("card"))
+                .build());
+    settleAndCheck();
+    Balance balance = cluster.getBalance(MERCHANT);
+    List<String> files = listSegmentNames();
+
+    advanceToDay(599);
+    assertThat(exists(sale)).isTrue();
+    advanceToDay(601);
+
+    assertThat(exists(sale)).isFalse();
+    assertThat(cluster.findByKey("refund").hasOperation()).isFalse();
+    assertThat(cluster.findByKey("card").getOperation()).isEqualTo(card);
+    assertThat(cluster.getBalance(MERCHANT)).isEqualTo(balance);
+    assertThat(cluster.submitOperation(createFollowUp(OperationKind.REFUND, "late", sale, 100)))
+        .isEqualTo(new SubmissionResult.Rejected(Rejection.PAYMENT_NOT_FOUND));
+    assertThat(files).isNotEmpty();
+    for (String store : STORES) {
+      SegmentFiles segments = cluster.shards.getFirst().getStorage(store).getSegmentFiles();
+      assertThat(files).allMatch(name -> segments.findSize(name).isEmpty());
+    }
+
+    // The key's new payment is replayed like any other.
+    Operation second = submit(createSale("sale", 700));
+    cluster.shards.getFirst().restartFollower();
+    cluster.changeLeaders("b-store", true);
+    assertThat(submit(createSale("sale", 700))).isEqualTo(second);
+    assertThat(
+            cluster.listAllPages(
+                ListOperations.newBuilder()
+                    .setMerchant(MERCHANT)
+                    .addListings(Listing.PAYMENTS)
+                    .setLimit(10)))
+        .flatMap(OperationPage::getViewsList)
+        .map(OperationView::getOperation)
+        .containsExactly(second);
+    assertThat(
+            cluster
+                .callLeader(
+                    1,
+                    ReadEvents.newBuilder().setLimit(10).build(),
+                    EventBatch.getDefaultInstance())
+                .getViewsList())
+        .map(OperationView::hasOperation)
+        .containsExactly(false, false, true);
+    checkLedger();
+  }
+
+  @Test
+  void keepsAFamilyUntilItsNewestRecordExpires() {
+    Operation checkout = submit(createPayment(OperationKind.CHECKOUT, "checkout", 500));
+    Operation unrelated = submit(createSale("unrelated", 500));
+    settleAndCheck();
+    advanceToDay(300);
+    Operation update =
+        submit(
+            createPayment(OperationKind.CHECKOUT_UPDATE, "update", 600).toBuilder()
+                .setRevision(Revisions.createNextRevision(checkout))
+                .build());
+    settleAndCheck();
+
+    advanceToDay(601);
+    assertThat(List.of(checkout, unrelated, update))
+        .map(this::exists)
+        .containsExactly(true, false, true);
+    assertThat(submit(createPayment(OperationKind.CHECKOUT, "checkout", 500))).isEqualTo(checkout);
+    checkLedger();
+
+    advanceToDay(901);
+    assertThat(List.of(checkout, update)).noneMatch(this::exists);
+    checkLedger();
+  }
+
+  @Test
+  void neverLeavesARefundWithoutItsPaymentWheneverItArrives() {
+    Set<Boolean> outcomes = new HashSet<>();
+    for (int delayMs = 0; delayMs < 1_500; delayMs += 30) {
+      cluster = new SimulatedShards(1, 1, SETTINGS);
+      Operation sale = submit(createSale("sale", 500));
+      settleAndCheck();
+      setClockToDay(601);
+      cluster.changeLeaders("a-store", true);
+      cluster.runForSeconds(0.5 + delayMs / 1_000.0);
+
+      Operation request = createFollowUp(OperationKind.REFUND, "refund", sale, 100);
+      boolean isRefunded = cluster.submitOperation(request) instanceof SubmissionResult.Completed;
+      cluster.runForSeconds(5);
+
+      outcomes.add(isRefunded);
+      assertThat(exists(sale)).as("delayMs=%d", delayMs).isEqualTo(isRefunded);
+      assertThat(cluster.findByKey("refund").hasPayment()).isEqualTo(isRefunded);
+      checkLedger();
+    }
+    assertThat(outcomes).containsExactlyInAnyOrder(true, false);
+  }
+
+  @Test
+  void waitsForSettlementAndForALedgerCheck() {
+    Operation unsettled = submit(createSale("sale", 500));
+    sealRecords();
+    checkLedger();
+    advanceToDay(601);
+    assertThat(exists(unsettled)).isTrue();
+
+    cluster = new SimulatedShards(1, 1, SETTINGS);
+    Operation unchecked = submit(createSale("sale", 500));
+    cluster.shards.getFirst().getSettlement().proposeSettlement();
+    advanceToDay(601);
+    assertThat(exists(unchecked)).isTrue();
+    checkLedger();
+    cluster.runForSeconds(5);
+    assertThat(exists(unchecked)).isFalse();
+  }
+
+  @Test
+  void expiresNothingByDefault() {
+    cluster = new SimulatedShards(1);
+    Operation sale = submit(createSale("sale", 500));
+    cluster.shards.getFirst().getSettlement().proposeSettlement();
+    advanceToDay(20);
+    checkLedger();
+    cluster.changeLeaders("a-store", true);
+    advanceToDay(10_000);
+    assertThat(exists(sale)).isTrue();
+  }
+
+  private void settleAndCheck() {
+    cluster.shards.getFirst().getSettlement().proposeSettlement();
+    sealRecords();
+    checkLedger();
+  }
+
+  /** The end of the cards' lifetime seals a short segment. */
+  private void sealRecords() {
+    SimulatedProcess leader = cluster.getProcess("a-store");
+    leader
+        .getWallClock()
+        .setReference(leader.getWallClock().getSystemMillis(), leader.getMonotonicNanos());
+    cluster.runForSeconds(20);
+  }
+
+  private void setClockToDay(int day) {
+    SimulatedProcess leader = cluster.getProcess("a-store");
+    leader.setWallClockErrorMillis(TimeUnit.DAYS.toMillis(day));
+    leader
+        .getWallClock()
+        .setReference(leader.getWallClock().getSystemMillis(), leader.getMonotonicNanos());
+  }
+
+  private void advanceToDay(int day) {
+    setClockToDay(day);
+    cluster.runForSeconds(70);
+  }
+
+  /** Checks from the earliest possible start, and commits the result. */
+  private void checkLedger() {
+    List<AuditReport> reports =
+        cluster.auditShard(1, StartAudit.newBuilder().setScope(AuditScope.getDefaultInstance()));
+    assertThat(reports.getFirst().getViolationsList()).isEmpty();
+    assertThat(reports.getLast()).isEqualTo(reports.getFirst());
+    cluster.callLeader(1, reports.getFirst().getCheckpoint(), AuditStarted.getDefaultInstance());
+  }
+
+  private List<String> listSegmentNames() {
+    ShardStorage storage = cluster.shards.getFirst().getStorage("a-store");
+    List<String> names = new ArrayList<>();
+    storage.scanEntries(
+        new byte[] {0x3E},
+        new byte[] {0x3F},
+        false,
+        (_, row) ->
+            names.add(
+                SegmentFormat.getFileName(
+                    Records.parseValue(SealedSegment.getDefaultInstance(), row))));
+    assertThat(names).allMatch(name -> storage.getSegmentFiles().findSize(name).isPresent());
+    return names;
+  }
+
+  private Operation submit(Operation request) {
+    return cluster.completeOperation(request).getOperation();
+  }
+
+  private boolean exists(Operation operation) {
+    return cluster
+        .findOperation(FindOperation.newBuilder().setReference(operation.getReference()))
+        .hasView();
+  }
+}
