@@ -1566,6 +1566,7 @@ components:
               required: [three_d_secure, checks]
               properties:
                 network_transaction_id: {type: string, description: Present if the card was saved.}
+                capture_before: {type: integer, description: "With manual capture: the expiry."}
                 three_d_secure:
                   type: [object, "null"]
                   additionalProperties: false

@@ -171,6 +171,8 @@ acquirers:
       early_reversal_blocks_original: true
     settlement:
       capture_kind: terminal      # or host
+      # sale_kind: single-message # only for a host that permits no separate capture
+      # compares_totals: true     # a host that refuses a close with other totals
       report_kind: transaction-list   # or none
       cutoff_time: "22:00"
       cutoff_zone: America/New_York

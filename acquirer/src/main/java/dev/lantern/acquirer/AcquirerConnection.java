@@ -10,6 +10,7 @@ import dev.lantern.common.FatalErrors;
 import dev.lantern.common.collections.SequenceMap;
 import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.payments.acquirer.AcquirerPort;
 import dev.lantern.payments.acquirer.AcquirerPort.LateResultHandler;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
@@ -34,7 +35,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
   /** How long after its timeout a call's response is still delivered, as a late result. */
   static final long LATE_RESPONSE_WINDOW_NANOS = SECONDS.toNanos(60);
 
-  private static final long BATCH_TIMEOUT_NANOS = SECONDS.toNanos(30);
+  private static final long LONG_TIMEOUT_NANOS = MILLISECONDS.toNanos(AcquirerPort.LONG_TIMEOUT_MS);
 
   /** Keeps the estimate of the round trip current on a connection that is never silent. */
   private static final int ECHO_PERIOD_TICKS = 2;
@@ -44,7 +45,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
       new WriteBufferWaterMark(16 << 20, 32 << 20);
 
   private record OpenCall(
-      long id, long reference, long sentAtNanos, boolean isBatchCall, QueuedCall queued) {
+      long id, long reference, long sentAtNanos, boolean hasLongTimeout, QueuedCall queued) {
     boolean isAuthorization() {
       return queued.call().hasAuthorize();
     }
@@ -201,7 +202,7 @@ final class AcquirerConnection implements AcquirerLink.Listener {
             callId,
             AcquirerLink.getReference(call),
             scheduler.getMonotonicNanos(),
-            isBatchCall(call),
+            hasLongTimeout(call),
             queued));
     if (call.getPaced() && !echoMonitor.isAwaitingResponse()) {
       writeEcho();
@@ -341,8 +342,8 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     List<OpenCall> overdueCalls =
         openCalls.values().stream()
             .takeWhile(call -> nowNanos - call.sentAtNanos() >= timeoutNanos)
-            .filter(
-                call -> !call.isBatchCall() || nowNanos - call.sentAtNanos() >= BATCH_TIMEOUT_NANOS)
+            .filter(call ->
+                !call.hasLongTimeout() || nowNanos - call.sentAtNanos() >= LONG_TIMEOUT_NANOS)
             .filter(call ->
                 !call.isAuthorization() || nowNanos - call.sentAtNanos() >= authorizationNanos)
             .toList();
@@ -402,9 +403,9 @@ final class AcquirerConnection implements AcquirerLink.Listener {
     close();
   }
 
-  private static boolean isBatchCall(AcquirerCall call) {
+  private static boolean hasLongTimeout(AcquirerCall call) {
     return switch (call.getKindCase()) {
-      case AUTHORIZE, CAPTURE, REFUND, INQUIRE, REVERSE, KIND_NOT_SET -> false;
+      case AUTHORIZE, CAPTURE, REFUND, INQUIRE, REVERSE, KIND_NOT_SET -> call.getHasLongTimeout();
       case LIST_TRANSACTIONS,
           UPLOAD_BATCH_PART,
           CLOSE_BATCH,

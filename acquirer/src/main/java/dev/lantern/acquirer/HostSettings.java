@@ -63,6 +63,11 @@ public final class HostSettings {
                   : DialectFile.SIMULATOR;
         };
     if (dialect != null) {
+      if (profile.settlement().capturesSalesSeparately()
+          && !dialect.messages().containsKey(MessageKind.AUTHORIZATION)) {
+        throw new IllegalArgumentException(
+            "the dialect has no authorization message: add it, or set settlement.sale_kind to single-message");
+      }
       getRequiredMessages(dialect).forEach(dialect::getMessage);
       createMacKeys(dialect);
     }

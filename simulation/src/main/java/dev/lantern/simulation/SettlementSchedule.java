@@ -7,6 +7,7 @@ import static dev.lantern.simulation.SettlementFault.MANUAL_CLOSE;
 import static dev.lantern.simulation.SettlementFault.RESTORE;
 
 import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.common.config.AcquirerProfile.SaleKind;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.simulation.acquirer.ModelAcquirer;
@@ -64,14 +65,20 @@ public final class SettlementSchedule {
   private long cutoffMs;
   private @Nullable SimulatedArchive archive;
 
-  private SettlementSchedule(long seed, Set<SettlementFault> chosenFaults, Consumer<String> trace) {
+  /** Every acquirer is a host with {@code saleKind}, unless that is null. */
+  SettlementSchedule(
+      long seed,
+      Set<SettlementFault> chosenFaults,
+      @Nullable SaleKind saleKind,
+      Consumer<String> trace) {
     world = new SimulatedWorld(seed);
     random = world.getRandom();
     Set<SettlementFault> drawnFaults = drawFaults();
     faults = chosenFaults.isEmpty() ? drawnFaults : EnumSet.copyOf(chosenFaults);
     cutoffMs = getNowMs() + START_UP_MS + TRAFFIC_BEFORE_DRAIN_MS + DRAIN_MARGIN_MS;
     cluster =
-        new SimulatedCluster(world, trace, drawProfiles(), SimulatedCluster.Purpose.SETTLEMENT);
+        new SimulatedCluster(
+            world, trace, drawProfiles(saleKind), SimulatedCluster.Purpose.SETTLEMENT);
     if (seed % 4 < 2) {
       cluster.useSmallSegments();
     }
@@ -101,12 +108,24 @@ public final class SettlementSchedule {
       Set<SettlementFault> chosenFaults,
       Consumer<String> trace,
       Consumer<SimulatedCluster> setup) {
-    SettlementSchedule schedule = new SettlementSchedule(seed, chosenFaults, trace);
+    SettlementSchedule schedule = new SettlementSchedule(seed, chosenFaults, null, trace);
     setup.accept(schedule.cluster);
     return schedule.run();
   }
 
-  private Schedule.Result run() {
+  List<ModelAcquirer> getAcquirers() {
+    return cluster.getAcquirerLinks().getAcquirers();
+  }
+
+  List<Operation> getAnswers() {
+    return merchants.getLastAnswers();
+  }
+
+  boolean hasRestore() {
+    return faults.contains(RESTORE);
+  }
+
+  Schedule.Result run() {
     cluster.addTrace("Faults: " + faults);
     RollingUpgrade upgrade = null;
     if (faults.contains(SettlementFault.UPGRADE)) {
@@ -310,15 +329,19 @@ public final class SettlementSchedule {
     return drawnFaults;
   }
 
-  private List<AcquirerProfile> drawProfiles() {
+  private List<AcquirerProfile> drawProfiles(@Nullable SaleKind saleKind) {
     LocalTime cutoffTime = LocalTime.ofInstant(Instant.ofEpochMilli(cutoffMs), ZoneOffset.UTC);
     // At five calls a second, one acquirer's backlog lasts longer than the drain margin.
     boolean hasBacklog = faults.contains(BACKLOG);
+    int callsPerSecond = hasBacklog ? 5 : 25;
     return Stream.of("x", "y")
         .limit(hasBacklog || random.nextInt(4) == 0 ? 1 : 2)
         .map(name ->
-            ModelProfiles.drawProfile(
-                name, random, hasBacklog ? 5 : 25, cutoffTime, DRAIN_MARGIN_MS))
+            saleKind == null
+                ? ModelProfiles.drawProfile(
+                    name, random, callsPerSecond, cutoffTime, DRAIN_MARGIN_MS)
+                : ModelProfiles.drawProfile(
+                    name, random, callsPerSecond, cutoffTime, DRAIN_MARGIN_MS, saleKind))
         .toList();
   }
 

@@ -171,6 +171,7 @@ final class SimulatedOperator {
               .map(approval ->
                   request
                       .setAction(Action.ADOPT)
+                      .setIsSale(approval.getIsCapturedSeparately())
                       .setMerchant(approval.getMerchant())
                       .setIdempotencyKey(findAdoptableKey(approval))
                       .setPaymentReference(

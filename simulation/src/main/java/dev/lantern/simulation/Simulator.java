@@ -33,6 +33,11 @@ public final class Simulator {
   @FunctionalInterface
   interface ScheduleRunner {
     Schedule.Result runSchedule(long seed, Consumer<String> trace);
+
+    /** Returns lines that the summary starts with. */
+    default String formatFigures() {
+      return "";
+    }
   }
 
   Simulator(ScheduleRunner runner) {
@@ -78,7 +83,7 @@ public final class Simulator {
   }
 
   String formatSummary() {
-    StringBuilder summary = new StringBuilder();
+    StringBuilder summary = new StringBuilder(runner.formatFigures());
     Map<String, List<Long>> seedsByCause = new TreeMap<>();
     failuresBySeed.forEach((seed, failure) ->
         seedsByCause.computeIfAbsent(describeCause(failure), _ -> new ArrayList<>()).add(seed));
@@ -117,6 +122,7 @@ public final class Simulator {
       case "slow" -> SlowSchedule::runSchedule;
       case "stale" -> StaleSchedule::runSchedule;
       case "cold" -> ColdSchedule::runSchedule;
+      case "sale-kinds" -> new SaleKindComparison();
       case "both" ->
           (seed, trace) ->
               findRunner(seed % 2 == 0 ? "replication" : "settlement").runSchedule(seed, trace);
@@ -142,7 +148,7 @@ public final class Simulator {
 
   private static void exitWithUsage() {
     System.err.println(
-        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|customers|slow|stale|cold|FAULT,...]");
+        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|customers|slow|stale|cold|sale-kinds|FAULT,...]");
     System.err.println("FAULT is one of " + List.of(SettlementFault.values()));
     System.exit(2);
   }

@@ -5,6 +5,7 @@ import dev.lantern.common.config.AcquirerProfile.CaptureKind;
 import dev.lantern.common.config.AcquirerProfile.Recovery;
 import dev.lantern.common.config.AcquirerProfile.ReportKind;
 import dev.lantern.common.config.AcquirerProfile.ReversalKey;
+import dev.lantern.common.config.AcquirerProfile.SaleKind;
 import dev.lantern.common.config.Endpoint;
 import dev.lantern.common.runtime.Location;
 import java.nio.file.Path;
@@ -36,16 +37,25 @@ enum AcquirerContract {
   }
 
   AcquirerProfile createProfile(LocalTime cutoffTimeUtc, Recovery recoveryLimits) {
-    return createProfile(ACQUIRER_NAME, 1, cutoffTimeUtc, recoveryLimits, DRAIN_MARGIN_MS);
+    return createProfile(
+        ACQUIRER_NAME, 1, cutoffTimeUtc, recoveryLimits, DRAIN_MARGIN_MS, SaleKind.SINGLE_MESSAGE);
   }
 
   AcquirerProfile createProfile(LocalTime cutoffTimeUtc, long drainMarginMs) {
-    return createProfile(ACQUIRER_NAME, 1, cutoffTimeUtc, recovery, drainMarginMs);
+    return createProfile(
+        ACQUIRER_NAME, 1, cutoffTimeUtc, recovery, drainMarginMs, SaleKind.SINGLE_MESSAGE);
+  }
+
+  /** Returns the profile of this host with a {@code saleKind}. All others have single messages. */
+  AcquirerProfile createHostProfile(
+      LocalTime cutoffTimeUtc, SaleKind saleKind, long drainMarginMs) {
+    return createProfile(ACQUIRER_NAME, 1, cutoffTimeUtc, recovery, drainMarginMs, saleKind);
   }
 
   /** Returns a profile with the weight 0. */
   AcquirerProfile createUnusedProfile(String name, LocalTime cutoffTimeUtc) {
-    return createProfile(name, 0, cutoffTimeUtc, recovery, DRAIN_MARGIN_MS);
+    return createProfile(
+        name, 0, cutoffTimeUtc, recovery, DRAIN_MARGIN_MS, SaleKind.SINGLE_MESSAGE);
   }
 
   private AcquirerProfile createProfile(
@@ -53,7 +63,8 @@ enum AcquirerContract {
       int weight,
       LocalTime cutoffTimeUtc,
       Recovery recoveryLimits,
-      long drainMarginMs) {
+      long drainMarginMs,
+      SaleKind saleKind) {
     Endpoint endpoint = new Endpoint("localhost", 1);
     return new AcquirerProfile(
         name,
@@ -71,6 +82,8 @@ enum AcquirerContract {
             this == A || this == C ? ReportKind.NONE : ReportKind.TRANSACTION_LIST,
             cutoffTimeUtc,
             ZoneOffset.UTC,
-            drainMarginMs));
+            drainMarginMs,
+            saleKind,
+            this == E));
   }
 }

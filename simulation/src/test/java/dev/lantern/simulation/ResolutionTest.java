@@ -330,4 +330,19 @@ class ResolutionTest {
   private static List<ModelTransaction> findLive(SettlementFixture fixture) {
     return fixture.acquirer.getTransactions().stream().filter(ModelTransaction::isLive).toList();
   }
+
+  @Test
+  void adoptsAnApprovalIfEveryInquiryIsSlowerThanTheCallTimeout() {
+    SettlementFixture fixture = new SettlementFixture(AcquirerContract.C, 1);
+    fixture.acquirer.approveAuthorizations();
+    fixture.cluster.getAcquirerLinks().setInquiryDelayMs(12_000);
+    fixture.acquirer.setMode(Mode.DROP_RESPONSES);
+    fixture.startPayments(10);
+    fixture.runFor(Duration.ofSeconds(5));
+    fixture.acquirer.setMode(Mode.NORMAL);
+
+    fixture.waitUntilResolved(Duration.ofSeconds(90));
+
+    assertThat(fixture.readOutcomes()).containsOnly(Outcome.APPROVED);
+  }
 }

@@ -56,7 +56,8 @@ abstract class ExceptionCommand implements Callable<Integer> {
         @Nullable String idempotencyKey,
         @Nullable String payment,
         @Nullable String refund,
-        @Nullable String paymentIntent) {}
+        @Nullable String paymentIntent,
+        @Nullable Boolean sale) {}
 
     @Option(names = "--merchant", paramLabel = "ID", description = "The merchant of the payments.")
     private @Nullable String merchant;
@@ -84,10 +85,16 @@ abstract class ExceptionCommand implements Callable<Integer> {
     private @Nullable String paymentIntent;
 
     @Option(
+        names = "--sale",
+        description =
+            "The merchant asked for automatic capture, although the host lists an authorization or a capture.")
+    private @Nullable Boolean sale;
+
+    @Option(
         names = "--file",
         paramLabel = "FILE",
         description =
-            "JSON Lines with id and, as needed, merchant, idempotency_key, payment_intent, payment and refund.")
+            "JSON Lines with id and, as needed, merchant, idempotency_key, payment_intent, sale, payment and refund.")
     private @Nullable Path file;
 
     Adopt() {
@@ -98,8 +105,8 @@ abstract class ExceptionCommand implements Callable<Integer> {
     @Override
     List<List<Item>> listPhases(List<String> ids) throws IOException {
       List<Line> lines = new ArrayList<>(file == null ? List.of() : readLines(file));
-      ids.forEach(
-          id -> lines.add(new Line(id, merchant, idempotencyKey, payment, refund, paymentIntent)));
+      ids.forEach(id ->
+          lines.add(new Line(id, merchant, idempotencyKey, payment, refund, paymentIntent, sale)));
       List<List<Item>> phases = List.of(new ArrayList<>(), new ArrayList<>());
       for (Line line : lines) {
         if (line.id() == null) {
@@ -111,7 +118,8 @@ abstract class ExceptionCommand implements Callable<Integer> {
                 line.idempotencyKey(),
                 line.payment(),
                 line.refund(),
-                line.paymentIntent());
+                line.paymentIntent(),
+                line.sale());
         phases.get(line.payment() == null ? 0 : 1).add(new Item(line.id(), body));
       }
       return phases;

@@ -94,7 +94,7 @@ final class IndependentHostIT {
           .map(it -> it.kind() == 'R' ? -it.amount() : it.amount())
           .containsExactlyInAnyOrderElementsOf(expectedAmounts);
       assertThat(live)
-          .filteredOn(it -> it.kind() == 'S')
+          .filteredOn(it -> it.kind() != 'R')
           .map(it -> List.of(18, 25, 41, 42, 43).stream().map(it.request()::get).toList())
           .containsOnly(
               List.of(

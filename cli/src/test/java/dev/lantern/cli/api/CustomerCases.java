@@ -146,6 +146,8 @@ abstract class CustomerCases {
     assertThat(describeCardUses(List.of(first, renewal, checkout)))
         .containsExactly(
             "first false true", "merchant_initiated true false", "customer_initiated true false");
+    assertThat(measureHoldHours(merchant, renewalForm)).isEqualTo(114);
+    assertThat(measureHoldHours(merchant, formatPayment(customer, card))).isEqualTo(168);
     Response charge = merchant.get("/v1/charges/" + first.getText("/latest_charge"));
     assertThat(charge.getText("/customer")).isEqualTo(customer);
     assertThat(charge.getText("/payment_method_details/card/three_d_secure/version"))
@@ -368,5 +370,12 @@ abstract class CustomerCases {
 
   private static Response delete(MerchantClient merchant, String path) {
     return merchant.sendUntilFinal(merchant.createRequest(path).DELETE());
+  }
+
+  private static long measureHoldHours(MerchantClient merchant, String form) {
+    Response hold = merchant.post(PAYMENTS, form + "&capture_method=manual&expand[]=latest_charge");
+    long expirySeconds =
+        hold.getJson("/latest_charge/payment_method_details/card/capture_before").asLong();
+    return (expirySeconds - hold.getJson("/latest_charge/created").asLong()) / 3_600;
   }
 }

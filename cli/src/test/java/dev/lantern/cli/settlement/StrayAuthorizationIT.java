@@ -41,6 +41,11 @@ class StrayAuthorizationIT extends SettlementTestBase {
     AFTER
   }
 
+  /** Only then can a stray settle at a host. */
+  StrayAuthorizationIT() {
+    super("--single-message-sales=true");
+  }
+
   @ParameterizedTest
   @EnumSource
   void settlesNoRequestThatArrivesAfterItsVoid(Release release) throws Exception {

@@ -78,6 +78,14 @@ public record AcquirerProfile(
     HOST
   }
 
+  /** How a host-capture acquirer gets a payment that is captured automatically. */
+  public enum SaleKind {
+    /** As an authorization, which is captured once the ledger has approved it. No stray settles. */
+    AUTHORIZE_THEN_CAPTURE,
+    /** As one sale, for a host that permits nothing else. A stray settles unless it is voided. */
+    SINGLE_MESSAGE
+  }
+
   /** What the acquirer reveals before the cutoff. */
   public enum ReportKind {
     NONE,
@@ -190,19 +198,41 @@ public record AcquirerProfile(
    *
    * @param cutoffTime the daily cutoff in {@code cutoffZone}
    * @param drainMarginMs how long before the cutoff a batch stops taking payments (S2, S3)
+   * @param saleKind null for the default, which is AUTHORIZE_THEN_CAPTURE under host capture
+   * @param comparesTotals whether a host refuses a close whose totals differ from its own
    */
   public record Settlement(
       CaptureKind captureKind,
       ReportKind reportKind,
       LocalTime cutoffTime,
       ZoneId cutoffZone,
-      @JsonProperty(required = true) long drainMarginMs) {
+      @JsonProperty(required = true) long drainMarginMs,
+      @Nullable SaleKind saleKind,
+      boolean comparesTotals) {
     public Settlement {
       requirePresent("capture_kind", captureKind);
       requirePresent("report_kind", reportKind);
       requirePresent("cutoff_time", cutoffTime);
       requirePresent("cutoff_zone", cutoffZone);
       requireAtLeast("drain_margin_ms", drainMarginMs, 0);
+      require(
+          saleKind != SaleKind.AUTHORIZE_THEN_CAPTURE || captureKind == CaptureKind.HOST,
+          "sale_kind authorize-then-capture requires capture_kind host");
+    }
+
+    /** Describes a contract with the default {@code saleKind}. */
+    public Settlement(
+        CaptureKind captureKind,
+        ReportKind reportKind,
+        LocalTime cutoffTime,
+        ZoneId cutoffZone,
+        long drainMarginMs) {
+      this(captureKind, reportKind, cutoffTime, cutoffZone, drainMarginMs, null, false);
+    }
+
+    /** Returns whether a sale is sent as an authorization and a capture (S7). */
+    public boolean capturesSalesSeparately() {
+      return captureKind == CaptureKind.HOST && saleKind != SaleKind.SINGLE_MESSAGE;
     }
   }
 

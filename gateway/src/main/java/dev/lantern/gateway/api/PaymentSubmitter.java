@@ -7,7 +7,9 @@ import dev.lantern.gateway.validation.Amounts;
 import dev.lantern.gateway.validation.CardUsageParameters;
 import dev.lantern.gateway.validation.PaymentParameters;
 import dev.lantern.gateway.validation.StatementDescriptors;
+import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.merchants.MerchantDirectory;
+import dev.lantern.payments.operation.AuthorizationLifetimes;
 import dev.lantern.payments.proto.FeeTerms;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -63,6 +65,10 @@ record PaymentSubmitter(
         cards
             .createOperation(card.method(), payment.details())
             .setKind(payment.isManualCapture() ? OperationKind.AUTHORIZATION : OperationKind.SALE);
+    AuthorizeCall authorization = card.toAuthorizeCall(payment.details());
+    if (payment.isManualCapture() && format.hasFormat4()) {
+      operation.setLifetimeMs(AuthorizationLifetimes.selectLifetimeMs(authorization));
+    }
     if (merchants.findFeeTerms(submission.call().getMerchant(), payment.currency().code())
         instanceof FeeTerms terms) {
       operation.setFeeTerms(terms);
@@ -70,7 +76,7 @@ record PaymentSubmitter(
     submissions.submitOperation(
         submission,
         completeOperation(operation, payment, revision),
-        card.toAuthorizeCall(payment.details()),
+        authorization,
         card.sendCondition());
   }
 

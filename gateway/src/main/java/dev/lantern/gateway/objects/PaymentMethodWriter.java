@@ -101,6 +101,10 @@ public final class PaymentMethodWriter {
     if (!decision.getNetworkTransactionId().isEmpty()) {
       json.writeStringProperty("network_transaction_id", decision.getNetworkTransactionId());
     }
+    if (payment.getLifetimeMs() != 0 && payment.getOutcome() == Outcome.APPROVED) {
+      ObjectFields.writeTime(
+          json, "capture_before", payment.getCreatedAtMs() + payment.getLifetimeMs());
+    }
     writeThreeDSecure(json, details.getCardUsage());
     json.writeObjectPropertyStart("checks");
     CardChecks checks = decision.getCardChecks();

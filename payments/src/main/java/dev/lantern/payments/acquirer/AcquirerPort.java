@@ -7,6 +7,9 @@ import java.util.function.Consumer;
 
 /** One gateway event loop's access to the acquirers. Used only on that loop's thread. */
 public interface AcquirerPort {
+  /** The timeout of the calls about lists, batches and reports, and of any that asks for it. */
+  long LONG_TIMEOUT_MS = 30_000;
+
   /** The most transactions in one report page or batch part. */
   int MAX_PAGE_SIZE = 5_000;
 

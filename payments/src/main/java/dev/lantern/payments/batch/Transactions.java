@@ -51,6 +51,13 @@ public final class Transactions {
     };
   }
 
+  /** Returns the kind of the request that the acquirer gets for {@code operation}. */
+  public static TransactionKind getSentKind(Operation operation) {
+    return operation.getIsCapturedSeparately()
+        ? TransactionKind.TRANSACTION_KIND_AUTHORIZATION
+        : getKind(operation.getKind());
+  }
+
   public static boolean isRefund(AcquirerTransaction transaction) {
     return transaction.getKind() == TransactionKind.TRANSACTION_KIND_REFUND;
   }

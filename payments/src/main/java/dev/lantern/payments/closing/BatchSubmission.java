@@ -34,8 +34,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Void the open operations that endanger the cutoff, and move stuck captures to the next
  *       batch.
  *   <li>Upload the batch, when no operation is open (terminal capture).
- *   <li>Close a large terminal-capture batch at once. Its strays cannot settle, and the list is
- *       short afterwards.
+ *   <li>Close a large batch at once, if {@link ListPasses#followsClose}.
  *   <li>Reconcile, when the acquirer lists every request that can still arrive.
  *   <li>Wait for open operations and voids, for the time that {@link CloseDeadlines} allows. After
  *       that, a host that may hold a stray is closed only on an operator's command.
@@ -50,9 +49,6 @@ final class BatchSubmission {
   private static final long REFUSED_REPEAT_DELAY_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final Backoff CLOSE_BACKOFF =
       new Backoff(Duration.ofMillis(250), Duration.ofSeconds(8));
-
-  /** Pages of the list arrive at this rate, at a round trip of 200 ms. */
-  private static final int LISTED_LINES_PER_MS = 10;
 
   private enum CloseState {
     OPEN,
@@ -149,8 +145,8 @@ final class BatchSubmission {
       voidOpenOperations(() -> pollProgress(this::runNextStep));
     } else if (openCount == 0 && !isUploaded) {
       uploadBatch(progress);
-    } else if (isUploaded && closeState == CloseState.OPEN && closesBeforeList(progress)) {
-      closeBatch(progress);
+    } else if (isUploaded && closeState == CloseState.OPEN && passes.followsClose(progress)) {
+      closeBeforeList(progress);
     } else if (isUploaded && passes.isPassDue(progress)) {
       passes.runPass(progress, this::continueAfterPass);
     } else if (openCount > 0
@@ -167,12 +163,13 @@ final class BatchSubmission {
     }
   }
 
-  /** Returns whether the list of the open batch would take over a tenth of the drain margin. */
-  private boolean closesBeforeList(BatchProgress progress) {
-    long lineCount = progress.getBatchSum(status -> status.getState().getDigest().getCount());
-    return !schedule.isHostCapture()
-        && lineCount > ReportReader.PAGE_SIZE
-        && lineCount / LISTED_LINES_PER_MS > session.getProfile().settlement().drainMarginMs() / 10;
+  private void closeBeforeList(BatchProgress progress) {
+    if (!schedule.isHostCapture() || deadlines.areTotalsFinal()) {
+      closeBatch(progress);
+    } else {
+      deadlines.measureWait();
+      pollProgress(this::runNextStep);
+    }
   }
 
   private void finishReconciliation(BatchProgress progress) {
@@ -220,7 +217,9 @@ final class BatchSubmission {
   }
 
   private void voidOpenOperations(Runnable onCommitted) {
-    shards.commitEverywhere(createStep().setVoidOpenOperations(true), onCommitted);
+    shards.commitEverywhere(
+        createStep().setVoidOpenOperations(true).setPostponesCaptures(deadlines.mustMoveCaptures()),
+        onCommitted);
   }
 
   private void uploadBatch(BatchProgress progress) {
@@ -441,12 +440,14 @@ final class BatchSubmission {
     boolean mayBeLostClose =
         closeState == CloseState.FOUND_CLOSED
             && (progress.isRecovered() || progress.isHeld() || progress.hasUnsearchedGap());
+    Runnable nextStep =
+        passes.followsClose(progress) && !mayBeLostClose
+            ? () -> readProgress(this::runNextStep)
+            : this::markSubmitted;
     if (schedule.isHostCapture() && !mayBeLostClose) {
-      unconfirmedCloses.closeIds(progress, isResumed, this::markSubmitted);
-    } else if (closesBeforeList(progress) && !mayBeLostClose) {
-      readProgress(this::runNextStep);
+      unconfirmedCloses.closeIds(progress, isResumed, nextStep);
     } else {
-      markSubmitted();
+      nextStep.run();
     }
   }
 

@@ -40,6 +40,8 @@ final class CloseDeadlines {
   private long voidableCount;
   private long maxVoidableCount;
   private long captureCount;
+  private long awaitedCaptureCount;
+  private long lastCaptureProgressMs;
   private long holdVoidCount;
   private long chargeVoidCount;
   private long maxChargeVoidCount;
@@ -65,6 +67,11 @@ final class CloseDeadlines {
     long drainedMs = TimeUnit.NANOSECONDS.toMillis(session.getNowNanos() - drainedNanos);
     idleMs = Math.max(progress.getIdleMs(), drainedMs);
     captureCount = progress.getBatchSum(BatchStatus::getOpenCaptureCount);
+    long newAwaitedCount = progress.getBatchSum(BatchStatus::getAwaitedCaptureCount);
+    if (newAwaitedCount != awaitedCaptureCount) {
+      lastCaptureProgressMs = waitedMs;
+    }
+    awaitedCaptureCount = newAwaitedCount;
     voidableCount = progress.getBatchSum(BatchStatus::getOpenCount) - captureCount;
     maxVoidableCount = Math.max(maxVoidableCount, voidableCount);
     holdVoidCount = progress.getBatchSum(BatchStatus::getHoldVoidCount);
@@ -83,6 +90,11 @@ final class CloseDeadlines {
   /** Returns whether the acquirer lists every request of the batch that can still arrive (S3). */
   boolean isListComplete() {
     return idleMs >= schedule.getRequiredIdleMs();
+  }
+
+  /** Returns whether no request, capture or void can still change a host's totals of the batch. */
+  boolean areTotalsFinal() {
+    return isListComplete() && voidableCount + captureCount + chargeVoidCount == 0;
   }
 
   /** Notes that the acquirer has just answered a call. */
@@ -140,7 +152,7 @@ final class CloseDeadlines {
   boolean mustMoveCaptures() {
     return captureCount > 0
         && voidableCount == 0
-        && (isCutoffNear(0) || waitedMs >= MIN_TIMEOUT_MS);
+        && (isCutoffNear(0) || waitedMs - lastCaptureProgressMs >= MIN_TIMEOUT_MS);
   }
 
   boolean mustAwaitVoids() {

@@ -1,5 +1,6 @@
 package dev.lantern.payments.closing;
 
+import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.payments.acquirer.proto.BatchTotal;
 import dev.lantern.payments.batch.BatchProgress;
 import dev.lantern.payments.batch.CutoffSchedule;
@@ -13,6 +14,9 @@ import java.util.function.Consumer;
 final class ListPasses {
   private static final long POLL_PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long OVERDUE_PASS_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Pages of the list arrive at this rate, at a round trip of 200 ms. */
+  private static final int LISTED_LINES_PER_MS = 10;
 
   /** What the last pass showed. Any state but NO_LIST can follow a pass, and UNREAD a reset. */
   private enum ListState {
@@ -41,6 +45,7 @@ final class ListPasses {
   private ListState listState;
   private PassState passState = PassState.IDLE;
   private int passCount;
+  private boolean hasRefusedTotals;
   private long nextOverduePassNanos;
 
   /** {@code onListedTotals} receives the totals of the list after each pass. */
@@ -63,6 +68,32 @@ final class ListPasses {
     return listState == ListState.CLEAN || listState == ListState.NO_LIST;
   }
 
+  /**
+   * Returns whether the list is read only after the close, when it is short, because it would take
+   * over a tenth of the drain margin. A stray is in no upload, and makes a host that compares
+   * totals refuse the ledger's, so none can settle.
+   */
+  boolean followsClose(BatchProgress progress) {
+    AcquirerProfile.Settlement contract = session.getProfile().settlement();
+    long lineCount = progress.getBatchSum(status -> status.getState().getDigest().getCount());
+    if (lineCount <= ReportReader.PAGE_SIZE
+        || lineCount / LISTED_LINES_PER_MS <= contract.drainMarginMs() / 10) {
+      return false;
+    }
+    // A sale that the host lacks could offset a stray of its amount.
+    return !schedule.isHostCapture()
+        || (contract.comparesTotals()
+            && !hasRefusedTotals
+            && !hasReadList()
+            && !isPassRunning()
+            && !deadlines.isOverdue()
+            && !progress.isRecovered()
+            && !progress.hasUnsearchedGap()
+            && progress.getBatchSum(
+                    status -> status.getQueuedCaptureCount() - status.getAwaitedCaptureCount())
+                == 0);
+  }
+
   boolean hasReadList() {
     return listState != ListState.UNREAD && listState != ListState.NO_LIST;
   }
@@ -72,6 +103,7 @@ final class ListPasses {
   }
 
   void resetState() {
+    hasRefusedTotals = true;
     sweep.resumePasses();
     listState = schedule.hasList() ? ListState.UNREAD : ListState.NO_LIST;
   }

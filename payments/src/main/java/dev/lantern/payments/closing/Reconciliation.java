@@ -182,11 +182,19 @@ public final class Reconciliation {
                 () -> shards.recordUnrecorded(unrecordedLines, onDone)));
   }
 
-  /** A capture is listed under its authorization's reference, so only the shard knows its batch. */
+  /**
+   * A capture is listed under its authorization's reference, so only the shard knows its batch. A
+   * draining host gets no capture, so there an authorization of the batch has none in the next.
+   */
   private boolean isLeftToDigest(AcquirerTransaction line) {
     BatchState state = batch.getStatus(shards.getShard(line)).getState();
     long sequence = References.getSequence(line.getReference());
-    return (line.getKind() == TransactionKind.TRANSACTION_KIND_SALE || Transactions.isRefund(line))
+    boolean isHostCapture =
+        line.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
+            && session.getProfile().settlement().capturesSalesSeparately();
+    return (line.getKind() == TransactionKind.TRANSACTION_KIND_SALE
+            || isHostCapture
+            || Transactions.isRefund(line))
         && sequence >= state.getFirstSequence()
         && sequence < state.getEndSequence();
   }

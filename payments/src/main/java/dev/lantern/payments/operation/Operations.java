@@ -227,7 +227,9 @@ public final class Operations {
           call.setAuthorize(
               card.toBuilder()
                   .setOperation(fixedFields)
-                  .setAuthorizationOnly(operation.getKind() == OperationKind.AUTHORIZATION));
+                  .setAuthorizationOnly(
+                      operation.getKind() == OperationKind.AUTHORIZATION
+                          || operation.getIsCapturedSeparately()));
       case CAPTURE ->
           call.setCapture(
               CaptureCall.newBuilder()

@@ -17,6 +17,8 @@ public enum TableKeys {
   PAYMENT_STATE(3),
   /** The creation time, by the sequence number of an approved authorization that can expire. */
   UNCAPTURED(4),
+  /** For those of them with a shorter lifetime: the expiry less the standard lifetime. */
+  EARLY_EXPIRY(25),
   /** By sequence number. */
   TOMBSTONE(5),
   /** By page number. */

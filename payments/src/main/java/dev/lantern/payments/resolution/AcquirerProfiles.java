@@ -28,4 +28,13 @@ public record AcquirerProfiles(List<AcquirerProfile> profiles) {
     }
     return null;
   }
+
+  public boolean isHostCapture(String acquirer) {
+    return isConfigured(acquirer)
+        && getProfile(acquirer).settlement().captureKind() == AcquirerProfile.CaptureKind.HOST;
+  }
+
+  public boolean hasSeparateCaptures() {
+    return profiles.stream().anyMatch(profile -> profile.settlement().capturesSalesSeparately());
+  }
 }

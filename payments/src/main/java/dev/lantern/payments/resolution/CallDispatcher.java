@@ -4,11 +4,13 @@ import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
+import dev.lantern.payments.acquirer.AcquirerPort;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.resolution.proto.AwaitRecoveryCalls;
 import dev.lantern.payments.resolution.proto.CallRank;
 import dev.lantern.payments.resolution.proto.FetchRecoveryCalls;
 import dev.lantern.payments.resolution.proto.RateLimitId;
+import dev.lantern.payments.resolution.proto.RecoveryCall;
 import dev.lantern.payments.resolution.proto.RecoveryCalls;
 import dev.lantern.payments.resolution.proto.ReportRecoveryResult;
 import dev.lantern.replication.shard.Leadership;
@@ -104,15 +106,22 @@ public final class CallDispatcher {
     }
     TaskQueue queue = getQueue(request.getLimitId());
     long timeoutMs = profiles.getProfile(request.getLimitId().getAcquirer()).getCallTimeoutMs();
-    long timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMs) + REPORT_MARGIN_NANOS;
+
     RecoveryCalls.Builder response = RecoveryCalls.newBuilder();
     for (RecoveryTask task : queue.removeTasks(request.getMaxCount())) {
       long id = nextCallId++;
+      RecoveryCall.Builder call = task.createCall().setId(id);
+      long timeoutNanos =
+          REPORT_MARGIN_NANOS
+              + TimeUnit.MILLISECONDS.toNanos(
+                  Math.max(
+                      timeoutMs,
+                      call.getCall().getHasLongTimeout() ? AcquirerPort.LONG_TIMEOUT_MS : 0));
       Cancellable timeout =
           scheduler.schedule(
               timeoutNanos, () -> completeCall(id, AcquirerResult.getDefaultInstance()));
       openCalls.put(id, new OpenCall(task, timeout));
-      response.addCalls(task.createCall().setId(id));
+      response.addCalls(call);
     }
     if (queue.hasTasks()) {
       response.setHasMore(true).setNextRank(queue.getNextRank());

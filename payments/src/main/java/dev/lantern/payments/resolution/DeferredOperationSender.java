@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Starts the next attempt of each of one shard's deferred captures and refunds, during one term
- * (P8). A refund waits until the acquirer has confirmed the void of every earlier attempt.
+ * (P8). A refund waits until the acquirer has confirmed the void of every earlier attempt, and the
+ * capture of its sale (S7).
  */
 public final class DeferredOperationSender {
   private static final Logger LOG = LoggerFactory.getLogger(DeferredOperationSender.class);
@@ -27,20 +28,23 @@ public final class DeferredOperationSender {
 
   private final LeaderContext context;
   private final DeferredOperations operations;
-  private final VoidQueue voids;
+  private final Predicate<Operation> isBlocked;
   private final Predicate<Operation> isAccepting;
   private boolean isStopped;
 
-  /** {@code isAccepting} tells whether this leader would admit the request for an attempt. */
+  /**
+   * {@code isBlocked} tells whether an operation waits for another call, and {@code isAccepting}
+   * whether this leader would admit the request for an attempt.
+   */
   public DeferredOperationSender(
       LeaderContext context,
       DeferredOperations operations,
-      VoidQueue voids,
+      Predicate<Operation> isBlocked,
       Predicate<Operation> isAccepting) {
     this.isAccepting = isAccepting;
     this.context = context;
     this.operations = operations;
-    this.voids = voids;
+    this.isBlocked = isBlocked;
     operations.getOperations().forEach(this::startTask);
     operations.setListener(this::startTask);
   }
@@ -120,7 +124,7 @@ public final class DeferredOperationSender {
       }
       // Each refusal pauses the sender, so an operation that this leader holds back stays here.
       if ((wasHandedOut && !isAccepting.test(Attempts.createRequest(parent)))
-          || voids.hasUnconfirmedVoid(parent)) {
+          || isBlocked.test(parent)) {
         scheduleCall(RETRY_DELAY_NANOS);
       } else {
         context

@@ -19,7 +19,7 @@ final class Inquiries {
     call.getInquireBuilder()
         .setReference(original.getReference())
         .setOperation(original)
-        .setOriginalKind(Transactions.getKind(operation.getKind()));
+        .setOriginalKind(Transactions.getSentKind(operation));
     return call;
   }
 }

@@ -37,6 +37,9 @@ public final class RateLimitedSender {
   /** No contract limits operations. This is about half of the smallest acquirer's peak share. */
   private static final int OPERATIONS_PER_SECOND = 500;
 
+  /** A window lets the sender reach its rate at a latency of up to this. */
+  private static final int WINDOW_SECONDS = 2;
+
   /** How far the sender may catch up after a late timer. It bounds the size of a burst. */
   private static final long MAX_CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -63,7 +66,10 @@ public final class RateLimitedSender {
     int fetchSize = Math.ceilDiv(callsPerSecond, FETCHES_PER_SECOND);
     this.session = session;
     this.fetcher = new CallFetcher(session, limitId, fetchSize, this::sendDueCalls);
-    this.window = limit == Limit.OPERATIONS ? new SendWindow() : null;
+    this.window =
+        limit == Limit.OPERATIONS || limit == Limit.SALE_CAPTURES
+            ? new SendWindow(WINDOW_SECONDS * callsPerSecond)
+            : null;
     this.callsPerSecond = callsPerSecond;
     this.bufferSize = BUFFERED_FETCH_COUNT * fetchSize;
     this.nextSendNanos = session.getNowNanos();
@@ -75,6 +81,10 @@ public final class RateLimitedSender {
     startSender(session, Limit.INQUIRIES, limits.inquiriesPerSecond());
     startSender(session, Limit.REVERSALS, limits.reversalsPerSecond());
     startSender(session, Limit.OPERATIONS, OPERATIONS_PER_SECOND);
+    // Captures stay queued when the configuration changes to single messages.
+    if (session.getProfile().settlement().captureKind() == AcquirerProfile.CaptureKind.HOST) {
+      startSender(session, Limit.SALE_CAPTURES, CaptureSender.CAPTURES_PER_SECOND);
+    }
   }
 
   /**

@@ -62,6 +62,13 @@ public final class Resolver {
   private static final long MIN_REPEAT_DELAY_NANOS = SECONDS.toNanos(1);
   private static final int EARLY_INQUIRY_COUNT = 8;
   private static final int FAILURE_COUNT_TO_DEMOTE = 4;
+
+  /**
+   * Of the inquiries without a result, one in this many has the long timeout, for an acquirer that
+   * answers all of them late. The others notice the end of an outage sooner.
+   */
+  private static final int LONG_INQUIRY_PERIOD = 6;
+
   private static final int FAILURE_COUNT_TO_READ_LIST = 3;
   private static final long QUEUE_DELAY_TO_READ_LIST_NANOS = SECONDS.toNanos(10);
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(500), Duration.ofSeconds(8));
@@ -167,6 +174,9 @@ public final class Resolver {
     private long callNanos;
     private int failureCount;
 
+    /** The consecutive calls without a result. */
+    private int unknownCount;
+
     /** No resubmission has left after this time. At first, it covers those of earlier terms. */
     private long lastResubmissionNanos = termStartNanos + Operations.SEND_DEADLINE_NANOS;
 
@@ -208,7 +218,9 @@ public final class Resolver {
         onRefusalConfirmed = null;
         return call.setCall(Operations.createCall(intent, AuthorizeCall.getDefaultInstance()));
       }
-      return call.setCall(Inquiries.createInquiry(intent));
+      return call.setCall(
+          Inquiries.createInquiry(intent)
+              .setHasLongTimeout(unknownCount % LONG_INQUIRY_PERIOD == LONG_INQUIRY_PERIOD - 1));
     }
 
     @Override
@@ -222,6 +234,7 @@ public final class Resolver {
       endResubmission();
       Status status = result.getStatus();
       recordAcquirerStatus(status);
+      unknownCount = status == Status.UNKNOWN ? unknownCount + 1 : 0;
       if (!CallResults.isPostponed(status)) {
         // A repeated call follows the first calls of all operations that exist by now.
         rankTimeMs = Math.max(rankTimeMs, context.scheduler().getWallClockMillis());

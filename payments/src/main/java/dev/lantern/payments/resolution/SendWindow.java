@@ -8,13 +8,17 @@ import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
  * one without a response costs an inquiry and a void, so only a few probe an acquirer that fails.
  */
 final class SendWindow {
-  private static final int MAX_SIZE = 1_000;
 
   /** Operations that the acquirer fails one by one do not reduce the window below this. */
   private static final int MIN_SIZE_AFTER_UNKNOWN = 16;
 
+  private final int maxSize;
   private int size = MIN_SIZE_AFTER_UNKNOWN;
   private int inFlightCount;
+
+  SendWindow(int maxSize) {
+    this.maxSize = maxSize;
+  }
 
   int getFreeCount() {
     return size - inFlightCount;
@@ -35,7 +39,7 @@ final class SendWindow {
     } else if (status == Status.UNKNOWN) {
       size = Math.max(MIN_SIZE_AFTER_UNKNOWN, size - 2);
     } else {
-      size = Math.min(MAX_SIZE, size + 1);
+      size = Math.min(maxSize, size + 1);
     }
   }
 }

@@ -313,6 +313,9 @@ public final class VoidSender {
                 .setReference(entry.getReference())
                 .setAmount(entry.getStrayAmount()));
       }
+      if (operation.getIsCapturedSeparately()) {
+        reversal.setOriginalKind(TransactionKind.TRANSACTION_KIND_AUTHORIZATION);
+      }
       if (profile.recovery().reversalKey() == ReversalKey.REFERENCE_AND_CARD) {
         reversal.setEncryptedCard(operation.getEncryptedCard());
       }

@@ -17,6 +17,7 @@ import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.Verdict;
 import dev.lantern.payments.settlement.tables.JournalGaps;
+import dev.lantern.payments.settlement.tables.SaleCaptures;
 import dev.lantern.payments.settlement.tables.SettlementTables;
 import dev.lantern.payments.settlement.tables.ShardBatches;
 import dev.lantern.payments.settlement.tables.StrayVoids;
@@ -97,7 +98,7 @@ final class Adoption {
       refusal = adoptOriginal(command);
     }
     return refusal.isEmpty() && line.getKind() == TransactionKind.TRANSACTION_KIND_CAPTURE
-        ? adoptCapture()
+        ? adoptListedCapture()
         : refusal;
   }
 
@@ -146,7 +147,9 @@ final class Adoption {
     boolean isSale = line.getKind() == TransactionKind.TRANSACTION_KIND_SALE;
     return adoptOperation(
         request
-            .setKind(isSale ? OperationKind.SALE : OperationKind.AUTHORIZATION)
+            .setKind(
+                isSale || command.getIsSale() ? OperationKind.SALE : OperationKind.AUTHORIZATION)
+            .setIsCapturedSeparately(!isSale && command.getIsSale())
             .setMerchant(command.getMerchant()),
         USED_KEY_REFUSAL);
   }
@@ -220,6 +223,16 @@ final class Adoption {
             key.isEmpty() || key.equals(KeyEncodings.convertToUtf8(queued.getIdempotencyKey())))
         .findFirst()
         .orElse(null);
+  }
+
+  /** The capture of a sale has no record of its own (S7). */
+  private String adoptListedCapture() {
+    if (shard.findOperation(line.getReference()) instanceof Operation payment
+        && payment.getIsCapturedSeparately()) {
+      new SaleCaptures(tables).endCapture(acquirer, line.getReference());
+      return NO_REFUSAL;
+    }
+    return adoptCapture();
   }
 
   private String adoptCapture() {

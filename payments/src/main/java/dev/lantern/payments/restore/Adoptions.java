@@ -170,6 +170,13 @@ public record Adoptions(SettlementTables tables, ShardState shard, ExceptionTabl
         && (request.getPaymentReference() != 0 || request.getRefundReference() != 0)) {
       return "it is no refund, and so takes no payment or refund id";
     }
+    if (request.getIsSale()
+        && (Transactions.isRefund(exception.getTransaction())
+            || (tables.findRecordedOperation(exception.getTransaction().getReference())
+                    instanceof Operation payment
+                && payment.getKind() != OperationKind.SALE))) {
+      return "it is no sale";
+    }
     if (request.getRootReference() != 0
         && request.getRootReference() != recorded.getRootReference()
         && !(recorded.getRootReference() == 0 && canTakeRoot(exception, request))) {

@@ -52,7 +52,10 @@ public record LostHistory(SettlementTables tables) {
       return false;
     }
     if (Operations.isPayment(request.getKind())) {
-      return tables.getExceptions().loadUnrecordedTransactions().mayBeRepeatedBy(request);
+      return tables
+          .getExceptions()
+          .loadUnrecordedTransactions()
+          .mayBeRepeatedBy(request, tables.getProfiles().hasSeparateCaptures());
     }
     if (request.getKind() == OperationKind.CAPTURE) {
       Operation payment = tables.getShardState().findOperation(request.getPaymentReference());

@@ -49,7 +49,8 @@ record AutomaticRemedies(SettlementTables tables, ExceptionTable exceptions) {
           || lacksRefund(existing)) {
         // A line that is always rejected would delay every close, so it is resubmitted only once.
         boolean mayResubmit =
-            (batches.isRecovered() && !command.getIsReportUnconfirmed())
+            ((batches.isRecovered() || isCaptureQueued(exception))
+                    && !command.getIsReportUnconfirmed())
                 || (command.getResubmitsMissingLines()
                     && existing == null
                     && !batches.hasSettledEarlier(exception.getTransaction()));
@@ -100,6 +101,13 @@ record AutomaticRemedies(SettlementTables tables, ExceptionTable exceptions) {
         exceptions.putException(exception.toBuilder().setRemedy(Remedy.REFUND_WITHHELD));
       }
     } while (!page.getNextCursor().isEmpty());
+  }
+
+  private boolean isCaptureQueued(SettlementException exception) {
+    return tables
+            .getCaptures()
+            .findEntry(exception.getKey().getAcquirer(), exception.getTransaction().getReference())
+        != null;
   }
 
   /** A gateway of the previous cluster format records a stray charge before it refunds it. */

@@ -23,6 +23,7 @@ import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.Verdict;
 import dev.lantern.payments.settlement.tables.ExceptionActions;
 import dev.lantern.payments.settlement.tables.ExceptionTable;
+import dev.lantern.payments.settlement.tables.SaleCaptures;
 import dev.lantern.payments.settlement.tables.SettlementTables;
 import dev.lantern.payments.settlement.tables.ShardBatches;
 import dev.lantern.payments.settlement.tables.StrayVoids;
@@ -203,6 +204,9 @@ final class OperatorRemedies {
         return "batch=" + exception.getBatchId() + " can still void it: repeat when it has settled";
       }
       tables.getStuckItems().findVoid(key).ifPresent(entry -> endVoid(entry, isApproved));
+    } else if (key.getKind() == ExceptionKind.CAPTURE_REFUSED) {
+      new SaleCaptures(tables)
+          .endCapture(key.getAcquirer(), exception.getTransaction().getReference());
     } else if (key.getKind() == ExceptionKind.REFUND_UNRESOLVED) {
       Operation refund = shard.getDeferredOperations().findOperation(key.getSubject());
       // A refund that was declined after a gap has left the queue, and has failed already.

@@ -3,7 +3,6 @@ package dev.lantern.payments.settlement;
 import com.google.protobuf.Empty;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
-import dev.lantern.common.config.AcquirerProfile.CaptureKind;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
@@ -24,15 +23,12 @@ import dev.lantern.payments.resolution.SingleInquiry;
 import dev.lantern.payments.resolution.VoidSender;
 import dev.lantern.payments.resolution.proto.CallRank;
 import dev.lantern.payments.resolution.proto.ResolutionCommand;
-import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.restore.LostHistory;
 import dev.lantern.payments.restore.PreGapRefunds;
 import dev.lantern.payments.restore.SearchProgress;
 import dev.lantern.payments.restore.SuspendedCaptures;
 import dev.lantern.payments.settlement.proto.BatchCommand;
 import dev.lantern.payments.settlement.proto.BatchStage;
-import dev.lantern.payments.settlement.proto.BatchState;
-import dev.lantern.payments.settlement.proto.BatchStatus;
 import dev.lantern.payments.settlement.proto.CheckTransactions;
 import dev.lantern.payments.settlement.proto.ExceptionKey;
 import dev.lantern.payments.settlement.proto.ExceptionKind;
@@ -51,18 +47,15 @@ import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.StartInquiryRound;
 import dev.lantern.payments.settlement.tables.ExceptionActions;
 import dev.lantern.payments.settlement.tables.SettlementTables;
-import dev.lantern.payments.settlement.tables.ShardBatches;
 import dev.lantern.payments.settlement.tables.WithheldVoids;
 import dev.lantern.payments.shard.OpenOperation;
 import dev.lantern.payments.shard.SettlementLeader;
 import dev.lantern.payments.shard.ShardLeader;
-import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.shard.Leadership;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -78,6 +71,7 @@ final class SettlementService implements SettlementLeader {
   private final LeaderContext context;
   private final Resolver resolver;
   private final VoidSender voidSender;
+  private final CaptureService captures;
   private final Scheduler scheduler;
   private final DeferredOperationSender deferredSender;
   private final DecisionService decisions;
@@ -104,6 +98,7 @@ final class SettlementService implements SettlementLeader {
         new LeaderContext(scheduler, leader, profiles, dispatcher, this::proposeResolution);
     this.resolver = new Resolver(context, new SuspendedCaptures(tables)::isSuspended);
     this.voidSender = new VoidSender(context, tables.getShardState(), tables.getVoids());
+    this.captures = new CaptureService(context, tables);
     this.scheduler = scheduler;
     this.hostClocks = new HostClocks(scheduler, tables.getShardState().getJournalTimeMs());
     this.decisions = new DecisionService(scheduler, tables, operatorRemedies, leader);
@@ -113,7 +108,9 @@ final class SettlementService implements SettlementLeader {
         new DeferredOperationSender(
             context,
             tables.getShardState().getDeferredOperations(),
-            tables.getVoids(),
+            refund ->
+                tables.getVoids().hasUnconfirmedVoid(refund)
+                    || tables.getCaptures().blocksRefund(refund),
             this::isAccepting);
 
     SettlementReads reads = new SettlementReads(tables, leader);
@@ -127,7 +124,10 @@ final class SettlementService implements SettlementLeader {
     registerBulkHandler(CheckTransactions.getDefaultInstance(), reads::handleCheck);
     registerBulkHandler(ReadBatchPage.getDefaultInstance(), reads::handlePageRead);
     registerBulkHandler(StartInquiryRound.getDefaultInstance(), duplicateInquiries::handleRound);
-    leadership.registerConfirmedRead(GetBatchStatus.getDefaultInstance(), this::readStatus);
+    leadership.registerConfirmedRead(
+        GetBatchStatus.getDefaultInstance(),
+        new BatchStatusReader(context, tables, resolver, voidSender, captures, hostClocks)
+            ::readStatus);
     leadership.registerConfirmedRead(
         ListSettledBatches.getDefaultInstance(), reads::readSettledBatches);
     leadership.registerConfirmedRead(
@@ -142,16 +142,27 @@ final class SettlementService implements SettlementLeader {
     if (!profiles.isConfigured(acquirer)
         || (tables.getShardState().hasFormat4()
             && new SearchProgress(tables).mayBatchBeClosed(acquirer))
+        || tables.getCaptures().blocksRefund(request)
         || new PreGapRefunds(tables).mustWait(request)
         || new SuspendedCaptures(tables).isSuspended(request)) {
       return false;
     }
-    return !isHostCapture(acquirer)
+    return !profiles.isHostCapture(acquirer)
         || !(tables.getBatches(acquirer).getStage() == BatchStage.DRAINING
             || proposedDrains.contains(acquirer)
             || (request.getKind() == OperationKind.SALE
                 && tables.getBatches(acquirer).hasUnconfirmedClose())
             || isInDrainMargin(acquirer));
+  }
+
+  @Override
+  public boolean capturesSeparately(Operation request) {
+    return captures.capturesSeparately(request);
+  }
+
+  @Override
+  public boolean awaitsCapture(Operation request) {
+    return captures.awaitsCapture(request);
   }
 
   @Override
@@ -250,6 +261,7 @@ final class SettlementService implements SettlementLeader {
     dispatcher.stop();
     resolver.stop();
     voidSender.stop();
+    captures.stop();
     deferredSender.stop();
     decisions.stop();
     duplicateInquiries.stop();
@@ -264,11 +276,6 @@ final class SettlementService implements SettlementLeader {
             prototype,
             (request, responder) ->
                 leader.submitBulkRead(() -> handler.accept(request, responder)));
-  }
-
-  private boolean isHostCapture(String acquirer) {
-    return profiles.isConfigured(acquirer)
-        && profiles.getProfile(acquirer).settlement().captureKind() == CaptureKind.HOST;
   }
 
   private boolean isHeld() {
@@ -292,7 +299,7 @@ final class SettlementService implements SettlementLeader {
         };
     Operation unlistedPayment = findUnlistedPayment(request);
     if (operatorRemedies.marksRefundPaid(request)
-        && !isHostCapture(request.getKey().getAcquirer())) {
+        && !profiles.isHostCapture(request.getKey().getAcquirer())) {
       // Replicas can have different profiles, so the application cannot check this.
       respond.accept("the acquirer pays only the refunds that a batch lists: use mark-failed");
     } else if (mayRepeatLostRefund(request)) {
@@ -369,7 +376,7 @@ final class SettlementService implements SettlementLeader {
 
   private void handleCommand(SettlementCommand command, Consumer<Message> responder) {
     String acquirer = command.getBatch().getAcquirer();
-    if (command.getBatch().hasDrain() && !isHostCapture(acquirer)) {
+    if (command.getBatch().hasDrain() && !profiles.isHostCapture(acquirer)) {
       decisions.runAfterDueAdoptions(acquirer, () -> proposeCommand(command, responder));
     } else {
       proposeCommand(command, responder);
@@ -392,82 +399,5 @@ final class SettlementService implements SettlementLeader {
           }
           responder.accept(Empty.getDefaultInstance());
         });
-  }
-
-  private BatchStatus readStatus(GetBatchStatus request) {
-    String acquirer = request.getAcquirer();
-    ShardBatches batches = tables.getBatches(acquirer);
-    if (request.getHostTimeMs() != 0) {
-      hostClocks.recordTime(acquirer, request.getHostTimeMs());
-    }
-    long batchId = batches.getOldestBatchId();
-    List<VoidEntry> entries =
-        tables.getVoids().getEntries().stream()
-            .filter(entry -> entry.getAcquirer().equals(acquirer))
-            .toList();
-    List<VoidEntry> unconfirmed = entries.stream().filter(entry -> !entry.getIsWatched()).toList();
-    List<VoidEntry> batchVoids =
-        unconfirmed.stream().filter(entry -> isAwaited(entry, batchId)).toList();
-    List<Operation> openIntents = batches.findOpenIntents();
-    BatchState batchState = batches.captureState();
-
-    LongSummaryStatistics deferredTimesMs =
-        tables.getShardState().getDeferredOperations().summarizeCreationTimesMs(acquirer);
-    return BatchStatus.newBuilder()
-        .setDeferredCount(deferredTimesMs.getCount())
-        // The minimum of no operations is Long.MAX_VALUE.
-        .setOldestDeferredAgeMs(
-            Math.max(0, scheduler.getWallClockMillis() - deferredTimesMs.getMin()))
-        .setState(batchState)
-        .setJournalTimeMs(tables.getShardState().getJournalTimeMs())
-        .setIsUnreachable(resolver.isUnreachable(acquirer))
-        .addAllInDoubtLines(request.getWithInDoubtLines() ? listInDoubtLines(acquirer) : List.of())
-        .setIsFormatCurrent(true)
-        .setHasFormat3(true)
-        .setHasFormat4(ClusterFormat.hasFormat4(leader.getLeadership().getClusterView()))
-        .setFirstOperationAtMs(
-            tables.getKnownAcquirers().contains(acquirer) ? batches.findFirstOperationTimeMs() : 0)
-        .addAllUnsearchedGaps(tables.findUnsearchedGaps(acquirer))
-        .addAllTotals(tables.getShardState().getLedger().getBatchTotals(acquirer, batchId))
-        .setOpenCount(openIntents.size())
-        .setOpenCaptureCount(
-            openIntents.stream()
-                .filter(intent -> intent.getKind() == OperationKind.CAPTURE)
-                .count())
-        .setBatchVoidCount(batchVoids.size())
-        .setHoldVoidCount(
-            batchVoids.stream()
-                .filter(entry -> entry.getKind() == TransactionKind.TRANSACTION_KIND_AUTHORIZATION)
-                .count())
-        .setIdleMs(tables.getIntentTimes().getIdleMs(acquirer, batchId))
-        .setIsHeld(isHeld())
-        .setInDoubtCount(resolver.countInDoubt(acquirer))
-        .setVoidCount(unconfirmed.size())
-        .setWatchedVoidCount(entries.size() - unconfirmed.size())
-        .setOldestVoidAgeMs(voidSender.getOldestVoidAgeMs(acquirer))
-        .setOpenExceptionCount(tables.getExceptions().getOpenCounts().getOrDefault(acquirer, 0L))
-        .build();
-  }
-
-  /**
-   * A failed sale settles only at a host. Before a gap, only an inquiry shows which of several
-   * copies a lost history adopted (S5).
-   */
-  private List<AcquirerTransaction> listInDoubtLines(String acquirer) {
-    return resolver.listUnansweredIntents(acquirer).stream()
-        .filter(intent -> !isHeld() && !tables.precedesGap(intent.getReference()))
-        .filter(intent ->
-            Operations.isRefund(intent.getKind())
-                || (intent.getKind() == OperationKind.SALE && isHostCapture(acquirer)))
-        .map(Transactions::toTransaction)
-        .toList();
-  }
-
-  /** A refused void has an exception, and is awaited only while it can still prevent a charge. */
-  private static boolean isAwaited(VoidEntry entry, long batchId) {
-    return entry.getIsRefused()
-        ? entry.getBatchId() == batchId
-            && entry.getKind() != TransactionKind.TRANSACTION_KIND_AUTHORIZATION
-        : entry.getBatchId() <= batchId;
   }
 }

@@ -32,6 +32,7 @@ import dev.lantern.payments.settlement.proto.SettlementCommand;
 import dev.lantern.payments.settlement.proto.SettlementException;
 import dev.lantern.payments.settlement.proto.SettlementImage;
 import dev.lantern.payments.settlement.tables.LostReferences;
+import dev.lantern.payments.settlement.tables.SaleCaptures;
 import dev.lantern.payments.settlement.tables.SettlementTables;
 import dev.lantern.payments.settlement.tables.ShardBatches;
 import dev.lantern.payments.settlement.tables.StrayVoids;
@@ -144,6 +145,7 @@ public final class ShardSettlement implements SettlementState {
       voidByReference(operation);
     } else if (operation.getOutcome() == Outcome.APPROVED && Operations.isSettleable(kind)) {
       tables.openBatches(operation.getAcquirer()).recordApproval(operation);
+      tables.getCaptures().addSale(operation);
       if (kind == OperationKind.CAPTURE && shard.hasFormat4()) {
         releaseRemainder(operation);
       }
@@ -277,6 +279,10 @@ public final class ShardSettlement implements SettlementState {
   }
 
   private void applyResolution(ResolutionCommand command) {
+    if (command.hasCaptureResults()) {
+      new SaleCaptures(tables).applyResults(command.getCaptureResults());
+      return;
+    }
     if (command.hasVoidReference()) {
       Operation intent = shard.findOperation(command.getVoidReference());
       if (intent == null || !command.getIsUnproven() || !withheldVoids.withholdVoid(intent)) {

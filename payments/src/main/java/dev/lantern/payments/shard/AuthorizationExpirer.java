@@ -3,6 +3,7 @@ package dev.lantern.payments.shard;
 import dev.lantern.common.runtime.Cancellable;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.WallClock;
+import dev.lantern.payments.operation.AuthorizationLifetimes;
 import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.TableKeys;
 import dev.lantern.payments.proto.IntentCommand;
@@ -18,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Cancels authorizations that were not captured in time. It runs on the leader. */
 final class AuthorizationExpirer {
-  static final long LIFETIME_MS = TimeUnit.DAYS.toMillis(7);
+
   private static final long PASS_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long FETCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int BATCH_SIZE = 100;
@@ -27,12 +28,19 @@ final class AuthorizationExpirer {
   private final AppliedState state;
   private final Leadership leadership;
   private final Proposer proposer;
+  private final TableKeys table;
   private Cancellable timer;
   private long oldestSequence;
   private long adoptionCount;
 
+  /** {@code table} is UNCAPTURED or EARLY_EXPIRY. Each is in the order of its expiries. */
   AuthorizationExpirer(
-      Scheduler scheduler, AppliedState state, Leadership leadership, Proposer proposer) {
+      Scheduler scheduler,
+      AppliedState state,
+      Leadership leadership,
+      Proposer proposer,
+      TableKeys table) {
+    this.table = table;
     this.scheduler = scheduler;
     this.state = state;
     this.leadership = leadership;
@@ -70,7 +78,7 @@ final class AuthorizationExpirer {
     boolean canWrite = !leadership.isAtCapacity() && !leadership.getClusterView().getRecoveryHold();
     // Until the witnesses have sent a time, this store's own clock is the only source.
     boolean isTimeConfirmed = scheduler.getWallClock().hasReference();
-    long maxCreatedAtMs = readEarliestClockMs() - LIFETIME_MS;
+    long maxCreatedAtMs = readEarliestClockMs() - AuthorizationLifetimes.STANDARD_MS;
     List<Long> sequences =
         canWrite && isTimeConfirmed
             ? findSequences(firstSequence, maxCreatedAtMs, BATCH_SIZE)
@@ -105,8 +113,8 @@ final class AuthorizationExpirer {
     state
         .getStorage()
         .scanEntries(
-            TableKeys.UNCAPTURED.createKey(firstSequence),
-            TableKeys.UNCAPTURED.createKey(Long.MAX_VALUE),
+            table.createKey(firstSequence),
+            table.createKey(Long.MAX_VALUE),
             false,
             (key, value) -> {
               if (ByteBuffer.wrap(value).getLong() > maxCreatedAtMs) {

@@ -122,7 +122,7 @@ final class IntentAdmission {
     if (delaysSwitchover(admitted)) {
       return Status.ACQUIRER_DRAINING;
     }
-    if (settlement.mayRepeatLostOperation(admitted)) {
+    if (settlement.mayRepeatLostOperation(admitted) || settlement.awaitsCapture(admitted)) {
       return Status.PAYMENT_BUSY;
     }
     boolean isKeyLocal =

@@ -302,7 +302,7 @@ final class IntentService {
     IntentCommand.Builder command =
         IntentCommand.newBuilder()
             .setRequest(
-                addHostTime(
+                addHostFields(
                     selectJournaledRequest(begin.getOperation(), admitted), admitted.getAcquirer()))
             .setKeySlot(slot)
             .setIsDeferred(isDeferred);
@@ -342,9 +342,15 @@ final class IntentService {
         : request.toBuilder().setPaymentReference(admitted.getPaymentReference()).build();
   }
 
-  private Operation addHostTime(Operation request, String acquirer) {
+  private Operation addHostFields(Operation request, String acquirer) {
     long hostTimeMs = settlement.findHostTimeMs(acquirer);
-    return hostTimeMs == 0 ? request : request.toBuilder().setHostTimeMs(hostTimeMs).build();
+    boolean isCapturedSeparately = settlement.capturesSeparately(request);
+    return hostTimeMs == 0 && !isCapturedSeparately
+        ? request
+        : request.toBuilder()
+            .setHostTimeMs(hostTimeMs)
+            .setIsCapturedSeparately(isCapturedSeparately)
+            .build();
   }
 
   /** An intent can commit through the third location, but only a standby's copy permits a send. */
@@ -380,6 +386,7 @@ final class IntentService {
                 .setReference(intent.getReference())
                 .setCreatedAtMs(intent.getCreatedAtMs())
                 .setHostTimeMs(intent.getHostTimeMs())
+                .setIsCapturedSeparately(intent.getIsCapturedSeparately())
                 .setIntentEpoch(intent.getIntentEpoch())
                 .setBatchId(intent.getBatchId()))
         .build();

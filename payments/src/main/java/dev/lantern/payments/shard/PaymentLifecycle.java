@@ -3,6 +3,7 @@ package dev.lantern.payments.shard;
 import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.payments.customer.CustomerTable;
 import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.AuthorizationLifetimes;
 import dev.lantern.payments.operation.Disputes;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Records;
@@ -147,7 +148,7 @@ final class PaymentLifecycle {
   /** A recovered cancellation has no key, like an expiry, but only an adoption expires early. */
   private static boolean precedesExpiry(Operation payment, long timeMs) {
     return !payment.getFingerprint().isEmpty()
-        && timeMs - payment.getCreatedAtMs() < AuthorizationExpirer.LIFETIME_MS;
+        && timeMs - payment.getCreatedAtMs() < AuthorizationLifetimes.getLifetimeMs(payment);
   }
 
   /** An adopted capture has no key, but a payment has one capture, so its amount identifies it. */
@@ -286,7 +287,13 @@ final class PaymentLifecycle {
     switch (operation.getKind()) {
       case AUTHORIZATION -> {
         if (isApproved) {
-          putUncapturedEntry(operation, operation.getCreatedAtMs());
+          putExpiryEntry(TableKeys.UNCAPTURED, operation, operation.getCreatedAtMs());
+          long advanceMs =
+              AuthorizationLifetimes.STANDARD_MS - AuthorizationLifetimes.getLifetimeMs(operation);
+          if (advanceMs > 0) {
+            putExpiryEntry(
+                TableKeys.EARLY_EXPIRY, operation, operation.getCreatedAtMs() - advanceMs);
+          }
         }
       }
       case CAPTURE, CANCEL -> {
@@ -294,6 +301,9 @@ final class PaymentLifecycle {
         storeState(operation, getStateAfter(operation).toBuilder());
         if (isApproved) {
           storage.deleteEntry(createKey(TableKeys.UNCAPTURED, operation.getPaymentReference()));
+          if (formatVersion >= FormatVersions.FORMAT_4) {
+            storage.deleteEntry(createKey(TableKeys.EARLY_EXPIRY, operation.getPaymentReference()));
+          }
         }
       }
       case REFUND -> {
@@ -338,12 +348,12 @@ final class PaymentLifecycle {
           createdAtMs[0] = Math.min(createdAtMs[0], ByteBuffer.wrap(value).getLong());
           return false;
         });
-    putUncapturedEntry(authorization, createdAtMs[0]);
+    putExpiryEntry(TableKeys.UNCAPTURED, authorization, createdAtMs[0]);
   }
 
-  private void putUncapturedEntry(Operation authorization, long createdAtMs) {
+  private void putExpiryEntry(TableKeys table, Operation authorization, long createdAtMs) {
     storage.putEntry(
-        createKey(TableKeys.UNCAPTURED, authorization.getReference()),
+        createKey(table, authorization.getReference()),
         ByteBuffer.allocate(Long.BYTES).putLong(createdAtMs).array());
   }
 

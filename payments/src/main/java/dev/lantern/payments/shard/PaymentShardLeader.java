@@ -8,6 +8,7 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.operation.Operations;
+import dev.lantern.payments.operation.TableKeys;
 import dev.lantern.payments.proto.AbandonAttempt;
 import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.DecisionSource;
@@ -52,6 +53,7 @@ final class PaymentShardLeader implements ShardLeader {
   private final OutcomeService outcomes;
   private final DecisionWatchers watchers;
   private final AuthorizationExpirer expirer;
+  private final AuthorizationExpirer earlyExpirer;
   private final LostCancellationSearch cancellationSearch;
   private final AcquirerUsageTracker usageTracker;
   private final SegmentSealer sealer;
@@ -93,7 +95,10 @@ final class PaymentShardLeader implements ShardLeader {
         new OutcomeService(
             state.getOperations(), leadership, proposer, inDoubtTracker, intents, settlement);
     this.watchers = new DecisionWatchers(state.getOperations());
-    this.expirer = new AuthorizationExpirer(scheduler, state, leadership, proposer);
+    this.expirer =
+        new AuthorizationExpirer(scheduler, state, leadership, proposer, TableKeys.UNCAPTURED);
+    this.earlyExpirer =
+        new AuthorizationExpirer(scheduler, state, leadership, proposer, TableKeys.EARLY_EXPIRY);
     this.cancellationSearch =
         new LostCancellationSearch(scheduler, state, leadership, settlement, expirer);
     this.usageTracker = new AcquirerUsageTracker(state, environment, proposer);
@@ -159,6 +164,7 @@ final class PaymentShardLeader implements ShardLeader {
     reads.stop();
     sweepTimer.cancel();
     expirer.stop();
+    earlyExpirer.stop();
     cancellationSearch.stop();
     usageTracker.stop();
     sealer.stop();

@@ -42,6 +42,21 @@ public interface SettlementLeader {
     return 0;
   }
 
+  /**
+   * Returns whether the admitted {@code request} is a sale that is sent as an authorization (S7).
+   */
+  default boolean capturesSeparately(Operation request) {
+    return false;
+  }
+
+  /**
+   * Returns whether {@code request} refunds a sale whose queued capture is about to end. It is then
+   * refused as busy, which spares its merchant a pending refund.
+   */
+  default boolean awaitsCapture(Operation request) {
+    return false;
+  }
+
   boolean isConfigured(String acquirer);
 
   /** Returns how many operations of all shards the configured {@code acquirer} can resolve (P7). */

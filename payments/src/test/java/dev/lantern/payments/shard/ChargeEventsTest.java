@@ -12,6 +12,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lantern.common.runtime.FormatVersions;
 import dev.lantern.payments.acquirer.proto.AcquirerResult.Status;
+import dev.lantern.payments.acquirer.proto.AuthorizeCall;
+import dev.lantern.payments.acquirer.proto.StoredCredential;
+import dev.lantern.payments.operation.AuthorizationLifetimes;
 import dev.lantern.payments.operation.Event;
 import dev.lantern.payments.proto.ListOperations;
 import dev.lantern.payments.proto.Listing;
@@ -95,6 +98,35 @@ final class ChargeEventsTest {
     assertThat(Event.listEvents(expiries.getFirst()))
         .map(event -> event.type().getLabel())
         .containsExactly("payment_intent.canceled", "charge.expired");
+  }
+
+  @Test
+  void aMerchantInitiatedVisaAuthorizationExpiresBeforeAnOlderOne() {
+    AuthorizeCall.Builder renewal = AuthorizeCall.newBuilder().setCardBrand("visa");
+    renewal.getStoredCredentialBuilder().setUsage(StoredCredential.Usage.MERCHANT_INITIATED);
+    Operation standard = authorizePayment("standard", renewal.clone().setCardBrand("mastercard"));
+    Operation captured = authorizePayment("captured", renewal);
+    Operation early = authorizePayment("early", renewal);
+    cluster.completeOperation(createFollowUp(CAPTURE, "capture", captured, 0));
+
+    cluster.advanceLeaderClock(TimeUnit.HOURS.toMillis(113));
+    assertThat(listOperations(true, Listing.CHARGE_EXPIRED)).isEmpty();
+    cluster.advanceLeaderClock(TimeUnit.HOURS.toMillis(115));
+    assertThat(listOperations(true, Listing.CHARGE_EXPIRED))
+        .map(OperationView::getPayment)
+        .containsExactly(early);
+    cluster.advanceLeaderClock(TimeUnit.DAYS.toMillis(8));
+    assertThat(listOperations(true, Listing.CHARGE_EXPIRED))
+        .map(OperationView::getPayment)
+        .containsExactly(early, standard);
+  }
+
+  private Operation authorizePayment(String key, AuthorizeCall.Builder card) {
+    long lifetimeMs = AuthorizationLifetimes.selectLifetimeMs(card.build());
+    return cluster
+        .completeOperation(
+            createPayment(AUTHORIZATION, key, 100).toBuilder().setLifetimeMs(lifetimeMs).build())
+        .getOperation();
   }
 
   private Operation authorizePayment(String key) {

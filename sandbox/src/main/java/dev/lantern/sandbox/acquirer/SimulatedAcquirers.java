@@ -53,6 +53,8 @@ public final class SimulatedAcquirers {
             model.getReportKind(),
             model.getCutoffTime(options),
             model.getCutoffZone(options),
-            Math.max(MIN_DRAIN_MARGIN_MS, options.scaleLag(DRAIN_MARGIN_MS))));
+            Math.max(MIN_DRAIN_MARGIN_MS, options.scaleLag(DRAIN_MARGIN_MS)),
+            options.hasSingleMessageSales() ? AcquirerProfile.SaleKind.SINGLE_MESSAGE : null,
+            model.comparesTotals()));
   }
 }

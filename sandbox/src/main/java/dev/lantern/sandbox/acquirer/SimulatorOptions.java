@@ -1,5 +1,7 @@
 package dev.lantern.sandbox.acquirer;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Instant;
 import java.time.LocalTime;
 import org.jspecify.annotations.Nullable;
@@ -14,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param cutoffTimeUtc if set, replaces every acquirer's daily cutoff
  * @param createdAt the standard cutoffs follow this time by 6 to 17 hours, two hours apart, so that
  *     no short run meets one by chance
+ * @param hasSingleMessageSales whether {@code d} and {@code e} are configured to get a sale as one
+ *     message
  */
 public record SimulatorOptions(
     double limitScale,
     double lagScale,
     boolean hasAgeLimit,
     @Nullable LocalTime cutoffTimeUtc,
-    Instant createdAt) {
+    Instant createdAt,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean hasSingleMessageSales) {
 
   public SimulatorOptions {
     if (!(limitScale > 0 && lagScale >= 0)) {
@@ -35,7 +40,7 @@ public record SimulatorOptions(
 
   public SimulatorOptions(
       double limitScale, double lagScale, boolean hasAgeLimit, @Nullable LocalTime cutoffTimeUtc) {
-    this(limitScale, lagScale, hasAgeLimit, cutoffTimeUtc, Instant.now());
+    this(limitScale, lagScale, hasAgeLimit, cutoffTimeUtc, Instant.now(), false);
   }
 
   int scaleRate(int ratePerSecond) {

@@ -49,7 +49,8 @@ final class AcquirerStandIn {
             settings.acquirerLagScale(),
             settings.acquirerAgeLimit(),
             settings.acquirerCutoffSeconds() == 0 ? null : cutoffTime,
-            createdAt);
+            createdAt,
+            settings.singleMessageSales());
     ClusterDirectory.writeJson(
         settingsFile,
         new SimulatorSettings(

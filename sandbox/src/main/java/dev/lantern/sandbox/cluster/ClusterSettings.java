@@ -39,7 +39,8 @@ public record ClusterSettings(
     @JsonSetter(nulls = Nulls.AS_EMPTY) int rsaKeyBits,
     @JsonSetter(nulls = Nulls.AS_EMPTY) long ledgerSize,
     @JsonSetter(nulls = Nulls.AS_EMPTY) int erasureSeconds,
-    WitnessLayout witnessLayout) {
+    WitnessLayout witnessLayout,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean singleMessageSales) {
   static final int MAX_EDGE_COUNT = 8;
 
   private static final int MAX_NODES_PER_GROUP = 100;
@@ -110,6 +111,7 @@ public record ClusterSettings(
         /* rsaKeyBits= */ 0,
         /* ledgerSize= */ 0,
         /* erasureSeconds= */ 0,
-        WitnessLayout.THIRD);
+        WitnessLayout.THIRD,
+        /* singleMessageSales= */ false);
   }
 }

@@ -153,6 +153,14 @@ public final class ClusterSettingsOptions {
   private @Nullable Boolean acquirerAgeLimit;
 
   @Option(
+      names = "--single-message-sales",
+      paramLabel = "BOOLEAN",
+      arity = "1",
+      description =
+          "Whether acquirers d and e get a sale as one message, which settles by itself. Default: false.")
+  private @Nullable Boolean singleMessageSales;
+
+  @Option(
       names = "--acquirer-cutoff-seconds",
       paramLabel = "S",
       description =
@@ -233,7 +241,8 @@ public final class ClusterSettingsOptions {
           requireNonNullElse(rsaKeyBits, base.rsaKeyBits()),
           requireNonNullElse(ledgerSize, base.ledgerSize()),
           requireNonNullElse(erasureSeconds, base.erasureSeconds()),
-          requireNonNullElse(witnessLayout, base.witnessLayout()));
+          requireNonNullElse(witnessLayout, base.witnessLayout()),
+          requireNonNullElse(singleMessageSales, base.singleMessageSales()));
     } catch (IllegalArgumentException e) {
       throw new OperationException(String.valueOf(e.getMessage()));
     }

@@ -52,7 +52,7 @@ final class ModelBatches {
       Function<ModelTransaction, String> callDescriber) {
     this.callDescriber = callDescriber;
     this.isHostCapture = profile.settlement().captureKind() == AcquirerProfile.CaptureKind.HOST;
-    this.comparesTotals = comparesTotals || !isHostCapture;
+    this.comparesTotals = comparesTotals || profile.settlement().comparesTotals() || !isHostCapture;
     this.transactions = transactions;
   }
 

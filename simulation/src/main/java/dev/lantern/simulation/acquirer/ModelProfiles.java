@@ -4,6 +4,7 @@ import dev.lantern.common.config.AcquirerProfile;
 import dev.lantern.common.config.AcquirerProfile.CaptureKind;
 import dev.lantern.common.config.AcquirerProfile.ReportKind;
 import dev.lantern.common.config.AcquirerProfile.ReversalKey;
+import dev.lantern.common.config.AcquirerProfile.SaleKind;
 import dev.lantern.common.config.Endpoint;
 import dev.lantern.common.runtime.Location;
 import java.nio.file.Path;
@@ -11,6 +12,7 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Draws acquirer contracts from all combinations of the behaviours that recovery depends on. */
 public final class ModelProfiles {
@@ -35,7 +37,26 @@ public final class ModelProfiles {
       int recoveryCallsPerSecond,
       LocalTime cutoffTimeUtc,
       long drainMarginMs) {
-    boolean isHostCapture = random.nextBoolean();
+    SaleKind saleKind =
+        random.nextBoolean() ? SaleKind.AUTHORIZE_THEN_CAPTURE : SaleKind.SINGLE_MESSAGE;
+    return drawProfile(
+        name,
+        random,
+        recoveryCallsPerSecond,
+        cutoffTimeUtc,
+        drainMarginMs,
+        random.nextBoolean() ? saleKind : null);
+  }
+
+  /** {@code hostSaleKind} is null for a terminal-capture acquirer. */
+  public static AcquirerProfile drawProfile(
+      String name,
+      RandomGenerator random,
+      int recoveryCallsPerSecond,
+      LocalTime cutoffTimeUtc,
+      long drainMarginMs,
+      @Nullable SaleKind hostSaleKind) {
+    boolean isHostCapture = hostSaleKind != null;
     boolean hasReport = isHostCapture || random.nextBoolean();
     ReversalKey reversalKey =
         hasReport && random.nextInt(3) == 0 ? ReversalKey.TRANSACTION_ID : ReversalKey.REFERENCE;
@@ -62,6 +83,8 @@ public final class ModelProfiles {
             hasReport ? ReportKind.TRANSACTION_LIST : ReportKind.NONE,
             cutoffTimeUtc,
             ZoneOffset.UTC,
-            drainMarginMs));
+            drainMarginMs,
+            hostSaleKind,
+            isHostCapture && random.nextBoolean()));
   }
 }

@@ -112,6 +112,10 @@ public final class ModelTransaction {
     return isApproved && !isReversed;
   }
 
+  public boolean isReversed() {
+    return isReversed;
+  }
+
   public boolean isSettled() {
     return settledAtMs != 0;
   }

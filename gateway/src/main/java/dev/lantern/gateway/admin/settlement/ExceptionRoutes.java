@@ -156,6 +156,7 @@ record ExceptionRoutes(
     if (body.paymentIntent() instanceof String paymentIntent) {
       command.setRootReference(parseReference("pi_", paymentIntent, "PaymentIntent"));
     }
+    command.setIsSale(Boolean.TRUE.equals(body.sale()));
     String refund = body.refund();
     if (refund != null) {
       command.setRefundReference(parseReference("re_", refund, "refund"));

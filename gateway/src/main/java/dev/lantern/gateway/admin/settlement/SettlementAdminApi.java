@@ -20,6 +20,7 @@ public final class SettlementAdminApi {
    * @param voidCount the voids that the acquirer has not acknowledged
    * @param watchedVoidCount the voids that matched nothing and are being repeated
    * @param deferredCount the captures and refunds that wait for the acquirer
+   * @param queuedCaptureCount the approved sales that the host has yet to capture
    * @param cutoffAtRisk whether the backlog may outlast the cutoff, or a close has missed it
    * @param searchingGap whether transactions that a restore lost may have no exception yet
    */
@@ -32,6 +33,7 @@ public final class SettlementAdminApi {
       long oldestVoidAgeMs,
       long deferredCount,
       long oldestDeferredAgeMs,
+      long queuedCaptureCount,
       long openExceptionCount,
       String nextCutoff,
       boolean cutoffAtRisk,
@@ -109,13 +111,15 @@ public final class SettlementAdminApi {
    * @param merchant the merchant's id, for a payment that the ledger lacks
    * @param payment the refunded payment's id, for a refund
    * @param refund the id that the merchant holds, for a refund that was sent under another one
+   * @param sale whether a listed authorization or capture is a payment with automatic capture
    */
   public record AdoptRequest(
       @Nullable String merchant,
       @Nullable String idempotencyKey,
       @Nullable String payment,
       @Nullable String refund,
-      @Nullable String paymentIntent) {}
+      @Nullable String paymentIntent,
+      @Nullable Boolean sale) {}
 
   /** {@code objectId} is a payment or refund that a merchant holds, and that the ledger lacks. */
   public record SearchRequest(@Nullable String objectId) {}

@@ -49,6 +49,10 @@ final class SettlementMetrics implements MultiCollector, AutoCloseable {
               "Age of the oldest deferred capture or refund.",
               status -> status.oldestDeferredAgeMs() / 1e3),
           new Gauge(
+              "queued_captures",
+              "Approved sales that the host has yet to capture.",
+              AcquirerStatus::queuedCaptureCount),
+          new Gauge(
               "cutoff_at_risk",
               "1 if the backlog may outlast the cutoff, or a close has missed it.",
               status -> status.cutoffAtRisk() ? 1 : 0),

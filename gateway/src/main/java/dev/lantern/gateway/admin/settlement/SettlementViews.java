@@ -56,6 +56,7 @@ final class SettlementViews {
         progress.getOldestVoidAgeMs(),
         progress.getSum(BatchStatus::getDeferredCount),
         progress.getMaximum(BatchStatus::getOldestDeferredAgeMs),
+        progress.getSum(BatchStatus::getQueuedCaptureCount),
         progress.getSum(BatchStatus::getOpenExceptionCount),
         formatTime(schedule.getNextCutoffMs(nowMs)),
         schedule.isCutoffAtRisk(progress, nowMs),

@@ -37,7 +37,9 @@ public final class ExceptionActions {
     if (blocksBatch(kind)) {
       return List.of(Action.MARK_APPROVED);
     }
-    if (kind == ExceptionKind.VOID_REFUSED || kind == ExceptionKind.CAPTURE_UNRESOLVED) {
+    if (kind == ExceptionKind.VOID_REFUSED
+        || kind == ExceptionKind.CAPTURE_REFUSED
+        || kind == ExceptionKind.CAPTURE_UNRESOLVED) {
       return List.of(Action.MARK_APPROVED, Action.MARK_FAILED);
     }
     if (kind == ExceptionKind.VOID_WITHHELD) {
@@ -65,6 +67,7 @@ public final class ExceptionActions {
   /** Returns whether only an action or its completion can close the open {@code exception}. */
   public static boolean needsDecision(SettlementException exception) {
     return exception.getRemedy() == Remedy.ADOPTION_PENDING
+        || exception.getKey().getKind() == ExceptionKind.CAPTURE_REFUSED
         || isSuspension(exception.getKey().getKind());
   }
 

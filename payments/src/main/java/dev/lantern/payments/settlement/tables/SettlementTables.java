@@ -10,6 +10,7 @@ import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationOrBuilder;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.resolution.AcquirerProfiles;
+import dev.lantern.payments.resolution.CaptureQueue;
 import dev.lantern.payments.resolution.VoidQueue;
 import dev.lantern.payments.resolution.proto.VoidEntry;
 import dev.lantern.payments.settlement.proto.BatchState;
@@ -30,6 +31,7 @@ public final class SettlementTables {
   private final AcquirerProfiles profiles;
   private final ShardState shard;
   private final VoidQueue voids;
+  private final CaptureQueue captures;
   private final ExceptionTable exceptions;
   private final Map<String, ShardBatches> batchesByAcquirer = new TreeMap<>();
   private final IntentTimes intentTimes;
@@ -41,6 +43,7 @@ public final class SettlementTables {
     this.profiles = profiles;
     this.shard = shard;
     this.voids = new VoidQueue(shard, image.getVoidsList());
+    this.captures = new CaptureQueue(image.getCapturesList());
     this.exceptions = new ExceptionTable(shard, image);
     this.intentTimes = new IntentTimes(scheduler);
     this.gaps = new JournalGaps(image);
@@ -75,6 +78,10 @@ public final class SettlementTables {
     return voids;
   }
 
+  public CaptureQueue getCaptures() {
+    return captures;
+  }
+
   public ExceptionTable getExceptions() {
     return exceptions;
   }
@@ -91,6 +98,7 @@ public final class SettlementTables {
     SettlementImage.Builder image =
         SettlementImage.newBuilder()
             .addAllVoids(voids.getEntries())
+            .addAllCaptures(captures.copyEntries())
             .addAllGaps(gaps.getGaps())
             .addAllSearchedAcquirers(gaps.getSearchedAcquirers())
             .addAllOpenLostRefunds(exceptions.getLostRefunds().captureImage())

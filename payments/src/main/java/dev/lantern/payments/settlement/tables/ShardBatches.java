@@ -83,6 +83,10 @@ public final class ShardBatches {
     return state.getIsRecovered();
   }
 
+  boolean areCapturesPostponed() {
+    return state.getAreCapturesPostponed();
+  }
+
   public boolean hasUnconfirmedClose() {
     return state.getUnconfirmedIdsCount() > 0;
   }
@@ -301,6 +305,9 @@ public final class ShardBatches {
   private void applyDrainingStep(BatchCommand command, Consumer<Operation> voider) {
     if (command.hasVoidOpenOperations()) {
       findOpenIntents().forEach(voider);
+      if (command.getPostponesCaptures() && shard.hasFormat4()) {
+        state.setAreCapturesPostponed(true);
+      }
     } else if (command.hasMarkSubmitted()) {
       state.setStage(BatchStage.SUBMITTED);
     } else if (command.hasRecordPartialClose()) {
@@ -441,6 +448,7 @@ public final class ShardBatches {
         .clearPartialClose()
         .clearUpload()
         .clearHasAddedLinesLast()
+        .clearAreCapturesPostponed()
         .clearLedgerCorrections()
         .clearAutomaticRefundCount();
     digest = nextDigest;

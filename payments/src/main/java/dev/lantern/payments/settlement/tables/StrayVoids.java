@@ -1,6 +1,7 @@
 package dev.lantern.payments.settlement.tables;
 
 import dev.lantern.payments.acquirer.proto.AcquirerTransaction;
+import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.batch.Transactions;
 import dev.lantern.payments.batch.VerdictRules;
 import dev.lantern.payments.proto.Operation;
@@ -73,11 +74,19 @@ public record StrayVoids(SettlementTables tables) {
             .setTransactionId(transaction.getTransactionId())
             .setTransactionText(
                 tables.getShardState().hasFormat4() ? transaction.getTransactionText() : "")
-            .setKind(transaction.getKind())
+            .setKind(getVoidKind(transaction))
             .setStrayAmount(transaction.getAmount())
             .build();
     tables.getVoids().addEntry(entry);
     return entry;
+  }
+
+  /** The stray hold of a sale cannot settle, but a close still waits for its void (S7). */
+  private TransactionKind getVoidKind(AcquirerTransaction stray) {
+    return tables.getShardState().findOperation(stray.getReference()) instanceof Operation operation
+            && operation.getIsCapturedSeparately()
+        ? TransactionKind.TRANSACTION_KIND_SALE
+        : stray.getKind();
   }
 
   private void voidStray(VoidEntry.Builder entry, AcquirerTransaction stray) {

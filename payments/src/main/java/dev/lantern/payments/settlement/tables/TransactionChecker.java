@@ -68,7 +68,13 @@ public record TransactionChecker(SettlementTables tables, ShardState shard) {
           ? Verdict.CONFIRMED
           : Verdict.WRONG_AMOUNT;
     }
-    long captureReference = shard.getCaptureReference(approval);
+    if (approval.getIsCapturedSeparately() && approval.getAmount() != transaction.getAmount()) {
+      return Verdict.WRONG_AMOUNT;
+    }
+    long captureReference =
+        approval.getIsCapturedSeparately()
+            ? approval.getReference()
+            : shard.getCaptureReference(approval);
     if (hasFormat2 && captureReference == 0) {
       return Verdict.UNRECORDED_CAPTURE;
     }

@@ -82,11 +82,16 @@ public final class UnrecordedTransactions {
   /**
    * Returns whether {@code payment} can be the retry of an undecided transaction. A key selects the
    * shard, so no other shard has one. A capture's line can have less than the authorized amount.
+   *
+   * @param hasSeparateCaptures whether a sale can be listed as an authorization or a capture (S7)
    */
-  public boolean mayBeRepeatedBy(Operation payment) {
+  public boolean mayBeRepeatedBy(Operation payment, boolean hasSeparateCaptures) {
     String currency = payment.getCurrency();
     long amount = payment.getAmount();
     return hasEntry(Transactions.getKind(payment.getKind()), currency, amount, amount)
+        || (hasSeparateCaptures
+            && (hasEntry(TransactionKind.TRANSACTION_KIND_AUTHORIZATION, currency, amount, amount)
+                || hasEntry(TransactionKind.TRANSACTION_KIND_CAPTURE, currency, amount, amount)))
         || (payment.getKind() == OperationKind.AUTHORIZATION
             && hasEntry(TransactionKind.TRANSACTION_KIND_CAPTURE, currency, 0, amount));
   }
