@@ -1,5 +1,6 @@
 package dev.lantern.simulation;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,9 +12,9 @@ import dev.lantern.simulation.machine.MachineSpeed;
 import dev.lantern.simulation.machine.ReplicaMachine;
 import dev.lantern.testkit.SimulatedWorld;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The standby returns after a long absence, just as the active site is destroyed (R4, R5). */
 class StaleSiteTakeoverTest {
@@ -55,8 +56,10 @@ class StaleSiteTakeoverTest {
     waiter.requireCondition("every key is replayed", merchants::isFinished);
   }
 
-  @Test
-  void takesOverWithin30SecondsWhateverTheLengthOfTheTail() {
+  /** Reading the shortest tail once takes 45 s. */
+  @ParameterizedTest(name = "tailBytes={0}")
+  @ValueSource(longs = {150_000, 300_000, 600_000, 1_200_000})
+  void takesOverWithin30SecondsWhateverTheLengthOfTheTail(long tailBytes) {
     SimulatedWorld world = new SimulatedWorld(2);
     SimulatedCluster cluster = new SimulatedCluster(world, _ -> {}, 2);
     // Like the tail, the segments are scaled down by a factor of several hundred.
@@ -66,12 +69,12 @@ class StaleSiteTakeoverTest {
     findMachines(cluster, Location.B).forEach(Machine::kill);
     Merchants merchants = new Merchants(cluster);
     merchants.start();
-    waiter.requireCondition("the tail has grown", () -> measureTailBytes(cluster) >= 150_000);
+    waiter.requireWithin(
+        "the tail has grown", () -> measureTailBytes(cluster) >= tailBytes, MINUTES.toNanos(60));
     merchants.stop();
-
-    // Reading the tail once takes 45 s.
     findMachines(cluster, Location.THIRD)
         .forEach(machine -> machine.setSpeed(new MachineSpeed(300_000, 0, 0)));
+
     findMachines(cluster, Location.A).forEach(Machine::kill);
     findMachines(cluster, Location.B).forEach(Machine::start);
 

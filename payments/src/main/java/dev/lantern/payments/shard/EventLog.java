@@ -36,7 +36,8 @@ final class EventLog {
     lastSequence = sequence;
     if (++eventCount % PAGE_SIZE == 0) {
       long pageNumber = eventCount / PAGE_SIZE - 1;
-      storage.putEntry(TableKeys.EVENT_PAGE.createKey(pageNumber), tail.build().toByteArray());
+      storage.putImmutableEntry(
+          TableKeys.EVENT_PAGE.createKey(pageNumber), tail.build().toByteArray());
       tail.clear();
       lastSequence = 0;
     }

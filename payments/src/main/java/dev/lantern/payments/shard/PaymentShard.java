@@ -150,8 +150,9 @@ public final class PaymentShard implements CheckpointedStateMachine.State {
   }
 
   private boolean canApply(List<ByteString> commands) {
-    // The start of a term reads outside of applying, so it must find a damaged block here.
-    return (state.getStorage().getInventory().isEverySegmentLocal() && !commands.isEmpty())
+    return (state.getStorage().getInventory().isEverySegmentLocal()
+            && state.getStorage().getBacklog().isComplete()
+            && !commands.isEmpty())
         || dependencies.canApply(decodeCommands(commands));
   }
 

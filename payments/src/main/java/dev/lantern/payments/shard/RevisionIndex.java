@@ -70,7 +70,7 @@ final class RevisionIndex {
         ByteBuffer.allocate(Long.BYTES + Integer.BYTES).putLong(rootReference).putInt(number);
     // No merchant has the number 0, so none can choose a key with the same hash.
     for (long slot = keyHash.hashKey(0, ByteString.copyFrom(key.flip())); ; slot++) {
-      long sequence = storage.findIndexEntry(slot);
+      long sequence = storage.findIndexEntryAfter(slot, References.getSequence(rootReference));
       if (sequence == ShardStorage.NO_SEQUENCE) {
         return new OperationTable.KeySlot(slot, null);
       }

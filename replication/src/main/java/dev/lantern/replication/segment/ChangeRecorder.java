@@ -11,8 +11,8 @@ import dev.lantern.replication.proto.TableChanges;
 import dev.lantern.replication.shard.DeltaFormat;
 import dev.lantern.replication.shard.History.DeltaContent;
 import dev.lantern.replication.storage.ForwardingShardStorage;
-import dev.lantern.replication.storage.ShardStorage;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,24 +36,35 @@ final class ChangeRecorder extends ForwardingShardStorage {
 
   private static final class Changes {
     final LogPosition start;
+    final IndexFileBuilder indexFileBuilder;
 
     /** An empty value is a deletion. */
     final Map<ByteString, Optional<byte[]>> entries = new LinkedHashMap<>();
 
+    /** The keys and the immutable entries. */
     final TableChanges.Builder index = TableChanges.newBuilder();
+
     final RecordChanges.Builder records = RecordChanges.newBuilder();
     final List<SealedSegment> segments = new ArrayList<>();
     long byteCount;
 
-    Changes(LogPosition start) {
+    Changes(LogPosition start, IndexFileBuilder indexFileBuilder) {
       this.start = start;
+      this.indexFileBuilder = indexFileBuilder;
     }
   }
 
+  private final BacklogStorage backlog;
   private @Nullable Changes changes;
 
-  ChangeRecorder(ShardStorage storage) {
+  ChangeRecorder(BacklogStorage storage) {
     super(storage);
+    this.backlog = storage;
+  }
+
+  /** Returns the storage beneath this one, whose own writes are in no delta. */
+  BacklogStorage getBacklog() {
+    return backlog;
   }
 
   @Override
@@ -83,6 +94,18 @@ final class ChangeRecorder extends ForwardingShardStorage {
   }
 
   @Override
+  public void putImmutableEntry(byte[] key, byte[] value) {
+    super.putImmutableEntry(key, value);
+    if (changes != null) {
+      changes
+          .index
+          .addKeys(UnsafeByteOperations.unsafeWrap(key))
+          .addValues(UnsafeByteOperations.unsafeWrap(value));
+      changes.byteCount += ENTRY_OVERHEAD_BYTES + value.length;
+    }
+  }
+
+  @Override
   public void deleteEntry(byte[] key) {
     super.deleteEntry(key);
     if (changes != null) {
@@ -99,7 +122,8 @@ final class ChangeRecorder extends ForwardingShardStorage {
 
   void startRecording(LogPosition position) {
     if (changes == null || changes.byteCount > MAX_RECORDED_BYTES) {
-      changes = new Changes(position);
+      int maxKeyCount = getSegmentFiles().getMaxSequenceCount();
+      changes = new Changes(position, new IndexFileBuilder(position.getIndex(), maxKeyCount));
     }
   }
 
@@ -127,7 +151,7 @@ final class ChangeRecorder extends ForwardingShardStorage {
       Supplier<ByteString> image,
       Consumer<DeltaContent> onCaptured) {
     Changes captured = Objects.requireNonNull(changes);
-    changes = new Changes(end);
+    changes = new Changes(end, captured.indexFileBuilder);
     Delta.Builder delta =
         Delta.newBuilder().setStart(captured.start).setEnd(end).setSealedEndSequence(sealedEnd);
     for (SealedSegment segment : captured.segments) {
@@ -142,7 +166,7 @@ final class ChangeRecorder extends ForwardingShardStorage {
   }
 
   private static DeltaContent encodeDelta(Changes changes, Delta.Builder delta, ByteString image) {
-    TableChanges.Builder tables = changes.index;
+    TableChanges.Builder tables = TableChanges.newBuilder();
     changes.entries.forEach((key, value) ->
         value.ifPresentOrElse(
             bytes -> tables.addKeys(key).addValues(UnsafeByteOperations.unsafeWrap(bytes)),
@@ -167,10 +191,11 @@ final class ChangeRecorder extends ForwardingShardStorage {
     DeltaFile.Builder recordFile =
         DeltaFormat.describeFile("records", startIndex, delta, recordContent)
             .setLastSequence(lastSequence);
+    Map<String, ByteString> files = new HashMap<>();
+    files.put(tableFile.getFile().getName(), tableContent);
+    files.put(recordFile.getFile().getName(), recordContent);
+    changes.indexFileBuilder.addChanges(changes.index.build(), delta, files);
     return new DeltaContent(
-        delta.addTableFiles(tableFile).addRecordFiles(recordFile).build(),
-        Map.of(
-            tableFile.getFile().getName(), tableContent,
-            recordFile.getFile().getName(), recordContent));
+        delta.addTableFiles(tableFile).addRecordFiles(recordFile).build(), files);
   }
 }

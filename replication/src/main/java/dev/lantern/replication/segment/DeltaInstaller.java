@@ -4,30 +4,38 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.replication.proto.Delta;
 import dev.lantern.replication.proto.DeltaFile;
+import dev.lantern.replication.proto.IndexFile;
 import dev.lantern.replication.proto.RecordChanges;
 import dev.lantern.replication.proto.SnapshotFile;
 import dev.lantern.replication.proto.TableChanges;
 import dev.lantern.replication.shard.DeltaFormat;
 import dev.lantern.replication.shard.History.DeltaContent;
-import dev.lantern.replication.storage.ShardStorage;
+import dev.lantern.replication.shard.IndexFiles;
+import dev.lantern.replication.storage.SegmentFiles;
 import java.util.ArrayDeque;
-import java.util.Iterator;
+import java.util.Deque;
 import java.util.Objects;
-import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
- * Writes a delta to the hot storage of a closed state, one file in each turn of the loop, and ends
- * with a checkpoint. A crash before that leaves the previous checkpoint.
+ * Writes a delta to the hot storage of a closed state, in short turns of the loop, and ends with a
+ * checkpoint. A crash before that leaves the previous checkpoint.
  */
 final class DeltaInstaller {
-  private final ShardStorage storage;
+  private static final int ENTRIES_PER_STEP = 4_096;
+
+  private final BacklogStorage storage;
   private final DeltaContent content;
   private final Delta delta;
   private final long appliedIndex;
-  private final Queue<Runnable> steps = new ArrayDeque<>();
+
+  /** Each step receives the callback that starts the next one. */
+  private final Deque<Consumer<Runnable>> steps = new ArrayDeque<>();
+
   private ByteString image = ByteString.EMPTY;
 
-  DeltaInstaller(ShardStorage storage, DeltaContent content, long appliedIndex) {
+  DeltaInstaller(BacklogStorage storage, DeltaContent content, long appliedIndex) {
     this.storage = storage;
     this.content = content;
     this.delta = content.delta();
@@ -37,53 +45,84 @@ final class DeltaInstaller {
   void installDelta(Runnable onInstalled) {
     // The hot table must not keep a part of a segment that was sealed within the delta.
     storage.deleteRecordsBefore(delta.getSealedEndSequence());
-    delta.getTableFilesList().forEach(file -> steps.add(() -> writeTables(file)));
-    delta.getRecordFilesList().forEach(file -> steps.add(() -> writeRecords(file)));
-    steps.add(() -> storage.startCheckpoint(delta.getEnd(), () -> image, onInstalled));
-    writeSegments(delta.getSegmentsList().iterator());
-  }
-
-  /** The downloaded segments are durable before the checkpoint that needs them. */
-  private void writeSegments(Iterator<SnapshotFile> segments) {
-    while (segments.hasNext()) {
-      String name = segments.next().getName();
-      if (content.files().get(name) instanceof ByteString file) {
-        storage
-            .getSegmentFiles()
-            .writeFile(name, file.toByteArray(), () -> writeSegments(segments));
-        return;
-      }
+    content.files().forEach(this::addSegmentStep);
+    delta.getIndexFilesList().forEach(this::addIndexFile);
+    for (DeltaFile file : delta.getRecentFilesList()) {
+      addIndexStep(file.getFile(), file.getStartIndex() < appliedIndex);
     }
+    // These follow the index files, because they can delete an immutable entry.
+    for (DeltaFile file : delta.getTableFilesList()) {
+      addDecodingStep(
+          TableChanges.getDefaultInstance(), file.getFile(), changes -> writeTables(changes, 0));
+    }
+    for (DeltaFile file : delta.getRecordFilesList()) {
+      addDecodingStep(
+          RecordChanges.getDefaultInstance(),
+          file.getFile(),
+          changes -> writeRecords(changes, file.getStartIndex() < appliedIndex));
+    }
+    steps.add(_ -> storage.startCheckpoint(delta.getEnd(), () -> image, onInstalled));
     runNextStep();
   }
 
-  /** Passing through the storage's thread ends the installation if the storage is closed. */
+  /** Each step passes through the storage's thread, which drops it if the storage is closed. */
   private void runNextStep() {
-    steps.remove().run();
-    if (!steps.isEmpty()) {
-      storage.getSegmentFiles().computeInBackground(() -> true, _ -> runNextStep());
+    steps.remove().accept(this::runNextStep);
+  }
+
+  private void addSegmentStep(String name, ByteString file) {
+    if (name.endsWith(SegmentFiles.NAME_SUFFIX)) {
+      steps.add(onDone -> storage.getSegmentFiles().writeFile(name, file.toByteArray(), onDone));
     }
   }
 
-  private void writeTables(DeltaFile file) {
-    TableChanges changes = decodeFile(TableChanges.getDefaultInstance(), file);
-    for (int index = 0; index < changes.getKeysCount(); index++) {
+  private void addIndexFile(IndexFile file) {
+    if (file.getEndIndex() <= appliedIndex) {
+      return;
+    }
+    boolean isPartlyApplied = file.getStartIndex() < appliedIndex;
+    SnapshotFile description = IndexFiles.describeFile(file);
+    if (content.files().containsKey(description.getName())) {
+      addIndexStep(description, isPartlyApplied);
+    } else {
+      storage.addFile(file.toBuilder().setIsPartlyApplied(isPartlyApplied).build());
+    }
+  }
+
+  private void addIndexStep(SnapshotFile file, boolean isPartlyApplied) {
+    addDecodingStep(
+        TableChanges.getDefaultInstance(),
+        file,
+        changes -> storage.writeIndexChanges(changes, isPartlyApplied));
+  }
+
+  private <M extends Message> void addDecodingStep(
+      M prototype, SnapshotFile file, Consumer<M> writer) {
+    ByteString bytes = Objects.requireNonNull(content.files().get(file.getName()));
+    steps.add(createStep(() -> DeltaFormat.decodeFile(prototype, bytes), writer));
+  }
+
+  private <T> Consumer<Runnable> createStep(Supplier<T> backgroundTask, Consumer<T> writer) {
+    return onDone ->
+        storage
+            .getSegmentFiles()
+            .computeInBackground(backgroundTask, writer.andThen(_ -> onDone.run()));
+  }
+
+  private void writeTables(TableChanges changes, int firstIndex) {
+    int endIndex = Math.min(changes.getKeysCount(), firstIndex + ENTRIES_PER_STEP);
+    for (int index = firstIndex; index < endIndex; index++) {
       storage.putEntry(
           changes.getKeys(index).toByteArray(), changes.getValues(index).toByteArray());
     }
-    changes.getDeletedKeysList().forEach(key -> storage.deleteEntry(key.toByteArray()));
-    boolean isPartlyApplied = file.getStartIndex() < appliedIndex;
-    for (int index = 0; index < changes.getIndexHashesCount(); index++) {
-      long hash = changes.getIndexHashes(index);
-      if (!isPartlyApplied || storage.findIndexEntry(hash) == ShardStorage.NO_SEQUENCE) {
-        storage.putIndexEntry(hash, changes.getIndexSequences(index));
-      }
+    if (endIndex < changes.getKeysCount()) {
+      steps.addFirst(createStep(() -> endIndex, nextIndex -> writeTables(changes, nextIndex)));
+    } else {
+      changes.getDeletedKeysList().forEach(key -> storage.deleteEntry(key.toByteArray()));
     }
   }
 
-  private void writeRecords(DeltaFile file) {
-    RecordChanges changes = decodeFile(RecordChanges.getDefaultInstance(), file);
-    boolean isPartlyApplied = file.getStartIndex() < appliedIndex;
+  private void writeRecords(RecordChanges changes, boolean isPartlyApplied) {
     for (int index = 0; index < changes.getRecordsCount(); index++) {
       long sequence = changes.getSequences(index);
       if (sequence >= delta.getSealedEndSequence()
@@ -92,10 +131,5 @@ final class DeltaInstaller {
       }
     }
     image = changes.getImage();
-  }
-
-  private <M extends Message> M decodeFile(M prototype, DeltaFile file) {
-    return DeltaFormat.decodeFile(
-        prototype, Objects.requireNonNull(content.files().get(file.getFile().getName())));
   }
 }

@@ -6,6 +6,7 @@ import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.replication.proto.LogPosition;
 import dev.lantern.replication.proto.RangeRequest;
 import dev.lantern.replication.proto.SealedSegment;
+import dev.lantern.replication.shard.Backlog;
 import dev.lantern.replication.shard.History;
 import dev.lantern.replication.shard.SegmentCopies;
 import dev.lantern.replication.storage.ShardStorage;
@@ -57,6 +58,11 @@ public final class SegmentedHistory implements History {
   @Override
   public boolean hasMissingSegments() {
     return storage.hasMissingSegments();
+  }
+
+  @Override
+  public Backlog getBacklog() {
+    return storage.getBacklog();
   }
 
   @Override
@@ -139,6 +145,6 @@ public final class SegmentedHistory implements History {
     // A cached change from before the delta would be lost with the state.
     var _ = imageCapturer.get();
     hotStorage.stopRecording();
-    return new DeltaInstaller(hotStorage, content, appliedIndex)::installDelta;
+    return new DeltaInstaller(hotStorage.getBacklog(), content, appliedIndex)::installDelta;
   }
 }

@@ -4,6 +4,7 @@ import static dev.lantern.replication.segment.SegmentFormat.BLOCK_SLOT_COUNT;
 
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.replication.proto.SealedSegment;
+import dev.lantern.replication.shard.Backlog;
 import dev.lantern.replication.shard.MissingSegmentException;
 import dev.lantern.replication.storage.ForwardingShardStorage;
 import dev.lantern.replication.storage.SegmentFiles;
@@ -61,7 +62,7 @@ public final class SegmentedStorage extends ForwardingShardStorage {
 
   public SegmentedStorage(
       Scheduler scheduler, ShardStorage hotStorage, RetainedBytes retainedBytes) {
-    this(scheduler, new ChangeRecorder(hotStorage), retainedBytes);
+    this(scheduler, new ChangeRecorder(new BacklogStorage(hotStorage)), retainedBytes);
   }
 
   private SegmentedStorage(
@@ -74,6 +75,7 @@ public final class SegmentedStorage extends ForwardingShardStorage {
     this.catalog = new SegmentCatalog(storage);
     this.inventory = new SegmentInventory(files, catalog);
     this.coldTier = new ColdTier(inventory, files, retainedBytes, scheduler);
+    storage.getBacklog().setReadResumer(inventory::resumeReads);
     long firstHotSequence = findFirstHotSequence();
     List<SealedSegment> recentSegments = new ArrayList<>();
     catalog.loadSegments(segment -> {
@@ -203,11 +205,16 @@ public final class SegmentedStorage extends ForwardingShardStorage {
   public void stop() {
     inventory.stop();
     builder.close();
+    storage.getBacklog().stop();
   }
 
   /** Returns whether a segment has neither a local file nor a verified cold object. */
+  public Backlog getBacklog() {
+    return storage.getBacklog();
+  }
+
   public boolean hasMissingSegments() {
-    return !inventory.getMissingEnds().isEmpty();
+    return !getBacklog().isComplete() || !inventory.getMissingEnds().isEmpty();
   }
 
   /**

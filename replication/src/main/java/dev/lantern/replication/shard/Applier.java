@@ -68,6 +68,11 @@ final class Applier {
     return findHistory().filter(History::hasMissingSegments).isPresent();
   }
 
+  /** Returns the index files that the loaded state lacks, if it or its checkpoint lacks any. */
+  Optional<Backlog> findBacklog() {
+    return findHistory().map(History::getBacklog).filter(backlog -> !backlog.isComplete());
+  }
+
   boolean isWaitingForSegment() {
     return isWaitingForSegment;
   }

@@ -66,9 +66,11 @@ public final class DeltaFormat {
         == file.substring(contentBytes).asReadOnlyByteBuffer().getInt();
   }
 
-  /** Returns the table files, then the record files. */
+  /** Returns the files that every installation needs. */
   static List<SnapshotFile> listFiles(Delta delta) {
-    return Stream.concat(delta.getTableFilesList().stream(), delta.getRecordFilesList().stream())
+    return Stream.of(
+            delta.getTableFilesList(), delta.getRecentFilesList(), delta.getRecordFilesList())
+        .flatMap(List::stream)
         .map(DeltaFile::getFile)
         .toList();
   }
@@ -92,9 +94,6 @@ public final class DeltaFormat {
         valuesByKey.remove(key);
         deletedKeys.add(key);
       }
-      merged
-          .addAllIndexHashes(changes.getIndexHashesList())
-          .addAllIndexSequences(changes.getIndexSequencesList());
     }
     return encodeFile(
         merged

@@ -87,11 +87,7 @@ final class Follower implements ShardRole {
       return false;
     }
     boolean needsSnapshot = applier != null && applier.needsSnapshot();
-    isCopyingTail =
-        applier != null
-            && !needsSnapshot
-            && !hasTailCopyFailed
-            && context.log().getLastIndex() < leaderStartIndex;
+    isCopyingTail = !needsSnapshot && shouldCopyTail();
     EntryRange range = append.getRange();
     boolean isPaced = applier != null && pacer.shouldPace(append);
     if (needsSnapshot
@@ -135,6 +131,12 @@ final class Follower implements ShardRole {
       log.sync(acknowledge);
     }
     return true;
+  }
+
+  /** An empty store needs a snapshot in any case. */
+  private boolean shouldCopyTail() {
+    long lastIndex = context.log().getLastIndex();
+    return applier != null && !hasTailCopyFailed && lastIndex > 0 && lastIndex < leaderStartIndex;
   }
 
   /** Makes a log replica start no later than the base (R4), or returns false if it does not. */

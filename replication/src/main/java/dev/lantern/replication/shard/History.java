@@ -21,6 +21,8 @@ public interface History {
   /** Returns whether this store has no copy of some history. An evicted segment has one. */
   boolean hasMissingSegments();
 
+  Backlog getBacklog();
+
   SegmentCopies getSegmentCopies();
 
   /** Returns the segments to fetch by file name: those that reads need, or else the newest. */

@@ -143,7 +143,7 @@ final class SnapshotServer {
       return;
     }
     lease.closeExport();
-    if (applier.isSuspended()) {
+    if (applier.isSuspended() || applier.findBacklog().isPresent()) {
       sendManifest(lease, request);
     } else if (applier.getStateMachine().getCheckpointPosition().getIndex()
         >= request.getMinIndex()) {

@@ -21,6 +21,9 @@ public interface StateMachine {
    */
   void applyEntry(LogPosition position, long epoch, List<ByteString> commands);
 
+  /** Runs {@code onDurable} once the writes so far are durable, unless the state is replaced. */
+  void requestCheckpoint(Runnable onDurable);
+
   /** Starts serving. Every entry committed in an earlier term has been applied. */
   void startLeading(Leadership leadership);
 

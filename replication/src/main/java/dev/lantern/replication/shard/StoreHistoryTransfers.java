@@ -6,6 +6,7 @@ import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.HistoryMessage;
 import dev.lantern.replication.proto.RangeRequest;
+import dev.lantern.replication.proto.StoreProgress;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ final class StoreHistoryTransfers implements HistoryTransfers {
   private final TailSkipper skipper;
   private final SegmentExchange exchange;
   private @Nullable SegmentFetcher segmentFetcher;
+  private @Nullable BacklogFetcher backlogFetcher;
   private @Nullable Leader publishingLeader;
   private ClusterView lastView = ClusterView.getDefaultInstance();
 
@@ -51,10 +53,15 @@ final class StoreHistoryTransfers implements HistoryTransfers {
       }
       case RANGE_RESPONSE -> {
         skipper.handleRange(senderNode, message.getRangeResponse());
+        findBacklogFetcher()
+            .ifPresent(it -> it.handleRange(senderNode, message.getRangeResponse()));
         findSegmentFetcher()
             .ifPresent(it -> it.handleRange(senderNode, message.getRangeResponse()));
       }
-      case OFFER, RETAINED_SEGMENTS, BODY_NOT_SET -> {}
+      case KEY_ANSWER ->
+          findBacklogFetcher().ifPresent(it -> it.handleAnswer(message.getKeyAnswer()));
+      case PROGRESS_REQUEST -> sendProgress(senderNode);
+      case OFFER, RETAINED_SEGMENTS, KEY_QUERY, PROGRESS_RESPONSE, BODY_NOT_SET -> {}
     }
   }
 
@@ -81,7 +88,10 @@ final class StoreHistoryTransfers implements HistoryTransfers {
     applier.findHistory().ifPresent(history -> publisher.handleTick(history, shouldPublish));
     skipper.handleTick();
     exchange.handleTick(lastView);
-    findSegmentFetcher().ifPresent(fetcher -> fetcher.handleTick(isSiteInSync()));
+    findBacklogFetcher().ifPresent(fetcher -> fetcher.handleTick(isSiteInSync()));
+    // The index files are smaller than the segments, and spare each new payment a round trip.
+    findSegmentFetcher()
+        .ifPresent(fetcher -> fetcher.handleTick(isSiteInSync() && backlogFetcher == null));
   }
 
   @Override
@@ -92,6 +102,7 @@ final class StoreHistoryTransfers implements HistoryTransfers {
   @Override
   public void close() {
     skipper.setAllowed(false);
+    closeBacklogFetcher();
     closeSegmentFetcher();
   }
 
@@ -114,6 +125,36 @@ final class StoreHistoryTransfers implements HistoryTransfers {
         .allMatch(shard ->
             shard.getInSyncList().stream()
                 .anyMatch(member -> context.getLocation(member.getNode()) == site));
+  }
+
+  /** Returns the fetcher of the loaded state, if that lacks an index file. */
+  private Optional<BacklogFetcher> findBacklogFetcher() {
+    Optional<Backlog> backlog = applier.findBacklog();
+    if (backlogFetcher != null && backlog.filter(backlogFetcher::isFor).isEmpty()) {
+      closeBacklogFetcher();
+    }
+    if (backlogFetcher == null && backlog.isPresent()) {
+      backlogFetcher = new BacklogFetcher(context, applier, backlog.get());
+    }
+    return Optional.ofNullable(backlogFetcher);
+  }
+
+  private void sendProgress(String logReplicaNode) {
+    if (!applier.isSuspended()) {
+      StoreProgress.Builder progress =
+          StoreProgress.newBuilder()
+              .setCheckpointIndex(applier.getStateMachine().getCheckpointPosition().getIndex())
+              .setHasBacklog(applier.findBacklog().isPresent());
+      context.sendHistoryMessage(
+          logReplicaNode, HistoryMessage.newBuilder().setProgressResponse(progress));
+    }
+  }
+
+  private void closeBacklogFetcher() {
+    if (backlogFetcher != null) {
+      backlogFetcher.close();
+      backlogFetcher = null;
+    }
   }
 
   private void closeSegmentFetcher() {

@@ -7,6 +7,7 @@ import dev.lantern.replication.proto.Delta;
 import dev.lantern.replication.proto.DeltaFile;
 import dev.lantern.replication.proto.DeltaList;
 import dev.lantern.replication.proto.SnapshotFile;
+import dev.lantern.replication.proto.TableChanges;
 import dev.lantern.replication.storage.SegmentFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -26,9 +28,6 @@ final class TailArchive {
   private static final String SUFFIX = ".tail";
   private static final String LIST_NAME = "LIST";
   private static final String NEW_LIST_NAME = "NEW";
-
-  /** Bounds the time of a merge, and of one step of an installation. */
-  private static final long MAX_MERGED_BYTES = 8 << 20;
 
   private final Disk disk;
   private final String prefix;
@@ -72,6 +71,14 @@ final class TailArchive {
 
   ByteString readRange(String name, long offset, int byteCount) throws IOException {
     return UnsafeByteOperations.unsafeWrap(disk.readBytes(getDiskName(name), offset, byteCount));
+  }
+
+  /** Yields nothing if the index file {@code name} is damaged. */
+  Optional<KeyFilter> buildFilter(String name) throws IOException {
+    return Optional.of(readRange(name, 0, Integer.MAX_VALUE))
+        .filter(file -> IndexFiles.computeId(file) == IndexFiles.parseId(name))
+        .map(
+            file -> new KeyFilter(DeltaFormat.decodeFile(TableChanges.getDefaultInstance(), file)));
   }
 
   /** Stores an offered delta, and returns the new list. */
@@ -120,13 +127,17 @@ final class TailArchive {
   }
 
   /**
-   * Replaces a damaged or missing list. Its deltas are lost, but a segment can be the last copy.
+   * Replaces a damaged or missing list. Its deltas are lost, but a segment or an index file can be
+   * the last copy.
    */
   private DeltaList listIntactSegments() throws IOException {
     DeltaList.Builder list = DeltaList.newBuilder();
     for (String diskName : disk.listFiles()) {
-      if (isOwnFile(diskName) && diskName.endsWith(SegmentFiles.NAME_SUFFIX + SUFFIX)) {
-        String name = diskName.substring(prefix.length(), diskName.length() - SUFFIX.length());
+      String name =
+          isOwnFile(diskName)
+              ? diskName.substring(prefix.length(), diskName.length() - SUFFIX.length())
+              : "";
+      if (name.endsWith(SegmentFiles.NAME_SUFFIX) || IndexFiles.isIndexFile(name)) {
         ByteString file = readRange(name, 0, Integer.MAX_VALUE);
         if (DeltaFormat.isIntact(name, file)) {
           list.addSegmentsBuilder().setName(name).setByteCount(file.size());
@@ -149,16 +160,24 @@ final class TailArchive {
             .setEnd(next.getEnd())
             .setSealedEndSequence(next.getSealedEndSequence())
             .addAllSegments(next.getSegmentsList())
+            .addAllIndexFiles(next.getIndexFilesList())
+            .clearRecentFiles()
             .clearTableFiles()
             .clearRecordFiles();
     delta.getRecordFilesList().stream()
         .filter(file -> file.getLastSequence() >= Math.max(1, next.getSealedEndSequence()))
         .forEach(extended::addRecordFiles);
+    long indexedStart =
+        next.getIndexFilesCount() == 0 ? Long.MAX_VALUE : next.getIndexFiles(0).getStartIndex();
+    delta.getRecentFilesList().stream()
+        .filter(file -> file.getStartIndex() < indexedStart)
+        .forEach(extended::addRecentFiles);
     List<DeltaFile> tableFiles = new ArrayList<>(delta.getTableFilesList());
     tableFiles.addAll(next.getTableFilesList());
     mergeNewestFiles(tableFiles, extended);
     return extended
         .addAllTableFiles(tableFiles)
+        .addAllRecentFiles(next.getRecentFilesList())
         .addAllRecordFiles(next.getRecordFilesList())
         .build();
   }
@@ -169,7 +188,7 @@ final class TailArchive {
     long byteCount = files.getLast().getFile().getByteCount();
     while (firstIndex > 0) {
       long olderBytes = files.get(firstIndex - 1).getFile().getByteCount();
-      if (olderBytes > 2 * byteCount || olderBytes + byteCount > MAX_MERGED_BYTES) {
+      if (olderBytes > 2 * byteCount || olderBytes + byteCount > maxDeltaBytes) {
         break;
       }
       byteCount += olderBytes;

@@ -33,8 +33,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a leader's deltas and new segments on a log replica, so that a stale site can skip its
- * tail.
+ * Keeps a leader's deltas, new segments and index files on a log replica, so that a stale site can
+ * skip its tail.
  *
  * <p>A delta only saves time, and goes once the log no longer has its end. A segment can be the
  * only copy outside a lost site, and goes only when both sites have stored it (R2). A skip discards
@@ -46,7 +46,7 @@ final class TailArchiver implements HistoryTransfers {
   private static final Logger LOG = LoggerFactory.getLogger(TailArchiver.class);
 
   /** What a stale store holds in memory for all shards together. */
-  private static final long TOTAL_DELTA_BYTES = 256 << 20;
+  private static final long TOTAL_DELTA_BYTES = 512 << 20;
 
   private static final int DOWNLOAD_TIMEOUT_TICKS = 100;
 
@@ -73,6 +73,8 @@ final class TailArchiver implements HistoryTransfers {
   private final TailArchive archive;
   private final long maxDeltaBytes;
   private final PeerCopies peerCopies;
+  private final IndexFilters filters;
+  private final StoreProgressTracker storeProgress;
   private final Executor diskThread;
   private final Map<String, ServedFile> filesByName = new HashMap<>();
   private final Map<String, Set<Location>> sitesBySegment = new HashMap<>();
@@ -101,6 +103,14 @@ final class TailArchiver implements HistoryTransfers {
     this.maxDeltaBytes = TOTAL_DELTA_BYTES / context.loop().topology().getPaymentShardCount();
     this.archive = new TailArchive(journal.getEnvironment().disk(), context.shard(), maxDeltaBytes);
     this.peerCopies = new PeerCopies(context);
+    this.filters =
+        new IndexFilters(
+            context,
+            (name, onLoaded) ->
+                submitTask(
+                    () -> archive.buildFilter(name),
+                    filter -> onLoaded.accept(filter.flatMap(it -> it))));
+    this.storeProgress = new StoreProgressTracker(context);
     this.window = new TransferWindow(context.loop().scheduler().getMonotonicNanos());
     this.peerWindow = new TransferWindow(context.loop().scheduler().getMonotonicNanos());
     if (archive.hasFiles()) {
@@ -146,7 +156,10 @@ final class TailArchiver implements HistoryTransfers {
           download.handleResponse(senderNode, message.getRangeResponse());
         }
       }
-      case BODY_NOT_SET -> {}
+      case KEY_QUERY -> filters.answerQuery(senderNode, message.getKeyQuery());
+      case PROGRESS_RESPONSE ->
+          storeProgress.recordProgress(senderNode, message.getProgressResponse());
+      case KEY_ANSWER, PROGRESS_REQUEST, BODY_NOT_SET -> {}
     }
   }
 
@@ -310,6 +323,7 @@ final class TailArchiver implements HistoryTransfers {
               .forEach(file -> serveFile(file, tickCount + DELETION_DELAY_TICKS));
           list = result.get();
           TailArchive.listFiles(list).forEach(file -> serveFile(file, Long.MAX_VALUE));
+          filters.updateFiles(list.getSegmentsList());
         });
   }
 
@@ -338,7 +352,7 @@ final class TailArchiver implements HistoryTransfers {
     // A store that skips with a remaining delta will need its segments.
     boolean hasDeltas = retained.getDeltasCount() > 0;
     list.getSegmentsList().stream()
-        .filter(segment -> hasDeltas || !isAtBothSites(segment))
+        .filter(segment -> hasDeltas || !isObsolete(segment))
         .forEach(retained::addSegments);
     DeltaList result = retained.build();
     sitesBySegment.clear();
@@ -350,6 +364,7 @@ final class TailArchiver implements HistoryTransfers {
       sendToPeers(segments);
       if (!hasDeltas && view.getShardsCount() > 0) {
         queryStores(segments);
+        storeProgress.queryStores(view);
       }
     }
   }
@@ -388,6 +403,13 @@ final class TailArchiver implements HistoryTransfers {
           .computeIfAbsent(name, _ -> EnumSet.noneOf(Location.class))
           .add(context.getLocation(senderNode));
     }
+  }
+
+  /** No store can supply an index file, so it stays until every store has imported it. */
+  private boolean isObsolete(SnapshotFile file) {
+    return IndexFiles.isIndexFile(file.getName())
+        ? storeProgress.isImportedEverywhere(view, IndexFiles.parseEndIndex(file.getName()))
+        : isAtBothSites(file);
   }
 
   private boolean isAtBothSites(SnapshotFile segment) {

@@ -9,6 +9,7 @@ import dev.lantern.replication.shard.Leadership;
 import dev.lantern.replication.shard.SnapshotFiles;
 import dev.lantern.replication.shard.SnapshotReader;
 import dev.lantern.replication.shard.StateMachine;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +61,7 @@ public final class CheckpointedStateMachine implements StateMachine {
   private final ShardStorage storage;
   private final Function<ByteString, State> stateLoader;
   private final Scheduler scheduler;
+  private final List<Runnable> checkpointRequests = new ArrayList<>();
   private Cancellable checkpointTimer;
   private State state;
   private LogPosition appliedPosition;
@@ -95,6 +97,12 @@ public final class CheckpointedStateMachine implements StateMachine {
   }
 
   @Override
+  public void requestCheckpoint(Runnable onDurable) {
+    checkpointRequests.add(onDurable);
+    startRequestedCheckpoint();
+  }
+
+  @Override
   public void startLeading(Leadership leadership) {
     state.startLeading(leadership);
   }
@@ -122,6 +130,7 @@ public final class CheckpointedStateMachine implements StateMachine {
   @Override
   public void replaceState(Consumer<Runnable> replacement, Runnable onReplaced) {
     checkpointTimer.cancel();
+    checkpointRequests.clear();
     state.close();
     replacement.accept(() -> {
       state = stateLoader.apply(storage.readCheckpointImage());
@@ -139,15 +148,33 @@ public final class CheckpointedStateMachine implements StateMachine {
     storage.close(deleteData);
   }
 
+  private void startRequestedCheckpoint() {
+    if (!isStorageBusy && !checkpointRequests.isEmpty()) {
+      checkpointTimer.cancel();
+      startCheckpoint();
+    }
+  }
+
   private void startCheckpoint() {
     if (!state.flushCache()) {
       checkpointTimer = scheduler.schedule(FLUSH_INTERVAL_NANOS, this::startCheckpoint);
       return;
     }
     checkpointTimer = scheduler.schedule(CHECKPOINT_PERIOD_NANOS, this::startCheckpoint);
-    if (!isStorageBusy && !appliedPosition.equals(storage.getCheckpointPosition())) {
+    boolean hasChanges =
+        !checkpointRequests.isEmpty() || !appliedPosition.equals(storage.getCheckpointPosition());
+    if (!isStorageBusy && hasChanges) {
       isStorageBusy = true;
-      storage.startCheckpoint(appliedPosition, state.captureImage(), () -> isStorageBusy = false);
+      List<Runnable> requests = List.copyOf(checkpointRequests);
+      checkpointRequests.clear();
+      storage.startCheckpoint(
+          appliedPosition,
+          state.captureImage(),
+          () -> {
+            isStorageBusy = false;
+            requests.forEach(Runnable::run);
+            startRequestedCheckpoint();
+          });
     }
   }
 }

@@ -52,8 +52,18 @@ public abstract class ForwardingShardStorage implements ShardStorage {
   }
 
   @Override
+  public long findIndexEntryAfter(long hash, long earlierSequence) {
+    return delegate.findIndexEntryAfter(hash, earlierSequence);
+  }
+
+  @Override
   public void putEntry(byte[] key, byte[] value) {
     delegate.putEntry(key, value);
+  }
+
+  @Override
+  public void putImmutableEntry(byte[] key, byte[] value) {
+    delegate.putImmutableEntry(key, value);
   }
 
   @Override

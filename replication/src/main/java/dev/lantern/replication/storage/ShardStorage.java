@@ -58,8 +58,21 @@ public interface ShardStorage {
   /** Returns the sequence of {@code hash} or, far more often, {@link #NO_SEQUENCE}. */
   long findIndexEntry(long hash);
 
+  /** The same for a hash that can only map to a sequence above {@code earlierSequence}. */
+  default long findIndexEntryAfter(long hash, long earlierSequence) {
+    return findIndexEntry(hash);
+  }
+
   /** Writes to the general table, whose keys are ordered as unsigned bytes. */
   void putEntry(byte[] key, byte[] value);
+
+  /**
+   * The same for an entry that is never overwritten, and that no new payment reads. A store that
+   * skips a tail receives it later, and reading it may throw until then.
+   */
+  default void putImmutableEntry(byte[] key, byte[] value) {
+    putEntry(key, value);
+  }
 
   void deleteEntry(byte[] key);
 

@@ -61,6 +61,11 @@ public final class CheckedStateMachine implements StateMachine {
   }
 
   @Override
+  public void requestCheckpoint(Runnable onDurable) {
+    delegate.requestCheckpoint(onDurable);
+  }
+
+  @Override
   public void startLeading(Leadership leadership) {
     readTimer = scheduler.schedulePeriodically(READ_PERIOD_NANOS, () -> checkRead(leadership));
     delegate.startLeading(leadership);

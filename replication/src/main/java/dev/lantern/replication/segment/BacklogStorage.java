@@ -1,0 +1,307 @@
+package dev.lantern.replication.segment;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import dev.lantern.common.runtime.MessageTypes;
+import dev.lantern.replication.proto.IndexFile;
+import dev.lantern.replication.proto.KeyAnswer;
+import dev.lantern.replication.proto.TableChanges;
+import dev.lantern.replication.shard.Backlog;
+import dev.lantern.replication.shard.DeltaFormat;
+import dev.lantern.replication.shard.IndexFiles;
+import dev.lantern.replication.shard.MissingSegmentException;
+import dev.lantern.replication.storage.ForwardingShardStorage;
+import dev.lantern.replication.storage.ShardStorage;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The hot storage of a replica that may have skipped index files. A key or an immutable entry that
+ * may be in one of them is never reported as absent.
+ *
+ * <p>The files are rows of the general table, so a checkpoint has either a file's row or its
+ * content. Those rows differ between replicas, and no delta or snapshot has them.
+ */
+final class BacklogStorage extends ForwardingShardStorage implements Backlog {
+  private static final byte KEY_PREFIX = 0x3D;
+  private static final byte FILE_ROW = 0;
+
+  /** Marks an immutable entry that was deleted before its file was imported. */
+  private static final byte DELETION_ROW = 1;
+
+  private static final int MAX_ANSWER_COUNT = 1 << 16;
+  private static final int MAX_DEMANDED_HASH_COUNT = 1 << 12;
+
+  private final ShardStorage storage;
+
+  /** Oldest first. */
+  private final SequencedMap<Long, IndexFile> filesById = new LinkedHashMap<>();
+
+  /** The first bytes of the files' entries. */
+  private final BitSet entryPrefixes = new BitSet();
+
+  private final SequencedMap<Long, List<Long>> candidateIdsByHash = new LinkedHashMap<>();
+  private final Set<Long> demandedHashes = new LinkedHashSet<>();
+  private final Set<IndexFile> demandedFiles = new LinkedHashSet<>();
+  private Runnable demandListener = () -> {};
+  private Runnable readResumer = () -> {};
+  private long lastSequence;
+  private boolean hasDeletions;
+  private boolean isComplete;
+  private boolean isStopped;
+
+  BacklogStorage(ShardStorage storage) {
+    super(storage);
+    this.storage = storage;
+    scanRows(
+        FILE_ROW,
+        (_, value) -> {
+          registerFile(
+              MessageTypes.parseMessage(
+                  IndexFile.getDefaultInstance(), UnsafeByteOperations.unsafeWrap(value)));
+          return true;
+        });
+    scanRows(
+        DELETION_ROW,
+        (_, _) -> {
+          hasDeletions = true;
+          return false;
+        });
+    isComplete = filesById.isEmpty();
+  }
+
+  @Override
+  public long findIndexEntry(long hash) {
+    return findIndexEntryAfter(hash, NO_SEQUENCE);
+  }
+
+  @Override
+  public long findIndexEntryAfter(long hash, long earlierSequence) {
+    long sequence = storage.findIndexEntry(hash);
+    if (sequence != NO_SEQUENCE || earlierSequence >= lastSequence) {
+      return sequence;
+    }
+    List<Long> candidateIds = candidateIdsByHash.get(hash);
+    if (candidateIds == null) {
+      if (demandedHashes.size() < MAX_DEMANDED_HASH_COUNT && demandedHashes.add(hash)) {
+        demandListener.run();
+      }
+      throw new MissingSegmentException("hash=" + hash + " may be in a missing index file");
+    }
+    for (long id : candidateIds) {
+      if (filesById.get(id) instanceof IndexFile file) {
+        throw demandFile(file);
+      }
+    }
+    return NO_SEQUENCE;
+  }
+
+  @Override
+  public byte @Nullable [] findEntry(byte[] key) {
+    byte[] value = storage.findEntry(key);
+    if (value == null && entryPrefixes.get(Byte.toUnsignedInt(key[0]))) {
+      requireImported(key, Arrays.copyOf(key, key.length + 1));
+    }
+    return value;
+  }
+
+  @Override
+  public void scanEntries(byte[] fromKey, byte[] toKey, boolean isReversed, EntryVisitor visitor) {
+    if (!filesById.isEmpty()) {
+      requireImported(fromKey, toKey);
+    }
+    storage.scanEntries(fromKey, toKey, isReversed, visitor);
+  }
+
+  @Override
+  public void deleteEntry(byte[] key) {
+    storage.deleteEntry(key);
+    if (entryPrefixes.get(Byte.toUnsignedInt(key[0]))) {
+      hasDeletions = true;
+      storage.putEntry(createDeletionKey(key), new byte[0]);
+    }
+  }
+
+  @Override
+  public boolean isComplete() {
+    return isComplete;
+  }
+
+  @Override
+  public Collection<IndexFile> getFiles() {
+    return filesById.sequencedValues().reversed();
+  }
+
+  @Override
+  public Collection<IndexFile> getDemandedFiles() {
+    return demandedFiles;
+  }
+
+  @Override
+  public List<Long> takeDemandedHashes() {
+    List<Long> hashes = List.copyOf(demandedHashes);
+    demandedHashes.clear();
+    return hashes;
+  }
+
+  @Override
+  public void setDemandListener(Runnable listener) {
+    demandListener = listener;
+  }
+
+  @Override
+  public void recordAnswer(KeyAnswer answer) {
+    Map<Long, List<Long>> candidates = new HashMap<>();
+    for (int index = 0; index < answer.getCandidateHashesCount(); index++) {
+      candidates
+          .computeIfAbsent(answer.getCandidateHashes(index), _ -> new ArrayList<>())
+          .add(answer.getCandidateFileIds(index));
+    }
+    boolean hasNewAnswer = false;
+    for (long hash : answer.getHashesList()) {
+      hasNewAnswer |=
+          candidateIdsByHash.putIfAbsent(hash, candidates.getOrDefault(hash, List.of())) == null;
+    }
+    while (candidateIdsByHash.size() > MAX_ANSWER_COUNT) {
+      candidateIdsByHash.pollFirstEntry();
+    }
+    if (hasNewAnswer) {
+      resumeReads();
+    }
+  }
+
+  @Override
+  public void resumeReads() {
+    readResumer.run();
+  }
+
+  @Override
+  public void importFile(IndexFile file, ByteString content, Consumer<Boolean> onImported) {
+    getSegmentFiles()
+        .computeInBackground(
+            () ->
+                Optional.of(content)
+                    .filter(bytes -> IndexFiles.computeId(bytes) == file.getId())
+                    .map(bytes -> DeltaFormat.decodeFile(TableChanges.getDefaultInstance(), bytes)),
+            changes -> {
+              if (!isStopped) {
+                changes.ifPresent(verified -> completeFile(file, verified));
+                onImported.accept(changes.isPresent());
+              }
+            });
+  }
+
+  @Override
+  public void markComplete() {
+    isComplete = true;
+  }
+
+  /** Sets the callback that repeats the reads which have thrown. */
+  void setReadResumer(Runnable resumer) {
+    readResumer = resumer;
+  }
+
+  /** Ends the imports, before the state is replaced or closed. */
+  void stop() {
+    isStopped = true;
+  }
+
+  /** Adds a file of a delta that is being installed. */
+  void addFile(IndexFile file) {
+    storage.putEntry(createFileKey(file), file.toByteArray());
+    registerFile(file);
+  }
+
+  /** {@code isPartlyApplied} tells that the storage may have some of the keys already. */
+  void writeIndexChanges(TableChanges changes, boolean isPartlyApplied) {
+    for (int index = 0; index < changes.getKeysCount(); index++) {
+      byte[] key = changes.getKeys(index).toByteArray();
+      if (!hasDeletions || storage.findEntry(createDeletionKey(key)) == null) {
+        storage.putEntry(key, changes.getValues(index).toByteArray());
+      }
+    }
+    for (int index = 0; index < changes.getIndexHashesCount(); index++) {
+      long hash = changes.getIndexHashes(index);
+      if (!isPartlyApplied || storage.findIndexEntry(hash) == NO_SEQUENCE) {
+        storage.putIndexEntry(hash, changes.getIndexSequences(index));
+      }
+    }
+  }
+
+  private void registerFile(IndexFile file) {
+    filesById.put(file.getId(), file);
+    lastSequence = Math.max(lastSequence, file.getLastSequence());
+    file.getFirstKeysList().forEach(key -> entryPrefixes.set(Byte.toUnsignedInt(key.byteAt(0))));
+  }
+
+  private void completeFile(IndexFile file, TableChanges changes) {
+    if (filesById.remove(file.getId()) == null) {
+      return;
+    }
+    demandedFiles.remove(file);
+    writeIndexChanges(changes, file.getIsPartlyApplied());
+    storage.deleteEntry(createFileKey(file));
+    lastSequence =
+        filesById.values().stream().mapToLong(IndexFile::getLastSequence).max().orElse(0);
+    if (filesById.isEmpty()) {
+      entryPrefixes.clear();
+      candidateIdsByHash.clear();
+      List<byte[]> deletionKeys = new ArrayList<>();
+      scanRows(DELETION_ROW, (key, _) -> deletionKeys.add(key));
+      deletionKeys.forEach(storage::deleteEntry);
+    }
+    resumeReads();
+  }
+
+  /** Throws if a file may have an entry with {@code fromKey <= key < toKey}. */
+  private void requireImported(byte[] fromKey, byte[] toKey) {
+    Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
+    ByteString from = UnsafeByteOperations.unsafeWrap(fromKey);
+    ByteString to = UnsafeByteOperations.unsafeWrap(toKey);
+    for (IndexFile file : getFiles()) {
+      for (int index = 0; index < file.getFirstKeysCount(); index++) {
+        if (order.compare(from, file.getLastKeys(index)) <= 0
+            && order.compare(file.getFirstKeys(index), to) < 0) {
+          throw demandFile(file);
+        }
+      }
+    }
+  }
+
+  private MissingSegmentException demandFile(IndexFile file) {
+    demandedFiles.add(file);
+    return new MissingSegmentException(
+        "The index file with endIndex=" + file.getEndIndex() + " is not imported");
+  }
+
+  private void scanRows(byte kind, EntryVisitor visitor) {
+    storage.scanEntries(
+        new byte[] {KEY_PREFIX, kind}, new byte[] {KEY_PREFIX, (byte) (kind + 1)}, false, visitor);
+  }
+
+  private static byte[] createFileKey(IndexFile file) {
+    return ByteBuffer.allocate(2 + Long.BYTES)
+        .put(KEY_PREFIX)
+        .put(FILE_ROW)
+        .putLong(file.getEndIndex())
+        .array();
+  }
+
+  private static byte[] createDeletionKey(byte[] key) {
+    return ByteBuffer.allocate(2 + key.length).put(KEY_PREFIX).put(DELETION_ROW).put(key).array();
+  }
+}
