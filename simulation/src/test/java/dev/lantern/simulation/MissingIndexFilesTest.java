@@ -190,8 +190,10 @@ class MissingIndexFilesTest {
     return responses.stream().findFirst().map(ListEntries::getEntriesList);
   }
 
+  /** The download of a delta, which may include an index file, starts with another file. */
   private boolean isIndexDownloadOfStore(Message message) {
     return message instanceof ShardMessage sent
+        && sent.getHistory().getRangeRequest().getFileIndex() == 0
         && sent.getHistory().getRangeRequest().getFileName().endsWith(".index")
         && cluster.getTopology().getNode(sent.getSender().getNode()).role() == Role.STORE;
   }

@@ -31,7 +31,7 @@ public final class MerchantListings {
       ListingTail tail = account.getTail(listing);
       if (tail.isFullBefore(timeMs)) {
         byte[] page = tail.copyPage();
-        storage.putImmutableEntry(
+        storage.putDeferrableEntry(
             TableKeys.createListingKey(merchant, listing, ListingPage.readFirstTimeMs(page)), page);
         tail.clearEntries();
       }

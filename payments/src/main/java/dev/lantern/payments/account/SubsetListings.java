@@ -35,7 +35,7 @@ public final class SubsetListings {
   }
 
   void appendEntry(int merchant, Listing listing, long timeMs, long reference) {
-    storage.putImmutableEntry(
+    storage.putDeferrableEntry(
         TableKeys.createSubsetKey(merchant, listing, createCursor(timeMs, reference)), new byte[0]);
   }
 

@@ -36,7 +36,7 @@ final class EventLog {
     lastSequence = sequence;
     if (++eventCount % PAGE_SIZE == 0) {
       long pageNumber = eventCount / PAGE_SIZE - 1;
-      storage.putImmutableEntry(
+      storage.putDeferrableEntry(
           TableKeys.EVENT_PAGE.createKey(pageNumber), tail.build().toByteArray());
       tail.clear();
       lastSequence = 0;

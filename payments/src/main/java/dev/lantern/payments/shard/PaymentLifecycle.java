@@ -431,7 +431,7 @@ final class PaymentLifecycle {
   }
 
   void storeState(Operation followUp, PaymentState.Builder state) {
-    storage.putEntry(
+    storage.putDeferrableEntry(
         createKey(TableKeys.PAYMENT_STATE, followUp.getPaymentReference()),
         state.build().toByteArray());
   }

@@ -30,8 +30,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The hot storage of a replica that may have skipped index files. A key or an immutable entry that
- * may be in one of them is never reported as absent.
+ * The hot storage of a replica that may have skipped index files. A key or an entry that may be in
+ * one of them is never reported as absent.
  *
  * <p>The files are rows of the general table, so a checkpoint has either a file's row or its
  * content. Those rows differ between replicas, and no delta or snapshot has them.
@@ -40,7 +40,7 @@ final class BacklogStorage extends ForwardingShardStorage implements Backlog {
   private static final byte KEY_PREFIX = 0x3D;
   private static final byte FILE_ROW = 0;
 
-  /** Marks an immutable entry that was deleted before its file was imported. */
+  /** Marks a deferrable entry that was deleted before its file was imported. */
   private static final byte DELETION_ROW = 1;
 
   private static final int MAX_ANSWER_COUNT = 1 << 16;
@@ -92,9 +92,14 @@ final class BacklogStorage extends ForwardingShardStorage implements Backlog {
   @Override
   public long findIndexEntryAfter(long hash, long earlierSequence) {
     long sequence = storage.findIndexEntry(hash);
-    if (sequence != NO_SEQUENCE || earlierSequence >= lastSequence) {
-      return sequence;
+    if (sequence == NO_SEQUENCE && earlierSequence < lastSequence) {
+      requireAbsence(hash);
     }
+    return sequence;
+  }
+
+  /** Throws unless a log replica has answered that no missing file has {@code hash}. */
+  private void requireAbsence(long hash) {
     List<Long> candidateIds = candidateIdsByHash.get(hash);
     if (candidateIds == null) {
       if (demandedHashes.size() < MAX_DEMANDED_HASH_COUNT && demandedHashes.add(hash)) {
@@ -107,22 +112,21 @@ final class BacklogStorage extends ForwardingShardStorage implements Backlog {
         throw demandFile(file);
       }
     }
-    return NO_SEQUENCE;
   }
 
   @Override
   public byte @Nullable [] findEntry(byte[] key) {
     byte[] value = storage.findEntry(key);
-    if (value == null && entryPrefixes.get(Byte.toUnsignedInt(key[0]))) {
-      requireImported(key, Arrays.copyOf(key, key.length + 1));
+    if (value == null && mayBeMissing(key)) {
+      requireAbsence(IndexFiles.hashEntryKey(UnsafeByteOperations.unsafeWrap(key)));
     }
     return value;
   }
 
   @Override
   public void scanEntries(byte[] fromKey, byte[] toKey, boolean isReversed, EntryVisitor visitor) {
-    if (!filesById.isEmpty()) {
-      requireImported(fromKey, toKey);
+    if (!filesById.isEmpty() && findOverlappingFile(fromKey, toKey) instanceof IndexFile file) {
+      throw demandFile(file);
     }
     storage.scanEntries(fromKey, toKey, isReversed, visitor);
   }
@@ -220,20 +224,19 @@ final class BacklogStorage extends ForwardingShardStorage implements Backlog {
     isStopped = true;
   }
 
-  /** Adds a file of a delta that is being installed. */
+  /** Adds a file of a delta that is being installed. No part of its range has been applied. */
   void addFile(IndexFile file) {
     storage.putEntry(createFileKey(file), file.toByteArray());
     registerFile(file);
   }
 
+  /** Returns whether no value of {@code key} is here or in a missing file, as far as is known. */
+  boolean isKnownAbsent(byte[] key) {
+    return storage.findEntry(key) == null && !mayBeMissing(key);
+  }
+
   /** {@code isPartlyApplied} tells that the storage may have some of the keys already. */
-  void writeIndexChanges(TableChanges changes, boolean isPartlyApplied) {
-    for (int index = 0; index < changes.getKeysCount(); index++) {
-      byte[] key = changes.getKeys(index).toByteArray();
-      if (!hasDeletions || storage.findEntry(createDeletionKey(key)) == null) {
-        storage.putEntry(key, changes.getValues(index).toByteArray());
-      }
-    }
+  void writeKeys(TableChanges changes, boolean isPartlyApplied) {
     for (int index = 0; index < changes.getIndexHashesCount(); index++) {
       long hash = changes.getIndexHashes(index);
       if (!isPartlyApplied || storage.findIndexEntry(hash) == NO_SEQUENCE) {
@@ -253,7 +256,15 @@ final class BacklogStorage extends ForwardingShardStorage implements Backlog {
       return;
     }
     demandedFiles.remove(file);
-    writeIndexChanges(changes, file.getIsPartlyApplied());
+    writeKeys(changes, false);
+    for (int index = 0; index < changes.getKeysCount(); index++) {
+      // A file has only the first value of an entry, so a stored one is newer.
+      byte[] key = changes.getKeys(index).toByteArray();
+      if (storage.findEntry(key) == null
+          && (!hasDeletions || storage.findEntry(createDeletionKey(key)) == null)) {
+        storage.putEntry(key, changes.getValues(index).toByteArray());
+      }
+    }
     storage.deleteEntry(createFileKey(file));
     lastSequence =
         filesById.values().stream().mapToLong(IndexFile::getLastSequence).max().orElse(0);
@@ -267,8 +278,13 @@ final class BacklogStorage extends ForwardingShardStorage implements Backlog {
     resumeReads();
   }
 
-  /** Throws if a file may have an entry with {@code fromKey <= key < toKey}. */
-  private void requireImported(byte[] fromKey, byte[] toKey) {
+  private boolean mayBeMissing(byte[] key) {
+    return entryPrefixes.get(Byte.toUnsignedInt(key[0]))
+        && findOverlappingFile(key, Arrays.copyOf(key, key.length + 1)) != null;
+  }
+
+  /** Returns the newest file that may have an entry with {@code fromKey <= key < toKey}. */
+  private @Nullable IndexFile findOverlappingFile(byte[] fromKey, byte[] toKey) {
     Comparator<ByteString> order = ByteString.unsignedLexicographicalComparator();
     ByteString from = UnsafeByteOperations.unsafeWrap(fromKey);
     ByteString to = UnsafeByteOperations.unsafeWrap(toKey);
@@ -276,10 +292,11 @@ final class BacklogStorage extends ForwardingShardStorage implements Backlog {
       for (int index = 0; index < file.getFirstKeysCount(); index++) {
         if (order.compare(from, file.getLastKeys(index)) <= 0
             && order.compare(file.getFirstKeys(index), to) < 0) {
-          throw demandFile(file);
+          return file;
         }
       }
     }
+    return null;
   }
 
   private MissingSegmentException demandFile(IndexFile file) {

@@ -41,7 +41,7 @@ final class ChangeRecorder extends ForwardingShardStorage {
     /** An empty value is a deletion. */
     final Map<ByteString, Optional<byte[]>> entries = new LinkedHashMap<>();
 
-    /** The keys and the immutable entries. */
+    /** The keys and the deferrable entries, of which the last value counts. */
     final TableChanges.Builder index = TableChanges.newBuilder();
 
     final RecordChanges.Builder records = RecordChanges.newBuilder();
@@ -81,28 +81,19 @@ final class ChangeRecorder extends ForwardingShardStorage {
     super.putIndexEntry(hash, sequence);
     if (changes != null) {
       changes.index.addIndexHashes(hash).addIndexSequences(sequence);
+      changes.indexFileBuilder.recordKey();
     }
   }
 
   @Override
   public void putEntry(byte[] key, byte[] value) {
-    super.putEntry(key, value);
-    if (changes != null) {
-      changes.entries.put(UnsafeByteOperations.unsafeWrap(key), Optional.of(value));
-      changes.byteCount += ENTRY_OVERHEAD_BYTES + value.length;
-    }
+    writeEntry(key, value, false);
   }
 
+  /** Only an entry's first value is deferred, so that index files can be imported in any order. */
   @Override
-  public void putImmutableEntry(byte[] key, byte[] value) {
-    super.putImmutableEntry(key, value);
-    if (changes != null) {
-      changes
-          .index
-          .addKeys(UnsafeByteOperations.unsafeWrap(key))
-          .addValues(UnsafeByteOperations.unsafeWrap(value));
-      changes.byteCount += ENTRY_OVERHEAD_BYTES + value.length;
-    }
+  public void putDeferrableEntry(byte[] key, byte[] value) {
+    writeEntry(key, value, changes != null && backlog.isKnownAbsent(key));
   }
 
   @Override
@@ -114,6 +105,21 @@ final class ChangeRecorder extends ForwardingShardStorage {
     }
   }
 
+  private void writeEntry(byte[] key, byte[] value, boolean isDeferred) {
+    super.putEntry(key, value);
+    if (changes == null) {
+      return;
+    }
+    ByteString wrappedKey = UnsafeByteOperations.unsafeWrap(key);
+    if (isDeferred || changes.indexFileBuilder.containsEntry(wrappedKey)) {
+      changes.indexFileBuilder.recordEntry(wrappedKey, value.length);
+      changes.index.addKeys(wrappedKey).addValues(UnsafeByteOperations.unsafeWrap(value));
+    } else {
+      changes.entries.put(wrappedKey, Optional.of(value));
+    }
+    changes.byteCount += ENTRY_OVERHEAD_BYTES + value.length;
+  }
+
   void recordSeal(SealedSegment segment) {
     if (changes != null) {
       changes.segments.add(segment);
@@ -122,8 +128,7 @@ final class ChangeRecorder extends ForwardingShardStorage {
 
   void startRecording(LogPosition position) {
     if (changes == null || changes.byteCount > MAX_RECORDED_BYTES) {
-      int maxKeyCount = getSegmentFiles().getMaxSequenceCount();
-      changes = new Changes(position, new IndexFileBuilder(position.getIndex(), maxKeyCount));
+      changes = new Changes(position, createIndexFileBuilder(position));
     }
   }
 
@@ -151,7 +156,9 @@ final class ChangeRecorder extends ForwardingShardStorage {
       Supplier<ByteString> image,
       Consumer<DeltaContent> onCaptured) {
     Changes captured = Objects.requireNonNull(changes);
-    changes = new Changes(end, captured.indexFileBuilder);
+    boolean endsIndexFile = captured.indexFileBuilder.isFull();
+    changes =
+        new Changes(end, endsIndexFile ? createIndexFileBuilder(end) : captured.indexFileBuilder);
     Delta.Builder delta =
         Delta.newBuilder().setStart(captured.start).setEnd(end).setSealedEndSequence(sealedEnd);
     for (SealedSegment segment : captured.segments) {
@@ -162,10 +169,16 @@ final class ChangeRecorder extends ForwardingShardStorage {
           .setByteCount(getSegmentFiles().findSize(name).orElseThrow());
     }
     getSegmentFiles()
-        .computeInBackground(() -> encodeDelta(captured, delta, image.get()), onCaptured);
+        .computeInBackground(
+            () -> encodeDelta(captured, endsIndexFile, delta, image.get()), onCaptured);
   }
 
-  private static DeltaContent encodeDelta(Changes changes, Delta.Builder delta, ByteString image) {
+  private IndexFileBuilder createIndexFileBuilder(LogPosition start) {
+    return new IndexFileBuilder(start.getIndex(), getSegmentFiles().getMaxSequenceCount());
+  }
+
+  private static DeltaContent encodeDelta(
+      Changes changes, boolean endsIndexFile, Delta.Builder delta, ByteString image) {
     TableChanges.Builder tables = TableChanges.newBuilder();
     changes.entries.forEach((key, value) ->
         value.ifPresentOrElse(
@@ -194,7 +207,7 @@ final class ChangeRecorder extends ForwardingShardStorage {
     Map<String, ByteString> files = new HashMap<>();
     files.put(tableFile.getFile().getName(), tableContent);
     files.put(recordFile.getFile().getName(), recordContent);
-    changes.indexFileBuilder.addChanges(changes.index.build(), delta, files);
+    changes.indexFileBuilder.addChanges(changes.index.build(), endsIndexFile, delta, files);
     return new DeltaContent(
         delta.addTableFiles(tableFile).addRecordFiles(recordFile).build(), files);
   }

@@ -50,7 +50,7 @@ final class DeltaInstaller {
     for (DeltaFile file : delta.getRecentFilesList()) {
       addIndexStep(file.getFile(), file.getStartIndex() < appliedIndex);
     }
-    // These follow the index files, because they can delete an immutable entry.
+    // These follow the index files, because they can have newer values of the same entries.
     for (DeltaFile file : delta.getTableFilesList()) {
       addDecodingStep(
           TableChanges.getDefaultInstance(), file.getFile(), changes -> writeTables(changes, 0));
@@ -80,12 +80,11 @@ final class DeltaInstaller {
     if (file.getEndIndex() <= appliedIndex) {
       return;
     }
-    boolean isPartlyApplied = file.getStartIndex() < appliedIndex;
     SnapshotFile description = IndexFiles.describeFile(file);
     if (content.files().containsKey(description.getName())) {
-      addIndexStep(description, isPartlyApplied);
+      addIndexStep(description, file.getStartIndex() < appliedIndex);
     } else {
-      storage.addFile(file.toBuilder().setIsPartlyApplied(isPartlyApplied).build());
+      storage.addFile(file);
     }
   }
 
@@ -93,7 +92,10 @@ final class DeltaInstaller {
     addDecodingStep(
         TableChanges.getDefaultInstance(),
         file,
-        changes -> storage.writeIndexChanges(changes, isPartlyApplied));
+        changes -> {
+          storage.writeKeys(changes, isPartlyApplied);
+          writeTables(changes, 0);
+        });
   }
 
   private <M extends Message> void addDecodingStep(

@@ -9,51 +9,83 @@ import dev.lantern.replication.shard.DeltaFormat;
 import dev.lantern.replication.shard.IndexFiles;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * Collects the keys and immutable entries of consecutive deltas until they fill an index file.
- * Until then each delta carries its own part as a recent file. Used on the storage's background
- * thread.
+ * Collects the keys and the deferrable entries that consecutive deltas create, until they fill one
+ * index file. Until then each delta carries its own part as a recent file.
  */
 final class IndexFileBuilder {
-  private static final int MAX_FILE_BYTES = 1 << 20;
+  private static final int MAX_ENTRY_BYTES = 1 << 20;
 
+  private final long startIndex;
   private final int maxKeyCount;
-  private TableChanges.Builder collected = TableChanges.newBuilder();
-  private long collectedBytes;
-  private long startIndex;
+
+  // These three are used on the loop.
+  private final Set<ByteString> createdKeys = new HashSet<>();
+  private int keyCount;
+  private long entryBytes;
+
+  // These two are used on the storage's thread.
+  private final TableChanges.Builder collected = TableChanges.newBuilder();
+  private final Map<ByteString, ByteString> valuesByKey = new LinkedHashMap<>();
 
   IndexFileBuilder(long startIndex, int maxKeyCount) {
     this.startIndex = startIndex;
     this.maxKeyCount = maxKeyCount;
   }
 
-  /** Adds {@code changes} to {@code delta}, and the content of the new file to {@code files}. */
-  void addChanges(TableChanges changes, Delta.Builder delta, Map<String, ByteString> files) {
-    if (changes.getSerializedSize() == 0) {
-      return;
+  void recordKey() {
+    keyCount++;
+  }
+
+  void recordEntry(ByteString key, int valueBytes) {
+    createdKeys.add(key);
+    entryBytes += key.size() + valueBytes;
+  }
+
+  /**
+   * Returns whether the entry was created within this file, which then takes its new values too.
+   */
+  boolean containsEntry(ByteString key) {
+    return createdKeys.contains(key);
+  }
+
+  boolean isFull() {
+    return keyCount >= maxKeyCount || entryBytes >= MAX_ENTRY_BYTES;
+  }
+
+  /**
+   * Adds {@code changes} to {@code delta}, and the content of the new file to {@code files}. Called
+   * on the storage's thread. {@code isLast} completes the index file.
+   */
+  void addChanges(
+      TableChanges changes, boolean isLast, Delta.Builder delta, Map<String, ByteString> files) {
+    collected
+        .addAllIndexHashes(changes.getIndexHashesList())
+        .addAllIndexSequences(changes.getIndexSequencesList());
+    for (int index = 0; index < changes.getKeysCount(); index++) {
+      valuesByKey.put(changes.getKeys(index), changes.getValues(index));
     }
-    collected.mergeFrom(changes);
-    collectedBytes += changes.getSerializedSize();
-    if (collected.getIndexHashesCount() < maxKeyCount && collectedBytes < MAX_FILE_BYTES) {
+    if (isLast) {
+      collected.addAllKeys(valuesByKey.keySet()).addAllValues(valuesByKey.values());
+      ByteString content = DeltaFormat.encodeFile(collected.build());
+      IndexFile file = describeFile(content, delta.getEnd().getIndex());
+      delta.addIndexFiles(file).addSegments(IndexFiles.describeFile(file));
+      files.put(IndexFiles.describeFile(file).getName(), content);
+    } else if (changes.getSerializedSize() > 0) {
       ByteString content = DeltaFormat.encodeFile(changes);
       DeltaFile.Builder recent =
           DeltaFormat.describeFile("recent", delta.getStart().getIndex(), delta, content);
       delta.addRecentFiles(recent);
       files.put(recent.getFile().getName(), content);
-      return;
     }
-    ByteString content = DeltaFormat.encodeFile(collected.build());
-    IndexFile file = describeFile(content, delta.getEnd().getIndex());
-    delta.addIndexFiles(file).addSegments(IndexFiles.describeFile(file));
-    files.put(IndexFiles.describeFile(file).getName(), content);
-    collected = TableChanges.newBuilder();
-    collectedBytes = 0;
-    startIndex = file.getEndIndex();
   }
 
   private IndexFile describeFile(ByteString content, long endIndex) {

@@ -2,6 +2,7 @@ package dev.lantern.replication.segment;
 
 import dev.lantern.replication.proto.SealedSegment;
 import dev.lantern.replication.shard.MissingSegmentException;
+import dev.lantern.replication.shard.RemoteRanges;
 import dev.lantern.replication.storage.ColdStorage;
 import dev.lantern.replication.storage.SegmentFiles;
 import java.util.ArrayList;
@@ -77,6 +78,7 @@ public final class SegmentInventory {
   private final ColdStorage cold;
   private final SegmentCatalog catalog;
   private final WaitingReads waitingReads = new WaitingReads();
+  private final RemoteRanges remoteRanges = new RemoteRanges(waitingReads::resumeTasks);
 
   // These are by end sequence. The oldest demand comes first.
   private final NavigableMap<Long, LocalCopy> localCopies = new TreeMap<>();
@@ -189,6 +191,41 @@ public final class SegmentInventory {
       }
     }
     throw new MissingSegmentException(segment.getEndSequence());
+  }
+
+  /**
+   * Reads a block of a missing segment from a log replica, and throws until it has arrived. Yields
+   * nothing if the read must use the whole file.
+   */
+  byte @Nullable [] @Nullable [] findRemoteBlock(SealedSegment segment, int blockIndex) {
+    long endSequence = segment.getEndSequence();
+    if (missingEnds.isEmpty() || !missingEnds.contains(endSequence)) {
+      return null;
+    }
+    String name = SegmentFormat.getFileName(segment);
+    if (!remoteRanges.canRead(name)) {
+      return null;
+    }
+    try {
+      return SegmentFormat.readBlock(
+          (offset, byteCount) -> remoteRanges.readRange(name, endSequence, offset, byteCount),
+          segment.getFirstSequence(),
+          blockIndex);
+    } catch (CorruptSegmentException _) {
+      remoteRanges.abandonFile(name);
+      return null;
+    }
+  }
+
+  /** Throws for a missing segment, which a scan should not read block by block. */
+  void requireWholeFile(SealedSegment segment) {
+    if (missingEnds.contains(segment.getEndSequence())) {
+      requireLocalCopy(segment);
+    }
+  }
+
+  RemoteRanges getRemoteRanges() {
+    return remoteRanges;
   }
 
   /** Reads a block of a local segment. A damaged file is fetched again, like a missing one. */

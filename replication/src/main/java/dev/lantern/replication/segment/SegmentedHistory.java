@@ -8,6 +8,7 @@ import dev.lantern.replication.proto.RangeRequest;
 import dev.lantern.replication.proto.SealedSegment;
 import dev.lantern.replication.shard.Backlog;
 import dev.lantern.replication.shard.History;
+import dev.lantern.replication.shard.RemoteRanges;
 import dev.lantern.replication.shard.SegmentCopies;
 import dev.lantern.replication.storage.ShardStorage;
 import java.util.LinkedHashMap;
@@ -63,6 +64,11 @@ public final class SegmentedHistory implements History {
   @Override
   public Backlog getBacklog() {
     return storage.getBacklog();
+  }
+
+  @Override
+  public RemoteRanges getRemoteRanges() {
+    return storage.getInventory().getRemoteRanges();
   }
 
   @Override

@@ -125,10 +125,13 @@ public final class SegmentedStorage extends ForwardingShardStorage {
     if (!unbuiltSegments.isEmpty() && unbuiltSegments.containsKey(segment.getEndSequence())) {
       return storage.findRecord(sequence);
     }
-    inventory.requireLocalCopy(segment);
     int slot = (int) (sequence % BLOCK_SLOT_COUNT);
+    int blockIndex = (int) (sequence - segment.getFirstSequence()) / BLOCK_SLOT_COUNT;
+    if (inventory.findRemoteBlock(segment, blockIndex) instanceof byte[][] block) {
+      return block[slot];
+    }
+    inventory.requireLocalCopy(segment);
     if (sequence - slot != lastBlockSequence) {
-      int blockIndex = (int) (sequence - segment.getFirstSequence()) / BLOCK_SLOT_COUNT;
       lastBlock = inventory.readBlock(segment, blockIndex);
       lastBlockSequence = sequence - slot;
     }
@@ -146,6 +149,7 @@ public final class SegmentedStorage extends ForwardingShardStorage {
       if (!scanLateRecords(sequence, segment.getFirstSequence(), visitor)) {
         return;
       }
+      inventory.requireWholeFile(segment);
       sequence = Math.max(sequence, segment.getFirstSequence());
       for (; sequence < segment.getEndSequence(); sequence++) {
         byte[] record = findRecord(sequence);

@@ -33,6 +33,7 @@ final class Applier {
 
   private final Set<Long> blockingEnds = new TreeSet<>();
   private boolean needsAllHistory;
+  private List<ByteString> waitingEntries = List.of();
   private Runnable onReloading = () -> {};
   private Runnable onApplied = () -> {};
 
@@ -80,6 +81,19 @@ final class Applier {
   /** Sets the callback that runs before the applied state falls back to its checkpoint. */
   void setReloadListener(Runnable listener) {
     onReloading = listener;
+  }
+
+  /**
+   * Called on each tick. Requests what the waiting entries read, so that their round trips overlap.
+   */
+  void prefetchHistory() {
+    if (isWaitingForSegment && findHistory().orElse(null) instanceof History history) {
+      for (ByteString entry : waitingEntries) {
+        var _ = history.canApply(EncodedEntries.decodeEntry(entry).getCommandsList());
+      }
+    }
+    waitingEntries = List.of();
+    resumeAfterSegment();
   }
 
   void resumeAfterSegment() {
@@ -143,10 +157,11 @@ final class Applier {
   private void applyEntries(long fromIndex, List<ByteString> entries) {
     isReading = false;
     if (!isSuspended && fromIndex == appliedIndex + 1) {
-      for (ByteString encoded : entries) {
-        Entry entry = EncodedEntries.decodeEntry(encoded);
+      for (int index = 0; index < entries.size(); index++) {
+        Entry entry = EncodedEntries.decodeEntry(entries.get(index));
         if (!findHistory().map(history -> canApply(history, entry)).orElse(true)) {
           isWaitingForSegment = true;
+          waitingEntries = entries.subList(index, entries.size());
           break;
         }
         LogPosition position =

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /**
  * The index files of skipped tails that one loaded state has not imported. They hold keys and
- * immutable entries. A read that may need one throws {@link MissingSegmentException}.
+ * deferrable entries. A read that may need one throws {@link MissingSegmentException}.
  */
 public interface Backlog {
   /** Returns whether every file is imported and that is in the checkpoint. */
@@ -21,7 +21,10 @@ public interface Backlog {
   /** Returns the files that reads have needed, oldest need first. */
   Collection<IndexFile> getDemandedFiles();
 
-  /** Removes and returns the key hashes that reads have needed, and that have no answer. */
+  /**
+   * Removes and returns the hashes of keys and entries that reads have needed, and that have no
+   * answer.
+   */
   List<Long> takeDemandedHashes();
 
   /** Sets the callback that runs after each new demand. It must not complete one. */

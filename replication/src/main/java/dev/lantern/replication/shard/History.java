@@ -23,6 +23,8 @@ public interface History {
 
   Backlog getBacklog();
 
+  RemoteRanges getRemoteRanges();
+
   SegmentCopies getSegmentCopies();
 
   /** Returns the segments to fetch by file name: those that reads need, or else the newest. */

@@ -13,7 +13,19 @@ public final class IndexFiles {
   private static final String NAME_SUFFIX = ".index";
   private static final int ID_DIGIT_COUNT = 16;
 
+  private static final long FNV_OFFSET_BASIS = 0xCBF2_9CE4_8422_2325L;
+  private static final long FNV_PRIME = 0x100_0000_01B3L;
+
   private IndexFiles() {}
+
+  /** Returns the hash under which a filter has an entry. A collision only costs a download. */
+  public static long hashEntryKey(ByteString key) {
+    long hash = FNV_OFFSET_BASIS;
+    for (int index = 0; index < key.size(); index++) {
+      hash = (hash ^ Byte.toUnsignedInt(key.byteAt(index))) * FNV_PRIME;
+    }
+    return hash;
+  }
 
   public static long computeId(ByteString content) {
     MessageDigest digest = Sha256.createDigest();

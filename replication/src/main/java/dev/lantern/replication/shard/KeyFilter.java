@@ -4,8 +4,8 @@ import dev.lantern.replication.proto.TableChanges;
 import java.util.BitSet;
 
 /**
- * A Bloom filter of one index file's key hashes. A key is tested against hundreds of files, so only
- * about 1 in 100,000 absent hashes may pass. Rejecting one takes two probes on average.
+ * A Bloom filter of one index file's keys and entries. A key is tested against hundreds of files,
+ * so only about 1 in 100,000 absent hashes may pass. Rejecting one takes two probes on average.
  */
 final class KeyFilter {
   private static final int BITS_PER_KEY = 24;
@@ -16,15 +16,10 @@ final class KeyFilter {
   private final int bitCount;
 
   KeyFilter(TableChanges changes) {
-    bitCount = Math.max(1, changes.getIndexHashesCount()) * BITS_PER_KEY;
+    bitCount = Math.max(1, changes.getIndexHashesCount() + changes.getKeysCount()) * BITS_PER_KEY;
     bits = new BitSet(bitCount);
-    for (int index = 0; index < changes.getIndexHashesCount(); index++) {
-      long state = changes.getIndexHashes(index);
-      for (int probe = 0; probe < PROBE_COUNT; probe++) {
-        state = advanceState(state);
-        bits.set(getBitIndex(state));
-      }
-    }
+    changes.getIndexHashesList().forEach(this::addHash);
+    changes.getKeysList().forEach(key -> addHash(IndexFiles.hashEntryKey(key)));
   }
 
   boolean mayContain(long hash) {
@@ -40,6 +35,14 @@ final class KeyFilter {
 
   int getByteCount() {
     return bitCount / Byte.SIZE;
+  }
+
+  private void addHash(long hash) {
+    long state = hash;
+    for (int probe = 0; probe < PROBE_COUNT; probe++) {
+      state = advanceState(state);
+      bits.set(getBitIndex(state));
+    }
   }
 
   private static long advanceState(long state) {

@@ -131,7 +131,7 @@ final class SegmentFetcher {
   }
 
   private void requestSegments() {
-    boolean isDeferred = deferralTicks > 0 && !applier.isWaitingForSegment();
+    boolean isDeferred = deferralTicks > 0;
     Set<String> previousNames = requestedSegments.keySet();
     requestedSegments = history.selectMissingSegments(BATCH_SIZE, isDeferred);
     // One store's cold storage may be failing, so a repeated request goes to all of them.

@@ -2,11 +2,15 @@ package dev.lantern.replication.shard;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.common.runtime.Location;
+import dev.lantern.common.runtime.Role;
+import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.cluster.ClusterFormat;
 import dev.lantern.replication.proto.ClusterView;
 import dev.lantern.replication.proto.HistoryMessage;
 import dev.lantern.replication.proto.RangeRequest;
+import dev.lantern.replication.proto.RangeResponse;
 import dev.lantern.replication.proto.StoreProgress;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -18,6 +22,7 @@ final class StoreHistoryTransfers implements HistoryTransfers {
   private final Applier applier;
   private final DeltaPublisher publisher;
   private final TailSkipper skipper;
+  private final List<String> logReplicas;
   private final SegmentExchange exchange;
   private @Nullable SegmentFetcher segmentFetcher;
   private @Nullable BacklogFetcher backlogFetcher;
@@ -27,6 +32,10 @@ final class StoreHistoryTransfers implements HistoryTransfers {
   StoreHistoryTransfers(ShardContext context, Applier applier, Fetcher fetcher) {
     this.context = context;
     this.applier = applier;
+    this.logReplicas =
+        context.loop().topology().getNodes(Role.LOG_REPLICA).stream()
+            .map(Topology.Node::name)
+            .toList();
     this.exchange = new SegmentExchange(context, applier);
     this.publisher = new DeltaPublisher(context);
     this.skipper = new TailSkipper(context, applier, fetcher);
@@ -52,6 +61,7 @@ final class StoreHistoryTransfers implements HistoryTransfers {
             context, senderNode, range, findFileSize(range.getFileName()), this::readRange);
       }
       case RANGE_RESPONSE -> {
+        handleRemoteRange(senderNode, message.getRangeResponse());
         skipper.handleRange(senderNode, message.getRangeResponse());
         findBacklogFetcher()
             .ifPresent(it -> it.handleRange(senderNode, message.getRangeResponse()));
@@ -87,6 +97,7 @@ final class StoreHistoryTransfers implements HistoryTransfers {
             && isSiteInSync();
     applier.findHistory().ifPresent(history -> publisher.handleTick(history, shouldPublish));
     skipper.handleTick();
+    applier.findHistory().ifPresent(this::continueRemoteReads);
     exchange.handleTick(lastView);
     findBacklogFetcher().ifPresent(fetcher -> fetcher.handleTick(isSiteInSync()));
     // The index files are smaller than the segments, and spare each new payment a round trip.
@@ -137,6 +148,25 @@ final class StoreHistoryTransfers implements HistoryTransfers {
       backlogFetcher = new BacklogFetcher(context, applier, backlog.get());
     }
     return Optional.ofNullable(backlogFetcher);
+  }
+
+  private void continueRemoteReads(History history) {
+    RemoteRanges ranges = history.getRemoteRanges();
+    ranges.connect(
+        logReplicas.size(),
+        context.shard(),
+        (index, range) ->
+            context.sendHistoryMessage(
+                logReplicas.get(index), HistoryMessage.newBuilder().setRangeRequest(range)));
+    ranges.handleTick(history.hasMissingSegments());
+    applier.prefetchHistory();
+  }
+
+  private void handleRemoteRange(String senderNode, RangeResponse response) {
+    if (applier.findHistory().orElse(null) instanceof History history
+        && history.getRemoteRanges().handleResponse(logReplicas.indexOf(senderNode), response)) {
+      applier.resumeAfterSegment();
+    }
   }
 
   private void sendProgress(String logReplicaNode) {

@@ -142,7 +142,21 @@ final class TailSkipper {
     delta.getSegmentsList().stream()
         .filter(segment -> history.findFileSize(segment.getName()).isEmpty())
         .forEach(files::add);
+    long lastIndex =
+        Math.max(delta.getStart().getIndex(), context.replicatedLog().getCommitIndex());
+    selectPartlyAppliedFiles(applier.getAppliedIndex(), lastIndex).stream()
+        .filter(file -> !files.contains(file))
+        .forEach(files::add);
     return files;
+  }
+
+  /** Such an index file has newer values than the state, and so cannot be imported later. */
+  private List<SnapshotFile> selectPartlyAppliedFiles(long minAppliedIndex, long maxAppliedIndex) {
+    return delta.getIndexFilesList().stream()
+        .filter(
+            file -> file.getStartIndex() < maxAppliedIndex && minAppliedIndex < file.getEndIndex())
+        .map(IndexFiles::describeFile)
+        .toList();
   }
 
   private void finishDownload(String source, Optional<Map<String, ByteString>> files) {
@@ -170,9 +184,14 @@ final class TailSkipper {
         && delta.getStart().getIndex() <= appliedIndex
         && appliedIndex < delta.getEnd().getIndex()) {
       content = null;
-      isInstalling = true;
-      applier.replaceState(
-          history.get().prepareSkip(received, appliedIndex), () -> finishSkip(appliedIndex));
+      // Otherwise the journal's copy has moved on, and the next fetch starts another download.
+      isInstalling =
+          selectPartlyAppliedFiles(appliedIndex, appliedIndex).stream()
+              .allMatch(file -> received.files().containsKey(file.getName()));
+      if (isInstalling) {
+        applier.replaceState(
+            history.get().prepareSkip(received, appliedIndex), () -> finishSkip(appliedIndex));
+      }
     }
     updateFetcher();
   }

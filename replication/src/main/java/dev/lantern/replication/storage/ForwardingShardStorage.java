@@ -62,8 +62,8 @@ public abstract class ForwardingShardStorage implements ShardStorage {
   }
 
   @Override
-  public void putImmutableEntry(byte[] key, byte[] value) {
-    delegate.putImmutableEntry(key, value);
+  public void putDeferrableEntry(byte[] key, byte[] value) {
+    delegate.putDeferrableEntry(key, value);
   }
 
   @Override

@@ -67,10 +67,11 @@ public interface ShardStorage {
   void putEntry(byte[] key, byte[] value);
 
   /**
-   * The same for an entry that is never overwritten, and that no new payment reads. A store that
-   * skips a tail receives it later, and reading it may throw until then.
+   * The same for an entry that no new payment reads, and that is never created again after a
+   * deletion. A store that skips a tail receives its first value later, and reading it may throw
+   * until then.
    */
-  default void putImmutableEntry(byte[] key, byte[] value) {
+  default void putDeferrableEntry(byte[] key, byte[] value) {
     putEntry(key, value);
   }
 
