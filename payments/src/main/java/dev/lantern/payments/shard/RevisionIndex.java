@@ -2,6 +2,7 @@ package dev.lantern.payments.shard;
 
 import com.google.protobuf.ByteString;
 import dev.lantern.payments.operation.KeyHash;
+import dev.lantern.payments.operation.References;
 import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.Revision;
