@@ -2,6 +2,7 @@ package dev.lantern.simulation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.lantern.common.config.ErasureSettings;
 import dev.lantern.common.runtime.Location;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -17,15 +18,27 @@ final class ColdSchedule {
 
   /** Runs the schedule of {@code seed}, and throws if the product fails or breaks an invariant. */
   static Schedule.Result runSchedule(long seed, Consumer<String> trace) {
+    return runSchedule(seed, trace, ErasureSettings.DEFAULT);
+  }
+
+  /** The same, while cards expire and the segments are rewritten every few seconds. */
+  static Schedule.Result runWithErasure(long seed, Consumer<String> trace) {
+    return runSchedule(seed, trace, new ErasureSettings("20s", null, "28s", null));
+  }
+
+  private static Schedule.Result runSchedule(
+      long seed, Consumer<String> trace, ErasureSettings erasure) {
+    Consumer<SimulatedCluster> setup = cluster -> cluster.setErasureSettings(erasure);
     return switch ((int) (seed % 3)) {
-      case 0 -> Schedule.runSchedule(seed, trace, cluster -> addColdStorage(cluster, 60));
+      case 0 ->
+          Schedule.runSchedule(seed, trace, setup.andThen(cluster -> addColdStorage(cluster, 60)));
       // Only the site that is lost has faults, or the stale one could lose the last reachable copy.
       case 1 ->
           StaleSchedule.runSchedule(
-              seed, trace, cluster -> addColdStorage(cluster, Location.A, 60));
+              seed, trace, setup.andThen(cluster -> addColdStorage(cluster, Location.A, 60)));
       default ->
           SettlementSchedule.runSchedule(
-              seed, Set.of(), trace, cluster -> addColdStorage(cluster, 300));
+              seed, Set.of(), trace, setup.andThen(cluster -> addColdStorage(cluster, 300)));
     };
   }
 

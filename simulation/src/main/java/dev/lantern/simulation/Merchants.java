@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.operation.Attempts;
+import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.Revisions;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.OperationKind;
@@ -251,6 +252,9 @@ final class Merchants {
 
   private Request createRequest(Operation.Builder operation) {
     ByteString key = ByteString.copyFromUtf8("key-" + keyCount++);
+    if (cluster.erasesCards() && Operations.isPayment(operation.getKind())) {
+      operation.setEncryptedCard(key);
+    }
     return new Request(operation.setIdempotencyKey(key).setFingerprint(key).build());
   }
 

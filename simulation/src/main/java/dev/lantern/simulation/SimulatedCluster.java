@@ -3,6 +3,7 @@ package dev.lantern.simulation;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import dev.lantern.common.config.AcquirerProfile;
+import dev.lantern.common.config.ErasureSettings;
 import dev.lantern.common.config.WitnessLayout;
 import dev.lantern.common.runtime.Location;
 import dev.lantern.common.runtime.Role;
@@ -90,6 +91,7 @@ final class SimulatedCluster {
   private final Map<String, Map<Integer, AcquirerUsage>> usageByStore = new HashMap<>();
   private UnaryOperator<ByteString> paymentCommandRewriter = UnaryOperator.identity();
   private List<AcquirerProfile> storeProfiles;
+  private ErasureSettings erasureSettings = ErasureSettings.DEFAULT;
   private BiConsumer<GatewayMachine, AcquirerCall> callObserver = (_, _) -> {};
   private Consumer<Message> messageObserver = _ -> {};
   private Predicate<Message> isDropped = _ -> false;
@@ -214,6 +216,16 @@ final class SimulatedCluster {
   /** Loses each message that {@code selector} accepts. */
   void dropMessages(Predicate<Message> selector) {
     isDropped = selector;
+  }
+
+  /** Applies to the shard replicas that open afterwards. */
+  void setErasureSettings(ErasureSettings settings) {
+    erasureSettings = settings;
+  }
+
+  /** Returns whether cards expire within a schedule, so that payments should have one. */
+  boolean erasesCards() {
+    return !erasureSettings.equals(ErasureSettings.DEFAULT);
   }
 
   /** Restarts every store with {@code profiles} as its configured acquirers. */
@@ -361,7 +373,7 @@ final class SimulatedCluster {
                     storeProfiles,
                     ShardSettlement.createLoader(loop.scheduler(), storeProfiles),
                     getUsage(node),
-                    ErasureContext.createDefault()));
+                    new ErasureContext(erasureSettings, new HashMap<>())));
 
     return new CheckedStateMachine(
             stateMachine,

@@ -122,6 +122,7 @@ public final class Simulator {
       case "slow" -> SlowSchedule::runSchedule;
       case "stale" -> StaleSchedule::runSchedule;
       case "cold" -> ColdSchedule::runSchedule;
+      case "erasure" -> ColdSchedule::runWithErasure;
       case "sale-kinds" -> new SaleKindComparison();
       case "both" ->
           (seed, trace) ->
@@ -148,7 +149,7 @@ public final class Simulator {
 
   private static void exitWithUsage() {
     System.err.println(
-        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|customers|slow|stale|cold|sale-kinds|FAULT,...]");
+        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|customers|slow|stale|cold|erasure|sale-kinds|FAULT,...]");
     System.err.println("FAULT is one of " + List.of(SettlementFault.values()));
     System.exit(2);
   }

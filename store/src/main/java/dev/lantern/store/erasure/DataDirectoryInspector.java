@@ -22,7 +22,7 @@ record DataDirectoryInspector(Inspection inspection) {
   private static final Pattern FILES_WITHOUT_RECORDS =
       Pattern.compile(
           ErasurePasses.STATE_FILE
-              + "|payment-shard-count-.*|cluster-(authority|id)-.*|\\.?lock|LOCK|CURRENT|IDENTITY|COMMITTED"
+              + "|payment-shard-count-.*|cluster-(authority|id)-.*|node\\.lock|LOCK|CURRENT|IDENTITY|COMMITTED"
               + "|CORRUPT|LOG(\\.old.*)?|MANIFEST-\\d+|OPTIONS-\\d+|\\d+-\\d+\\.keys|shard-\\d+-LIST\\.tail");
 
   private static final String JOURNAL_NAME = "\\d{16}\\.segment";
