@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.LongArrayList;
 
 /**
  * The latest status of each edge loop. Edges have no links to each other, so they compare
@@ -27,12 +28,12 @@ final class EdgeDirectory {
   }
 
   /**
-   * Returns the lowest lag among the ready edges other than {@code edge}, where an edge is as slow
-   * as its slowest loop. It is empty unless they outnumber the unready ones, so at most half of the
-   * edges leave.
+   * Returns the median lag of the ready edges other than {@code edge}, where an edge is as slow as
+   * its slowest loop. It is empty unless they outnumber the unready ones, so at most half of the
+   * edges leave. The merchants spread over all of them, so the best of many is no measure.
    */
   OptionalLong findOtherLagNanos(String edge, long nowNanos) {
-    long lowestLagNanos = Long.MAX_VALUE;
+    LongArrayList readyLagsNanos = new LongArrayList();
     int readyMargin = 0;
     for (Map.Entry<String, Map<Integer, Entry>> other : entriesByEdge.entrySet()) {
       long lagNanos = -1;
@@ -45,9 +46,13 @@ final class EdgeDirectory {
       }
       if (lagNanos >= 0 && !other.getKey().equals(edge)) {
         readyMargin += isUnready ? -1 : 1;
-        lowestLagNanos = isUnready ? lowestLagNanos : Math.min(lowestLagNanos, lagNanos);
+        if (!isUnready) {
+          readyLagsNanos.addLong(lagNanos);
+        }
       }
     }
-    return readyMargin > 0 ? OptionalLong.of(lowestLagNanos) : OptionalLong.empty();
+    return readyMargin > 0
+        ? readyLagsNanos.longStream().sorted().skip((readyLagsNanos.size() - 1) / 2).findFirst()
+        : OptionalLong.empty();
   }
 }

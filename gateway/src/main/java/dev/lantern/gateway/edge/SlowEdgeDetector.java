@@ -51,6 +51,9 @@ final class SlowEdgeDetector {
   /** The least factor between this loop's mean lag and the other edges'. */
   private static final int MIN_LAG_RATIO = 4;
 
+  /** Edges that lag by more have no capacity for the handshakes of this loop's merchants. */
+  private static final long MAX_OTHER_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+
   /** After a stall, the other edges' lag is out of date until a probe has been answered. */
   private static final int MIN_SLOW_SAMPLE_COUNT = 4;
 
@@ -131,7 +134,10 @@ final class SlowEdgeDetector {
       isSlow = otherLagNanos < peakLagNanos;
     } else {
       peakLagNanos = getMeanLagNanos();
-      boolean isSlower = peakLagNanos > MIN_LAG_RATIO * otherLagNanos && !host.isRecovering();
+      boolean isSlower =
+          peakLagNanos > MIN_LAG_RATIO * otherLagNanos
+              && otherLagNanos <= MAX_OTHER_LAG_NANOS
+              && !host.isRecovering();
       slowSampleCount = isSlower ? slowSampleCount + 1 : 0;
       isSlow = slowSampleCount >= MIN_SLOW_SAMPLE_COUNT;
     }

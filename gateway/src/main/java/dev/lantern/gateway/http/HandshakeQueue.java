@@ -23,8 +23,7 @@ import java.util.function.Consumer;
  * <p>Every second start goes to the client addresses in turn, so that one address's flood cannot
  * take all handshakes.
  */
-final class HandshakeQueue {
-
+final class HandshakeQueue extends EvictableConnections {
   private static final int MAX_BURST = 32;
 
   private record WaitingChannel(Channel channel, long prefix, long acceptNanos) {}
@@ -39,12 +38,15 @@ final class HandshakeQueue {
   private final Map<Long, SequencedSet<WaitingChannel>> channelsByPrefix = new HashMap<>();
 
   private final FairQueue<Long> prefixes = new FairQueue<>(/* burstCost= */ 1);
+  private volatile int waitingCount;
+  private boolean isTimerSet;
   private boolean isFairTurn;
   private long nextStartNanos;
 
   /** Creates a queue that closes a channel which has waited for longer than {@code timeout}. */
   HandshakeQueue(
       EventExecutor loop, Duration interval, Duration timeout, Consumer<Channel> handshakeStarter) {
+    super(loop);
     this.intervalNanos = interval.toNanos();
     this.loop = loop;
     this.timeoutNanos = timeout.toNanos();
@@ -65,9 +67,22 @@ final class HandshakeQueue {
     }
     channelsByPrefix.computeIfAbsent(prefix, _ -> new LinkedHashSet<>()).add(waiting);
     waitingChannels.add(waiting);
-    // With others waiting, a timer is already set.
-    if (waitingChannels.size() == 1) {
+    waitingCount = waitingChannels.size();
+    if (!isTimerSet) {
       startHandshakes();
+    }
+  }
+
+  @Override
+  int getCount() {
+    return waitingCount;
+  }
+
+  /** Closes the channel that has waited longest, which would be the last to start. */
+  @Override
+  void evictConnection() {
+    if (!waitingChannels.isEmpty()) {
+      removeChannel(waitingChannels.getFirst()).close();
     }
   }
 
@@ -75,7 +90,7 @@ final class HandshakeQueue {
     long nowNanos = loop.ticker().nanoTime();
     while (!waitingChannels.isEmpty()
         && nowNanos - waitingChannels.getFirst().acceptNanos() > timeoutNanos) {
-      removeChannel(waitingChannels.getFirst()).close();
+      evictConnection();
     }
     long earliestNanos = nowNanos - MAX_BURST * intervalNanos;
     if (nextStartNanos - earliestNanos < 0) {
@@ -90,7 +105,8 @@ final class HandshakeQueue {
         handshakeStarter.accept(channel);
       }
     }
-    if (!waitingChannels.isEmpty()) {
+    isTimerSet = !waitingChannels.isEmpty();
+    if (isTimerSet) {
       loop.schedule(this::startHandshakes, intervalNanos, TimeUnit.NANOSECONDS);
       return;
     }
@@ -116,6 +132,7 @@ final class HandshakeQueue {
 
   private Channel removeChannel(WaitingChannel waiting) {
     waitingChannels.remove(waiting);
+    waitingCount = waitingChannels.size();
     Objects.requireNonNull(channelsByPrefix.get(waiting.prefix())).remove(waiting);
     return waiting.channel();
   }

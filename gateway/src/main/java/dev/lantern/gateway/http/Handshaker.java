@@ -49,6 +49,10 @@ final class Handshaker {
     this.queue = new HandshakeQueue(loop, START_INTERVAL, QUEUE_TIMEOUT, this::startHandshake);
   }
 
+  EvictableConnections getWaitingConnections() {
+    return queue;
+  }
+
   /** Takes ownership of an accepted, unregistered {@code channel}, on any thread. */
   void adoptChannel(Channel channel, ConnectionGroup group) {
     group.prepareChannel(channel);

@@ -13,12 +13,13 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.util.AttributeKey;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,10 +37,16 @@ public final class MerchantListener implements AutoCloseable {
   private static final int MAX_HANDSHAKE_THREADS_PER_GROUP = 4;
 
   /**
-   * Idle connections count as free slots, up to this part of the limit. That bounds the excess
+   * Evictable connections count as free slots, up to this part of the limit. That bounds the excess
    * while evictions are pending, within the open files that the limit leaves.
    */
-  private static final int IDLE_SLOT_DIVISOR = 16;
+  private static final int EVICTABLE_SLOT_DIVISOR = 16;
+
+  /**
+   * Connections that wait for a handshake displace idle ones until they fill this part of the
+   * limit. Each displaced one costs a later handshake, and a longer queue finishes no more of them.
+   */
+  private static final int WAITING_SLOT_DIVISOR = 4;
 
   private static final AttributeKey<AddressLimiter.Slot> ADDRESS_SLOT =
       AttributeKey.valueOf("addressSlot");
@@ -49,7 +56,7 @@ public final class MerchantListener implements AutoCloseable {
   private final EventLoopGroup handshakeLoops;
   private final EventLoopGroup acceptorLoop =
       new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("merchant-acceptor", true), EpollIoHandler.newFactory());
+          1, new LowPriorityThreadFactory("merchant-acceptor"), EpollIoHandler.newFactory());
   private final Channel serverChannel;
 
   /** Starts to listen on {@code address}. */
@@ -66,7 +73,7 @@ public final class MerchantListener implements AutoCloseable {
         groups.getFirst().getLimits().maxBufferedBytesPerLoop() * groups.size() / threadCount;
     handshakeLoops =
         new MultiThreadIoEventLoopGroup(
-            threadCount, new DefaultThreadFactory("handshake", true), EpollIoHandler.newFactory());
+            threadCount, new LowPriorityThreadFactory("handshake"), EpollIoHandler.newFactory());
     handshakers =
         Stream.generate(() -> new Handshaker(handshakeLoops.next(), tls, bytesPerThread))
             .limit(threadCount)
@@ -127,6 +134,10 @@ public final class MerchantListener implements AutoCloseable {
 
   private final class Acceptor extends ChannelInboundHandlerAdapter {
     private final AddressLimiter addresses = new AddressLimiter();
+    private final List<EvictableConnections> idle =
+        groups.stream().<EvictableConnections>map(ConnectionGroup::getIdleConnections).toList();
+    private final List<EvictableConnections> waiting =
+        handshakers.stream().map(Handshaker::getWaitingConnections).toList();
     private int acceptedCount;
 
     @Override
@@ -136,23 +147,23 @@ public final class MerchantListener implements AutoCloseable {
       ConnectionGroup selected = groups.get(Math.floorMod(acceptedCount, groups.size()));
       int maxCount = selected.getLimits().maxConnectionCount();
       int freeCount = maxCount;
-      int idleCount = 0;
-      int pendingEvictionCount = 0;
       for (ConnectionGroup group : groups) {
         int count = group.getConnectionCount();
         freeCount -= count;
-        idleCount += group.getIdleConnections().getCount();
-        pendingEvictionCount += group.getIdleConnections().getPendingEvictionCount();
         if (count < selected.getConnectionCount()) {
           selected = group;
         }
       }
       InetAddress address = ((InetSocketAddress) channel.remoteAddress()).getAddress();
-      int idleSlotCount = Math.min(idleCount, Math.ceilDiv(maxCount, IDLE_SLOT_DIVISOR));
+      int evictableSlotCount =
+          Math.min(
+              sumCounts(idle, EvictableConnections::getCount)
+                  + sumCounts(waiting, EvictableConnections::getCount),
+              Math.ceilDiv(maxCount, EVICTABLE_SLOT_DIVISOR));
       if (addresses.tryAddConnection(
-              address, freeCount + idleSlotCount, () -> abortChannel(channel))
+              address, freeCount + evictableSlotCount, () -> abortChannel(channel))
           instanceof AddressLimiter.Slot slot) {
-        evictIdleConnections(1 - freeCount - pendingEvictionCount);
+        evictConnections(1 - freeCount, maxCount);
         channel.attr(ADDRESS_SLOT).set(slot);
         channel.closeFuture().addListener(_ -> slot.release());
         handshakers
@@ -163,18 +174,34 @@ public final class MerchantListener implements AutoCloseable {
       }
     }
 
-    private void evictIdleConnections(int excessCount) {
-      for (int count = 0; count < excessCount; count++) {
-        IdleConnections connections =
-            groups.stream()
-                .map(ConnectionGroup::getIdleConnections)
-                .max(Comparator.comparingInt(IdleConnections::getEvictableCount))
-                .orElseThrow();
-        if (connections.getEvictableCount() <= 0) {
-          return;
+    private void evictConnections(int excessCount, int maxCount) {
+      int pendingCount =
+          sumCounts(idle, EvictableConnections::getPendingEvictionCount)
+              + sumCounts(waiting, EvictableConnections::getPendingEvictionCount);
+      for (int count = pendingCount; count < excessCount; count++) {
+        boolean isQueueLong =
+            sumCounts(waiting, EvictableConnections::getEvictableCount)
+                > maxCount / WAITING_SLOT_DIVISOR;
+        if (isQueueLong || !tryRequestEviction(idle)) {
+          var _ = tryRequestEviction(waiting);
         }
-        connections.requestEviction();
       }
+    }
+
+    private static boolean tryRequestEviction(List<EvictableConnections> candidates) {
+      EvictableConnections largest =
+          Collections.max(
+              candidates, Comparator.comparingInt(EvictableConnections::getEvictableCount));
+      boolean hasConnection = largest.getEvictableCount() > 0;
+      if (hasConnection) {
+        largest.requestEviction();
+      }
+      return hasConnection;
+    }
+
+    private static int sumCounts(
+        List<EvictableConnections> sets, ToIntFunction<EvictableConnections> getter) {
+      return sets.stream().mapToInt(getter).sum();
     }
 
     /** Pauses, because a failure such as EMFILE would otherwise repeat in a busy loop. */

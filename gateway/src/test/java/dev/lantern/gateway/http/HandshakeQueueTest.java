@@ -51,6 +51,19 @@ final class HandshakeQueueTest {
   }
 
   @Test
+  void evictsTheChannelThatHasWaitedLongest() {
+    List<EmbeddedChannel> channels = addChannels(4);
+
+    queue.requestEviction();
+    assertThat(queue.getEvictableCount()).isEqualTo(2);
+    runFor(3);
+
+    assertThat(channels.get(1).isOpen()).isFalse();
+    assertThat(startedChannels).containsExactly(channels.get(0), channels.get(3), channels.get(2));
+    assertThat(queue.getCount()).isZero();
+  }
+
+  @Test
   void skipsAChannelThatIsResetWhileItWaits() {
     List<EmbeddedChannel> channels = addChannels(3);
     channels.getLast().pipeline().fireExceptionCaught(new IOException("Connection reset"));
