@@ -7,36 +7,45 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleProxies;
+import java.lang.invoke.MethodHandles;
 import java.util.function.IntConsumer;
 
 /**
- * Creates daemon threads that get a third of a worker loop's share of a contended core. A loop that
- * waits behind handshakes answers late, and each late response makes a pool open another connection
+ * Creates daemon threads that yield a contended core to the worker loops. A loop that waits behind
+ * handshakes answers late, and each late response makes a pool open another connection
  * (journal/full-size.md). The JVM ignores {@link Thread#setPriority} on Linux.
  */
 final class LowPriorityThreadFactory extends DefaultThreadFactory {
-  private static final int NICE_INCREMENT = 5;
+  private static final int PRIO_PROCESS = 0;
+  private static final int CALLING_THREAD_ID = 0;
 
-  /** On Linux, nice(2) affects only the calling thread, and an increase needs no privilege. */
-  private static final IntConsumer NICE =
-      MethodHandleProxies.asInterfaceInstance(IntConsumer.class, findNiceFunction());
+  /** Without privileges, this has no effect on a thread whose nice value is already higher. */
+  private static final IntConsumer NICE_VALUE_SETTER =
+      MethodHandleProxies.asInterfaceInstance(IntConsumer.class, bindSetPriority());
 
-  LowPriorityThreadFactory(String poolName) {
+  private final int niceValue;
+
+  /** Five steps of {@code niceValue} divide a thread's share by three. */
+  LowPriorityThreadFactory(String poolName, int niceValue) {
     super(poolName, /* daemon= */ true);
+    this.niceValue = niceValue;
   }
 
   @Override
   public Thread newThread(Runnable task) {
     return super.newThread(() -> {
-      NICE.accept(NICE_INCREMENT);
+      NICE_VALUE_SETTER.accept(niceValue);
       task.run();
     });
   }
 
   @SuppressWarnings("restricted")
-  private static MethodHandle findNiceFunction() {
+  private static MethodHandle bindSetPriority() {
     Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(
-        linker.defaultLookup().findOrThrow("nice"), FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+    MethodHandle function =
+        linker.downcallHandle(
+            linker.defaultLookup().findOrThrow("setpriority"),
+            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+    return MethodHandles.insertArguments(function, 0, PRIO_PROCESS, CALLING_THREAD_ID);
   }
 }

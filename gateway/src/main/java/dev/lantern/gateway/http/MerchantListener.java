@@ -32,6 +32,8 @@ public final class MerchantListener implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(MerchantListener.class);
   private static final int ACCEPT_BACKLOG = 16_384;
   private static final long ACCEPT_RETRY_MILLIS = 1_000;
+  private static final int ACCEPTOR_NICE_VALUE = 5;
+  private static final int HANDSHAKE_NICE_VALUE = 10;
 
   /** A worker loop serves more requests than this many threads can open connections for. */
   private static final int MAX_HANDSHAKE_THREADS_PER_GROUP = 4;
@@ -56,7 +58,9 @@ public final class MerchantListener implements AutoCloseable {
   private final EventLoopGroup handshakeLoops;
   private final EventLoopGroup acceptorLoop =
       new MultiThreadIoEventLoopGroup(
-          1, new LowPriorityThreadFactory("merchant-acceptor"), EpollIoHandler.newFactory());
+          1,
+          new LowPriorityThreadFactory("merchant-acceptor", ACCEPTOR_NICE_VALUE),
+          EpollIoHandler.newFactory());
   private final Channel serverChannel;
 
   /** Starts to listen on {@code address}. */
@@ -73,7 +77,9 @@ public final class MerchantListener implements AutoCloseable {
         groups.getFirst().getLimits().maxBufferedBytesPerLoop() * groups.size() / threadCount;
     handshakeLoops =
         new MultiThreadIoEventLoopGroup(
-            threadCount, new LowPriorityThreadFactory("handshake"), EpollIoHandler.newFactory());
+            threadCount,
+            new LowPriorityThreadFactory("handshake", HANDSHAKE_NICE_VALUE),
+            EpollIoHandler.newFactory());
     handshakers =
         Stream.generate(() -> new Handshaker(handshakeLoops.next(), tls, bytesPerThread))
             .limit(threadCount)

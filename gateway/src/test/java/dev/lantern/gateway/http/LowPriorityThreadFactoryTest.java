@@ -19,9 +19,9 @@ final class LowPriorityThreadFactoryTest {
     int ownValue = readNiceValue();
     FutureTask<Integer> task = new FutureTask<>(LowPriorityThreadFactoryTest::readNiceValue);
 
-    new LowPriorityThreadFactory("test").newThread(task).start();
+    new LowPriorityThreadFactory("test", MAX_NICE_VALUE).newThread(task).start();
 
-    assertThat(task.get()).isEqualTo(Math.min(ownValue + 5, MAX_NICE_VALUE));
+    assertThat(task.get()).isEqualTo(MAX_NICE_VALUE);
     assertThat(readNiceValue()).isEqualTo(ownValue);
   }
 
