@@ -197,8 +197,6 @@ final class AppliedState implements ShardState {
     return storage;
   }
 
-  
-
   @Override
   public Ledger getLedger() {
     return ledger;
