@@ -51,12 +51,32 @@ public final class PaymentChecker {
     checkLease(leaseEpoch);
     if (answer instanceof SubmissionResult.Completed completed) {
       OperationView previousView = finalViewsByKey.putIfAbsent(key, completed.view());
-      if (previousView != null && !previousView.equals(completed.view())) {
+      if (previousView != null && !isSameOutcome(previousView, completed.view())) {
         throw new InvariantViolation("a key has one outcome", previousView + " then " + answer);
       }
     } else if (wasFinalAtStart) {
       throw new InvariantViolation("an outcome is replayed", key.toStringUtf8() + ": " + answer);
     }
+  }
+
+  private static boolean isSameOutcome(OperationView first, OperationView second) {
+    return first.equals(second) || removeErased(first, second).equals(removeErased(second, first));
+  }
+
+  /** Returns {@code view} without the ciphertexts that {@code other} has lost to an erasure. */
+  private static OperationView removeErased(OperationView view, OperationView other) {
+    OperationView.Builder result = view.toBuilder();
+    if (other.getOperation().getEncryptedCard().isEmpty()) {
+      result.getOperationBuilder().clearEncryptedCard();
+      // A detachment also redacts the card's earlier changes.
+      if (other.getOperation().getCustomerChange().getCardReference() != 0) {
+        result.getOperationBuilder().clearDetails();
+      }
+    }
+    if (view.hasPayment() && other.getPayment().getEncryptedCard().isEmpty()) {
+      result.getPaymentBuilder().clearEncryptedCard();
+    }
+    return result.build();
   }
 
   /** E1, E2: a gateway acts only under a lease, and never after one of a later epoch has acted. */
