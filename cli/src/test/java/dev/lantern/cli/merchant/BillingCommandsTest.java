@@ -1,0 +1,60 @@
+package dev.lantern.cli.merchant;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.lantern.gateway.admin.payouts.BankDetails;
+import dev.lantern.gateway.admin.payouts.PayoutAdminApi.Billing;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Fee plans and bank accounts in CSV files. */
+final class BillingCommandsTest {
+  private static final String HEADER = "merchant,iban,bic,routing_number,account_number,fee_plan\n";
+
+  @Test
+  void normalizesWhatASpreadsheetSaves() {
+    String text =
+        """
+        Payout accounts
+        Reference;Fee Plan;IBAN;SWIFT;Routing Number;Account Number;Payout Currency
+        m1;Plus;de89 3704 0044 0532 0130 00;cobadeff;;;
+
+        m1;;;;110000000;0001-2345;USD
+        """;
+
+    assertThat(BillingCommands.parseChanges(text, UnaryOperator.identity()))
+        .containsExactly(
+            new Billing(
+                "m1",
+                "plus",
+                List.of(new BankDetails("", "", "DE89370400440532013000", "COBADEFF", "", ""))),
+            new Billing(
+                "m1", null, List.of(new BankDetails("usd", "", "", "", "110000000", "00012345"))));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "m2,DE89370400440532013001,,,, | checksum",
+        "m2,DE8937040044053201300,,,, | length",
+        "m2,DE89370400440532013000,COBA,,, | bic 'COBA'",
+        "m2,,COBADEFF,,, | needs iban",
+        "m2,,,110000001,12345, | checksum",
+        "m2,,,21000021,12345, | leading zeros",
+        "m2,,,110000000,1.23457E+11, | rounded by the spreadsheet",
+        "m2,,,,12345, | no fee_plan, iban or routing_number",
+        "m1,,,110000000,99999, | an earlier row has another account for m1",
+        "m1,,,,,basic | an earlier row has another fee_plan"
+      })
+  void namesTheRowAndTheCause(String row, String cause) {
+    String text = HEADER + "m1,,,110000000,12345,plus\n" + row + "\n";
+
+    assertThatThrownBy(() -> BillingCommands.parseChanges(text, UnaryOperator.identity()))
+        .hasMessageContainingAll("3", cause);
+  }
+}
