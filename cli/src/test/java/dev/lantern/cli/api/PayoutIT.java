@@ -47,7 +47,9 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 final class PayoutIT {
   private static final String MERCHANT = "acct_000000001";
   private static final String IBAN = "DE89370400440532013000";
-  private static final String SALE = "amount=1000&currency=eur&confirm=true&payment_method=";
+
+  /** The background load uses other currencies. */
+  private static final String SALE = "amount=1000&currency=chf&confirm=true&payment_method=";
   private static final int SALE_COUNT = 25;
 
   @RegisterExtension final TestCluster cluster = new TestCluster("--merchants=3000");
@@ -71,7 +73,7 @@ final class PayoutIT {
   @Test
   void paysEachBalanceOnceAcrossATakeover() throws Exception {
     cluster.runCommand("payout", "set-plan", "default", "--percent=1.5", "--fixed=usd=0.10");
-    cluster.runCommand("payout", "set-plan", "plus", "--percent=2.9", "--fixed=eur=0.30");
+    cluster.runCommand("payout", "set-plan", "plus", "--percent=2.9", "--fixed=chf=0.30");
     Path csv = cluster.getDirectory().resolve("billing.csv");
     Files.writeString(csv, "Merchant;Fee plan;IBAN\n" + MERCHANT + ";Plus;" + IBAN + "\n");
     cluster.runCommand("merchant", "import-billing", csv.toString());
@@ -90,7 +92,7 @@ final class PayoutIT {
     merchant.post(MerchantClient.PAYMENTS, SALE + "pm_card_createDispute").requireSuccess();
     merchant.post("/v1/refunds", "amount=400&payment_intent=" + saleId).requireSuccess();
     cluster.runCommand(
-        "payout", "adjust", MERCHANT, "--amount=-1.25", "--currency=EUR", "--reason=x", "--key=1");
+        "payout", "adjust", MERCHANT, "--amount=-1.25", "--currency=CHF", "--reason=x", "--key=1");
     cluster.runCommand("settlement", "close");
 
     CompletableFuture<String> run =
@@ -104,10 +106,10 @@ final class PayoutIT {
     assertThat(run.join()).contains("payouts-000001.xml");
 
     StripeClient stripe = createStripeClient();
-    Payout payout = stripe.v1().payouts().retrieve("po_000001M1EUR");
+    Payout payout = stripe.v1().payouts().retrieve("po_000001M1CHF");
     assertThat(payout.getAmount()).isEqualTo(SALE_COUNT * 941 - 59 - 400 - 125);
     checkTransactions(stripe, payout);
-    cluster.runCommand("payout", "return", "PO-000001M1EUR", "--reason=AC04");
+    cluster.runCommand("payout", "return", "PO-000001M1CHF", "--reason=AC04");
     assertThat(merchant.get("/v1/payouts/" + payout.getId()).getText("/failure_code"))
         .isEqualTo("account_closed");
     merchant.get("/v1/balance_transactions?payout=" + payout.getId()).requireSuccess();
@@ -125,7 +127,7 @@ final class PayoutIT {
             .payouts()
             .list(PayoutListParams.builder().setLimit(1L).build())
             .autoPagingIterable()) {
-      if (listed.getCurrency().equals("eur")) {
+      if (listed.getCurrency().equals("chf")) {
         payouts.add(listed.getStatus() + " " + listed.getAmount());
       }
     }
@@ -168,7 +170,7 @@ final class PayoutIT {
     List<CSVRecord> statement = readReport("statement", MERCHANT);
     assertThat(statement).anyMatch(row -> row.get("idempotency_key").equals("'=1+1"));
     assertThat(statement)
-        .filteredOn(row -> row.get("currency").equals("eur") && !row.get("id").isEmpty())
+        .filteredOn(row -> row.get("currency").equals("chf") && !row.get("id").isEmpty())
         .map(row ->
             String.join(
                 " ", row.get("id"), row.get("created_at"), row.get("amount"), row.get("fee")))

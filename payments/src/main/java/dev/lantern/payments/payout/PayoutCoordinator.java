@@ -39,10 +39,10 @@ import java.util.function.Supplier;
  * gateway resumes a run, and two that work on the same run compute the same amounts.
  */
 public final class PayoutCoordinator implements PayoutCluster {
-  /** A shard reads this many accounts in about one millisecond. */
-  private static final int MERCHANTS_PER_STEP = 500;
+  /** Steps of 500 raised the p99 of payments by 19% (journal/payouts.md). */
+  private static final int MERCHANTS_PER_STEP = 250;
 
-  /** With a commit of 30 ms, this limits a run to about 30,000 merchants a second. */
+  /** With a commit of 30 ms, this limits a run to about 16,000 merchants a second. */
   private static final int MAX_OPEN_STEP_COUNT = 2;
 
   private static final OptionalLong NO_REPLAY = OptionalLong.empty();
