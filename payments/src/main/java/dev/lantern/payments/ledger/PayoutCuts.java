@@ -8,7 +8,7 @@ import dev.lantern.payments.proto.PayoutCut;
 import dev.lantern.replication.storage.ShardStorage;
 
 /**
- * One shard's cuts (S7). A cut fixes which postings a run covers, so each merchant's covered total
+ * One shard's cuts (S9). A cut fixes which postings a run covers, so each merchant's covered total
  * never changes while the run reads it, and the cut itself writes to no account.
  *
  * <p>The batch id of an available {@link FundsSource} is the id of the last run before its funds.

@@ -35,7 +35,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Takes all shards through the steps of a run: cut, post, close (S7). It keeps no state, so any
+ * Takes all shards through the steps of a run: cut, post, close (S9). It keeps no state, so any
  * gateway resumes a run, and two that work on the same run compute the same amounts.
  */
 public final class PayoutCoordinator implements PayoutCluster {

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 
 /**
- * One execution of {@code lantern payout run} (S7). The bank can have only those runs whose records
+ * One execution of {@code lantern payout run} (S9). The bank can have only those runs whose records
  * are in the output directory, so those records decide what a restored cluster has already paid.
  */
 public final class PayoutProcedure {

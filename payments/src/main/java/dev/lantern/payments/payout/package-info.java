@@ -1,2 +1,2 @@
-/** Payout runs, which pay each merchant's available balance once (S7). */
+/** Payout runs, which pay each merchant's available balance once (S9). */
 package dev.lantern.payments.payout;

@@ -19,7 +19,7 @@ import dev.lantern.payments.proto.PayoutRun;
 import dev.lantern.payments.proto.Posting;
 import dev.lantern.payments.proto.StoredPayout;
 
-/** Applies the steps of payout runs, adjustments and returns on every replica (S7). */
+/** Applies the steps of payout runs, adjustments and returns on every replica (S9). */
 record PayoutTransitions(AppliedState state) {
   void applyCommand(PayoutCommand command) {
     switch (command.getKindCase()) {
