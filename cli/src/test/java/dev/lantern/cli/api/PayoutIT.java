@@ -50,6 +50,7 @@ final class PayoutIT {
 
   /** The background load uses other currencies. */
   private static final String SALE = "amount=1000&currency=chf&confirm=true&payment_method=";
+
   private static final int SALE_COUNT = 25;
 
   @RegisterExtension final TestCluster cluster = new TestCluster("--merchants=3000");

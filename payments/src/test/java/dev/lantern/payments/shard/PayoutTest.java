@@ -12,6 +12,7 @@ import dev.lantern.payments.operation.EventType;
 import dev.lantern.payments.operation.Operations;
 import dev.lantern.payments.operation.PayoutKeys;
 import dev.lantern.payments.operation.References;
+import dev.lantern.payments.payout.PayoutProcedure;
 import dev.lantern.payments.payout.PayoutProcedure.OpeningBalances;
 import dev.lantern.payments.payout.StatementReader;
 import dev.lantern.payments.proto.AcquirerBalances;
@@ -136,6 +137,19 @@ final class PayoutTest {
 
     assertThat(fixture.listTransfers(1)).containsExactly(2 * 941L - 1_500);
     assertListed(2, operations);
+  }
+
+  @Test
+  void startsOneRunForEachDueTime() {
+    for (long dueAtMs : List.of(100L, 100L, 200L, 200L)) {
+      PayoutProcedure.Options options =
+          new PayoutProcedure.Options(dueAtMs + 5, dueAtMs, 0, OpeningBalances.UNKNOWN, false);
+      new PayoutProcedure(fixture.createCoordinator(), fixture, options, _ -> {}).payBalances();
+    }
+
+    assertThat(fixture.publishedRuns)
+        .map(record -> record.getRun().getCreatedAtMs())
+        .containsExactly(105L, 205L);
   }
 
   @Test
