@@ -73,7 +73,5 @@ All runs were model-run. Unless stated, the machine was shared and heavily loade
 | A takeover that is independent of the tail | Keys and listing pages must move into segments, with only filters in the delta. `findIndexEntry` and `scanEntries` must then be able to miss |
 | A rebuild that joins before it has its segments | Its site would count as a copy (R2) without being one. It needs cold storage as the second location. Today a rebuild copies every file first |
 | Cold storage and eviction | One more source in `SegmentFetcher`. But a leader assumes that a segment, once present, stays: the families of pending operations need pinning |
-| A memory budget | The key filters, 1.8 bytes a key, stay in memory. Without one, a new key costs about three reads a run |
 | Erasure | Rewrite a segment without fields 7 and 8; its digest stays. Late records, journals, deltas and archives need the same |
-| An incremental `ledger check` | The audit's sums would have to be stored with each seal. `ledger export` has `--from` and `--to` |
-| Measurements at 400 million payments | Not run |
+| Measurements at 400 million payments | Not run. [A large ledger](large-ledger.md) has the generator, and smaller sizes |

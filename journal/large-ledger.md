@@ -1,0 +1,51 @@
+# A large ledger: generating it, checking it, and bounding memory
+
+## Problem
+
+The largest replica ever measured held 4.5 GB, because only the API could create payments. `ledger check` read every record on every replica,
+16 hours at 4 billion by extrapolation. Key filters and table indexes took 2.5 bytes of memory a payment, without a bound.
+
+## The generator
+
+| Option | Assessment |
+| --- | --- |
+| Load through the API | 400 million take 9 hours at peak rate. Not tried |
+| Write segments and runs directly | Fastest, but a second writer of every format, which would drift. Not built |
+| A real leader with a stand-in journal | Its seals depend on timers and background threads, so two machines would disagree. Not built |
+| Apply entries as a follower, and plan seals at fixed sequence numbers | Chosen. A change of the state machine or a format needs no second implementation |
+
+Requests go through the gateway's own decoder, validation and fingerprint, so a replay through the API matches. The card ciphertext is left out: its salt is random.
+
+The first cluster on generated files never elected a leader. Witnesses ignore a replica whose term is above their own, and a new cluster's is 0.
+They would also have refused journals with entries and no cluster id. The generator now gives the first witness both.
+
+On a loaded machine, with two shards and four cores, 40 million payments took 199 s, or 10 µs of a shard's thread each, with the daily audits. The rate did not fall with the size.
+The profile is flat: no method has over 6%. A shard's thread is the limit, so 12 shards use about 20 cores. A payment took 110 bytes: 79 in segments, 18 in the key index and 13 in tables.
+
+## The incremental check
+
+| Option | Assessment |
+| --- | --- |
+| Store sums with each seal | Needs no command, but late records are in no segment, so the cost would still grow. It also parses every record on every replica. Not built |
+| Keep each merchant's sum at the last check | Exact, but about 10 MB a shard and check, which would have to be replicated. Not built |
+| Keep the checkpoint in a file of the operator's | Retention could not rely on it, and it would be wrong after a restore. Not built |
+| A replicated checkpoint, with one linear checksum for all merchants | Chosen. About a kilobyte, and the pending sequence numbers |
+
+Every check still compares every balance with the sum of all postings. Only the sums of old records are remembered. What is given up:
+
+- Old records are not read again. Their checksums, the seal's digest, `--from` and `--full` cover that.
+- A wrong merchant balance is found, but not named, until `--full`. Two errors cancel only if their 63-bit factors make them.
+- A replica that was absent during a check has that check's records compared only through its seals and its balances.
+
+An adoption can add a record below a checkpoint. It deletes those checkpoints and increments a counter, which also rejects a checkpoint that was computed before it.
+
+## The memory budget
+
+| Option | Reads for a new key in a run, at half of the memory |
+| --- | --- |
+| Drop whole filters | 100% for half of the runs |
+| Fold adjacent lines together | 4.6%, computed. Only powers of two |
+| Keep the first words of each line | 3.6%, computed. Chosen: eight steps, and no change of format |
+
+`FilterBudgetTest` bounds the measured rates at 5 and 2 words by 2.5% and 21%. The latency of a cluster with shortened filters was not measured.
+RocksDB's indexes and filters moved into the block cache, and a shard opens at most 1,024 tables. That was not measured by itself.
