@@ -193,6 +193,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found a corrupt replica"
           runbook: docs/runbook.md#lanternstoragecorruption
+      - alert: LanternKeyFiltersShortened
+        expr: lantern_storage_key_filter_ratio < 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks memory for its whole key filters"
+          runbook: docs/runbook.md#lanternkeyfiltersshortened
       - alert: LanternColdStorageFailing
         expr: sum by (instance) (increase(lantern_cold_storage_failures_total[15m])) > 0
         for: 5m

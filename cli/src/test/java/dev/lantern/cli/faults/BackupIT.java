@@ -139,7 +139,7 @@ final class BackupIT extends FaultTestBase {
         .doesNotHaveDuplicates();
     assertThat(findReferences("refund")).hasSize(1);
     assertThat(readJsonLines("settlement", "exceptions")).isEmpty();
-    cluster.runCommand("ledger", "check");
+    cluster.runCommand("ledger", "check", "--full");
   }
 
   private void adoptTransactions(List<JsonNode> lines, Map<String, JsonNode> paymentsById)

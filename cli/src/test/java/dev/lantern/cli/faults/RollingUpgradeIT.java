@@ -108,7 +108,7 @@ class RollingUpgradeIT extends FaultTestBase {
       }
     }
     assertThat(getStatus().get("upgrade_waiting_for").toString()).isEqualTo("[\"a-store-3\"]");
-    cluster.runCommand("ledger", "check");
+    cluster.runCommand("ledger", "check", "--full");
     upgradeNodes(List.of("a-store-3"));
     await()
         .atMost(TIMEOUT)
@@ -122,7 +122,7 @@ class RollingUpgradeIT extends FaultTestBase {
 
   void verifyRun(Takeover takeover) throws IOException, InterruptedException {
     verifyPromises();
-    cluster.runCommand("ledger", "check");
+    cluster.runCommand("ledger", "check", "--full");
   }
 
   /** Returns whether a gateway of {@code site} still ran the old release at {@code timeMs}. */
