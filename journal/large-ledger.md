@@ -49,3 +49,25 @@ An adoption can add a record below a checkpoint. It deletes those checkpoints an
 
 `FilterBudgetTest` bounds the measured rates at 5 and 2 words by 2.5% and 21%. The latency of a cluster with shortened filters was not measured.
 RocksDB's indexes and filters moved into the block cache, and a shard opens at most 1,024 tables. That was not measured by itself.
+
+## Results
+
+`lantern bench ledger` with `--shards 4 --rate 300 --warm-up 10 --duration 15 --gateways-per-site 1 --store-workers 2 --gateway-workers 1 --check responses`. The largest ledger was generated
+beforehand, with 3.2 million payments a day, and ran the same benchmark class. These are single model-run runs on 32 shared cores with a load average of 50 to 88, so **differences of a factor of three are not evidence**.
+
+| Payments | 3.2 million | 13.2 million | 80 million |
+| --- | --- | --- | --- |
+| One store's files, with two of four shards | 0.18 GiB | 0.68 GiB | 4.1 GiB |
+| Added latency, p50 and p99 | 107, 126 ms | 104, 118 ms | **160, 349 ms** |
+| An old key through an edge, 30 ms away, p50 and p99 | 38, 58 ms | 47, 99 ms | 41, 65 ms |
+| Check of 3.2 million new records, four shards at once | 21 s | 33 s | 29 s |
+| Export of 10 minutes, 22,000 rows | 5.2 s | 11.8 s | 4.0 s |
+| A store's start, until it is in sync | 6.6 s | **17.3 s** | 6.0 s |
+| An empty store, until it is in sync and has every segment | 12 s | 23 s | 60 s |
+
+The check, the export, old keys and the start show no trend with the size. The 17 s and the 349 ms are unexplained. The latter was measured under the highest load, right after the start and
+the eviction of the page cache, and fell from 650 ms to 200 ms during the run. So the target of 5% is not shown. A check of two old days of the largest ledger read 6.4 million records in 23 s.
+Generating that ledger took 394 s with four shards.
+
+**400 million were not measured.** Extrapolated linearly to 12 billion, a copy of the ledger has 1.3 TB without card ciphertext, 0.2 TB of it key index, and its whole key filters need 21 GB.
+At the 70 MB/s of the last rebuild, a whole copy would take 5 hours.

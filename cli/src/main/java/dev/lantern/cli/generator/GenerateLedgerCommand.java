@@ -64,7 +64,7 @@ public final class GenerateLedgerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     long startMs = System.currentTimeMillis();
-    if (endTimeMs == null ? nodeNames != null : endTimeMs > startMs || endTimeMs < startMs / 2) {
+    if (endTimeMs == null ? nodeNames != null : (endTimeMs > startMs || endTimeMs < startMs / 2)) {
       throw new OperationException(
           "--end-ms must be a past Unix time in milliseconds, and the same on every machine");
     }

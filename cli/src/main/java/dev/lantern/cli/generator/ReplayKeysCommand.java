@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -78,7 +79,8 @@ public final class ReplayKeysCommand implements Callable<Integer> {
                 .build();
         long startNanos = System.nanoTime();
         HttpResponse<String> response = client.send(request, HttpResponse.BodyHandlers.ofString());
-        latenciesMs[Math.max(0, index)] = (System.nanoTime() - startNanos) / 1_000 / 1_000.0;
+        latenciesMs[Math.max(0, index)] =
+            TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos) / 1e3;
         requireStoredOutcome(payment, response);
       }
     }
