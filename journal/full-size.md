@@ -83,7 +83,7 @@ Steady load took about 29 cores of Lantern's own time, or 800 µs a payment. For
 3. **Every edge thought that it was the slow one.** Each compared itself with the best of 31 others, and evicted its merchants: 75 times during the heavy merchant's 15 s, and 3 to 9 times each over all early runs.
    Now it compares with the median, and stays if that is over 30 ms.
 4. **A restarted standby gateway needed 40 s to read 400,000 merchants,** in 400 serial pages, and only then began its warm-up. That is why the second storm met cold gateways: each compiled for 30 s, and
-   its credits stayed at 15 to 29 while its loops were idle half of the time. Pages are now up to 512 KiB, and [credits](credits.md) no longer fall while a loop has idle time. Neither has run at full size.
+   its credits stayed at 15 to 29 while its loops were idle half of the time. Pages are now 512 KiB, which took the load from 29 to 6 s on one machine (one run each), and [credits](credits.md) no longer fall while a loop has idle time. Neither has run at full size.
 
 The first three were applied together, so their separate gains are unknown. No run had the storm with both the changed edges and a warm standby at the full rate. One with 14 of the 24 generators
 kept serving new payments at a p50 of 0.2 to 1 s, by one generator's progress lines.

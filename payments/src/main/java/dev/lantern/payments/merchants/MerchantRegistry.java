@@ -47,8 +47,14 @@ public final class MerchantRegistry {
   /** The most keys that one merchant can have at a time. */
   public static final int MAX_KEY_COUNT = 10;
 
-  /** Bounds the work of one command, and the size of one page of changes. */
+  /** Bounds the work of one command. */
   public static final int MAX_CHUNK_SIZE = 1_000;
+
+  /**
+   * A page of changes ends with the chunk that reaches this size. A standby's gateway that starts
+   * reads the pages one round trip at a time, and cannot take over until it has all of them.
+   */
+  static final int PAGE_BYTES = 512 << 10;
 
   private final MerchantTables tables;
   private int lastNumber;
@@ -128,10 +134,12 @@ public final class MerchantRegistry {
                 .isPresent();
     ChangeCursor.Builder cursor = isKnownCursor ? after.toBuilder() : ChangeCursor.newBuilder();
     MerchantChanges.Builder page = MerchantChanges.newBuilder().setIsReset(!isKnownCursor);
-    while (cursor.getSequence() < lastSequence && page.getMerchantsCount() < MAX_CHUNK_SIZE) {
+    int byteCount = 0;
+    while (cursor.getSequence() < lastSequence && byteCount < PAGE_BYTES) {
       ChangeLogEntry change = tables.findChange(cursor.getSequence() + 1).orElseThrow();
       StoredChunk chunk =
           tables.findChunk(change.getOperationId(), change.getChunkIndex()).orElseThrow();
+      byteCount += chunk.getSerializedSize();
       page.addAllMerchants(chunk.getResult().getMerchantsList());
       if (chunk.getResult().hasBillingSettings()) {
         page.addBillingSettings(chunk.getResult().getBillingSettings());

@@ -196,12 +196,13 @@ final class MerchantRegistryTest {
 
   @Test
   void reportsTheDirectoryAsLoadedOnlyAfterTheLastPage() {
+    String padding = "x".repeat(MerchantRegistry.PAGE_BYTES / MerchantRegistry.MAX_CHUNK_SIZE);
     sendChunk(
         "large",
         0,
         true,
         IntStream.range(0, MerchantRegistry.MAX_CHUNK_SIZE)
-            .mapToObj(Integer::toString)
+            .mapToObj(number -> number == 0 ? "0" : number + padding)
             .toArray(String[]::new));
     sendUpdate("disable", disable(1));
     assertThat(readPage()).isTrue();
