@@ -267,6 +267,10 @@ final class GapSearch {
           if (isAnswer(result)) {
             controlReference = reference;
             onResult.accept(result);
+          } else if (result.getStatus() == Status.NOT_SENT) {
+            // The acquirer was not asked, so this is no failure of the reference.
+            session.schedule(
+                POLL_PERIOD_NANOS, () -> inquireReference(reference, failureCount, onResult));
           } else if (failureCount == MAX_FAILURE_COUNT) {
             LOG.error(
                 "The search for lost transactions skips a reference: acquirer={} reference={} status={}",
