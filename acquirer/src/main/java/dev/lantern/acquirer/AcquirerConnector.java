@@ -40,6 +40,7 @@ final class AcquirerConnector {
   private List<QueuedCall> queuedCalls = new ArrayList<>();
   private boolean isWriteScheduled;
   private boolean hasWaitingCalls;
+  private int relayedCount;
 
   AcquirerConnector(
       HostSettings settings, ConnectorContext context, LateResultHandler lateResultHandler) {
@@ -65,8 +66,12 @@ final class AcquirerConnector {
   boolean acceptsPayment(int inFlightCount) {
     return pool.isReachable()
         && !hasWaitingCalls
-        && inFlightCount < pool.getMaxOpenCallCount()
+        && inFlightCount - relayedCount < pool.getMaxOpenCallCount()
         && pool.hasCapacity();
+  }
+
+  void addRelayedCount(int delta) {
+    relayedCount += delta;
   }
 
   boolean supportsPayment(PaymentTraits payment) {

@@ -83,13 +83,23 @@ public final class Acquirers implements AcquirerPort, AutoCloseable {
           call,
           sendGuard,
           result -> {
-            router.recordResult(acquirer, reference, result);
-            Objects.requireNonNull(metrics.get(acquirer)).recordAuthorization(result);
+            recordAuthorization(acquirer, reference, result);
             onResult.accept(result);
           });
     } else {
       connector.send(call, sendGuard, onResult);
     }
+  }
+
+  /** Counts the result of an authorization in routing and metrics, whichever node wrote it. */
+  public void recordAuthorization(String acquirer, long reference, AcquirerResult result) {
+    router.recordResult(acquirer, reference, result);
+    Objects.requireNonNull(metrics.get(acquirer)).recordAuthorization(result);
+  }
+
+  /** Adds {@code delta} to the router's payments in flight that a relay writes. */
+  public void addRelayedCount(String acquirer, int delta) {
+    Objects.requireNonNull(connectors.get(acquirer)).addRelayedCount(delta);
   }
 
   @Override

@@ -47,6 +47,7 @@ public final class Main {
           DemoCommand.class,
           InitCommand.class,
           EdgeCommand.class,
+          RelayCommand.class,
           GatewayCommand.class,
           StoreCommand.class,
           WitnessCommand.class,

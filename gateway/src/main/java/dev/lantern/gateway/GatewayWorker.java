@@ -21,6 +21,7 @@ import dev.lantern.gateway.webhook.HttpWebhookSender;
 import dev.lantern.gateway.webhook.WebhookSigner;
 import dev.lantern.payments.client.OperationSubmitter;
 import dev.lantern.payments.client.PaymentClient;
+import dev.lantern.payments.client.RelayClient;
 import dev.lantern.payments.client.StoppableSubmitter;
 import dev.lantern.payments.closing.GatewaySettlement;
 import dev.lantern.payments.resolution.FailoverPort;
@@ -97,6 +98,13 @@ public final class GatewayWorker {
                 .sum());
     paymentClient =
         new PaymentClient(loop, shardClient, topology, lease, acquirers, acquirers.getRouter());
+    paymentClient.setRelayClient(
+        new RelayClient(
+            loop,
+            loop.getNetwork(),
+            topology,
+            runtime.getConfiguration().acquirers(),
+            new GatewayRelayHost(acquirers, process.getApiSettings().merchants())));
     OperationSubmitter dutySubmitter =
         new StoppableSubmitter(loop, paymentClient, process.getPort()::isExiting);
     failoverPort =

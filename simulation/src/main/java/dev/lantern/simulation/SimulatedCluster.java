@@ -10,6 +10,7 @@ import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.erasure.ErasureContext;
+import dev.lantern.payments.proto.RelayCall;
 import dev.lantern.payments.settlement.ShardSettlement;
 import dev.lantern.payments.shard.BulkReadQueue;
 import dev.lantern.payments.shard.MerchantReadQueue;
@@ -36,9 +37,11 @@ import dev.lantern.simulation.check.ForwardingChecker;
 import dev.lantern.simulation.check.JournalChecker;
 import dev.lantern.simulation.check.PaymentChecker;
 import dev.lantern.simulation.check.ProtocolChecker;
+import dev.lantern.simulation.check.RelayChecker;
 import dev.lantern.simulation.machine.EdgeMachine;
 import dev.lantern.simulation.machine.GatewayMachine;
 import dev.lantern.simulation.machine.Machine;
+import dev.lantern.simulation.machine.RelayMachine;
 import dev.lantern.simulation.machine.ReplicaMachine;
 import dev.lantern.simulation.machine.WitnessMachine;
 import dev.lantern.testkit.SimulatedWorld;
@@ -76,6 +79,9 @@ final class SimulatedCluster {
   /** From this seed up, there is one witness at each location. */
   static final long FIRST_SPREAD_SEED = 1_000_000_000;
 
+  /** From this seed up, and from as far above {@link #FIRST_SPREAD_SEED}, there are relays. */
+  static final long FIRST_RELAY_SEED = 500_000_000;
+
   private final SimulatedWorld world;
   private final Purpose purpose;
   private final int replicasPerSite;
@@ -87,12 +93,13 @@ final class SimulatedCluster {
   private final ProtocolChecker protocolChecker;
   private final PaymentChecker paymentChecker = new PaymentChecker();
   private final ForwardingChecker forwardingChecker = new ForwardingChecker(paymentChecker);
+  private final RelayChecker relayChecker = new RelayChecker();
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Map<Integer, AcquirerUsage>> usageByStore = new HashMap<>();
   private UnaryOperator<ByteString> paymentCommandRewriter = UnaryOperator.identity();
   private List<AcquirerProfile> storeProfiles;
   private ErasureSettings erasureSettings = ErasureSettings.DEFAULT;
-  private BiConsumer<GatewayMachine, AcquirerCall> callObserver = (_, _) -> {};
+  private BiConsumer<Machine, AcquirerCall> callObserver = (_, _) -> {};
   private Consumer<Message> messageObserver = _ -> {};
   private Predicate<Message> isDropped = _ -> false;
 
@@ -143,6 +150,11 @@ final class SimulatedCluster {
       protocolChecker.observeMessage(topology.getNode(source.node()), message);
       forwardingChecker.observeMessage(
           destination.node(), message, () -> getLeaseEpoch(source.node()), world.getNowNanos());
+      relayChecker.observeMessage(message);
+      if (message instanceof RelayCall request) {
+        protocolChecker.checkSend(topology.getNode(source.node()), request.getCall());
+        relayChecker.observeRequest(destination.node(), request, getLeaseEpoch(source.node()));
+      }
       messageObserver.accept(message);
       return isDropped.test(message)
           ? new long[0]
@@ -156,6 +168,8 @@ final class SimulatedCluster {
             case WITNESS ->
                 new WitnessMachine(world, topology, node, replicasPerSite, this::addTrace);
             case EDGE -> new EdgeMachine(world, topology, node);
+            case RELAY ->
+                new RelayMachine(world, topology, node, acquirerLinks, this::observeRelayedCall);
             case GATEWAY ->
                 new GatewayMachine(world, topology, node, acquirerLinks, this::observeCall);
           });
@@ -199,12 +213,16 @@ final class SimulatedCluster {
     return protocolChecker;
   }
 
+  RelayChecker getRelayChecker() {
+    return relayChecker;
+  }
+
   PaymentChecker getPaymentChecker() {
     return paymentChecker;
   }
 
-  /** Shows {@code observer} each call that a gateway writes, before the network carries it. */
-  void setCallObserver(BiConsumer<GatewayMachine, AcquirerCall> observer) {
+  /** Shows {@code observer} each call that a node writes, before the network carries it. */
+  void setCallObserver(BiConsumer<Machine, AcquirerCall> observer) {
     callObserver = observer;
   }
 
@@ -317,6 +335,12 @@ final class SimulatedCluster {
     callObserver.accept(gateway, call);
   }
 
+  private void observeRelayedCall(RelayMachine relay, AcquirerCall call) {
+    paymentChecker.checkSend(call, relay.getLeaseEpoch());
+    relayChecker.checkWrite(relay.getNode().name(), call, relay.getLeaseEpoch());
+    callObserver.accept(relay, call);
+  }
+
   private long getLeaseEpoch(String gateway) {
     return getMachines(GatewayMachine.class).stream()
         .filter(machine -> machine.getNode().name().equals(gateway))
@@ -405,6 +429,9 @@ final class SimulatedCluster {
     }
     addNodes(nodes, Role.LOG_REPLICA, Location.THIRD, random.nextInt(1, 3));
     addNodes(nodes, Role.EDGE, Location.THIRD, purpose == Purpose.EDGE ? random.nextInt(2, 4) : 0);
+    if (world.getSeed() % FIRST_SPREAD_SEED >= FIRST_RELAY_SEED) {
+      addNodes(nodes, Role.RELAY, Location.THIRD, random.nextInt(1, 3));
+    }
     return new Topology(nodes, paymentShardCount.getAsInt());
   }
 

@@ -124,6 +124,10 @@ public final class Simulator {
       case "cold" -> ColdSchedule::runSchedule;
       case "erasure" -> ColdSchedule::runWithErasure;
       case "sale-kinds" -> new SaleKindComparison();
+      case "relay" ->
+          (seed, trace) ->
+              findRunner(seed % 2 == 0 ? "replication" : "edge")
+                  .runSchedule(SimulatedCluster.FIRST_RELAY_SEED + seed, trace);
       case "both" ->
           (seed, trace) ->
               findRunner(seed % 2 == 0 ? "replication" : "settlement").runSchedule(seed, trace);
@@ -149,7 +153,7 @@ public final class Simulator {
 
   private static void exitWithUsage() {
     System.err.println(
-        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|customers|slow|stale|cold|erasure|sale-kinds|FAULT,...]");
+        "Usage: bin/simulate FIRST_SEED COUNT [both|replication|settlement|edge|customers|slow|stale|cold|erasure|relay|sale-kinds|FAULT,...]");
     System.err.println("FAULT is one of " + List.of(SettlementFault.values()));
     System.exit(2);
   }

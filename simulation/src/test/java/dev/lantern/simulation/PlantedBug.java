@@ -155,6 +155,24 @@ enum PlantedBug {
           ": outcome == Outcome.APPROVED ||",
           ": outcome == Outcome.NOT_SENT || outcome == Outcome.APPROVED ||")),
 
+  RELAY_A_COPY(
+      "relay",
+      "an operation is sent once|an unsent payment is never written",
+      new Edit(
+          "payments.relay.AcquirerRelay",
+          "!history.tryClaimReference(reference)",
+          "!history.tryClaimReference(reference) && false")),
+
+  RELAY_WITHOUT_A_LEASE(
+      "relay",
+      "only the current epoch acts|a relay writes in the call's epoch",
+      new Edit("payments.relay.AcquirerRelay", "() -> lease.isValid(epoch) && ", "() -> ")),
+
+  ACCEPT_THE_PROOF_OF_ANY_RELAY(
+      "relay",
+      "an unsent payment is never written",
+      new Edit("payments.shard.InDoubtTracker", "getRelayId() == relayId", "getRelayId() != 0")),
+
   SKIP_RECONCILIATION(
       "outage",
       "a stray is voided before the cutoff|a close settles no stray that can be voided",

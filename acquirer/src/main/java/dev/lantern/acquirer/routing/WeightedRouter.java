@@ -159,8 +159,13 @@ public final class WeightedRouter implements AcquirerRouter, AutoCloseable {
       route.health().recordLatency(result.getDurationMicros());
       route.declines().recordDecision(status == Status.APPROVED);
     } else if (status != Status.REJECTED && !CallResults.isPostponed(status)) {
-      route.budget().recordInDoubt(reference, scheduler.getMonotonicNanos());
+      recordInDoubt(acquirer, reference);
     }
+  }
+
+  /** Counts a payment in doubt against the cap of {@code acquirer}, but not against its health. */
+  public void recordInDoubt(String acquirer, long reference) {
+    getRoute(acquirer).budget().recordInDoubt(reference, scheduler.getMonotonicNanos());
   }
 
   /** Takes account of a decision that no call waited for. It needs no inquiry any more. */

@@ -95,7 +95,7 @@ public record AcquirerProfile(
   /**
    * Where gateways connect.
    *
-   * @param endpoints the address that each site uses
+   * @param endpoints the address that each site uses, and under {@code third} that of the relays
    * @param serverName the name in the acquirer's certificate
    * @param caCertificate the path of the PEM file that verifies that certificate
    * @param dialect the file that describes an ISO 8583 host; null for the simulators' dialect
@@ -137,7 +137,7 @@ public record AcquirerProfile(
   }
 
   /**
-   * The files with which gateways authenticate to an acquirer. Only gateways read them.
+   * The files with which gateways authenticate to an acquirer. Only gateways and relays read them.
    *
    * @param clientCertificate a PEM certificate chain, whose private key is {@code clientKey}
    * @param headers HTTP headers such as Authorization, one {@code name: value} a line

@@ -61,6 +61,15 @@ public record ClusterConfiguration(
       requireWitnessMinority(nodes, site);
     }
     requireNodes(nodes, Role.LOG_REPLICA, Location.THIRD, 1);
+    if (nodes.stream().anyMatch(node -> node.role() == Role.RELAY)) {
+      for (AcquirerProfile acquirer : acquirers) {
+        require(
+            acquirer.connection().endpoints().containsKey(Location.THIRD),
+            "acquirer "
+                + acquirer.name()
+                + " needs connection.endpoints.third, because nodes include a relay");
+      }
+    }
     long witnessCount = nodes.stream().filter(node -> node.role() == Role.WITNESS).count();
     require(
         witnessCount == WITNESS_COUNT,

@@ -5,7 +5,6 @@ import dev.lantern.common.admin.AdminServer;
 import dev.lantern.common.config.ClusterConfiguration;
 import dev.lantern.common.config.ConfigurationFile;
 import dev.lantern.common.config.NodeConfiguration;
-import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.common.runtime.WallClock;
 import dev.lantern.common.security.Secrets;
@@ -45,7 +44,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeRuntime implements AutoCloseable {
   /**
-   * For the worker loops of edges and gateways, where each iteration costs a dozen socket calls.
+   * For the worker loops of the stateless roles, where each iteration costs a dozen socket calls.
    * The control loop is never delayed. See journal/polling-periods.md.
    */
   private static final Pacing REQUEST_PACING = new Pacing(Duration.ofMillis(2), 0.05, 0.25);
@@ -86,7 +85,7 @@ public final class NodeRuntime implements AutoCloseable {
     watcher = new ConfigurationWatcher(configurationFile, configuration, peers);
     adminServer = new AdminServer(secrets.getNodeIdentity(nodeName), secrets.readAdminTokenHash());
     directoryLock = new DataDirectoryLock(node.dataDirectory(), configuration.paymentShardCount());
-    if (node.role() != Role.GATEWAY && node.role() != Role.EDGE) {
+    if (!node.role().isStateless()) {
       directoryLock.bindToCluster(secrets);
     }
 
@@ -233,8 +232,7 @@ public final class NodeRuntime implements AutoCloseable {
 
   private EventLoop createLoop(int index) {
     String threadName = index == 0 ? "control" : "worker-" + index;
-    Pacing pacing =
-        node.role() == Role.GATEWAY || node.role() == Role.EDGE ? REQUEST_PACING : REPLICA_PACING;
+    Pacing pacing = node.role().isStateless() ? REQUEST_PACING : REPLICA_PACING;
     IoHandlerFactory ioHandlers =
         index == 0 ? EpollIoHandler.newFactory() : PacedIoHandler.newFactory(pacing);
     return new MultiThreadIoEventLoopGroup(

@@ -8,7 +8,13 @@ public enum Role {
   STORE,
   WITNESS,
   LOG_REPLICA,
-  EDGE;
+  EDGE,
+  RELAY;
+
+  /** Returns whether the role only passes requests on, and stores nothing. */
+  public boolean isStateless() {
+    return this == GATEWAY || this == EDGE || this == RELAY;
+  }
 
   /** Returns the name of the command that runs this role, such as {@code log-replica}. */
   public String getLabel() {

@@ -17,14 +17,18 @@ final class ExpectedLinks {
     Topology.Node local = topology.getNode(source.node());
     boolean areReplicas = hostsShards(local) && hostsShards(peer);
     boolean areNeighbors =
-        local.location() == peer.location() && hostsShards(local) != hostsShards(peer);
+        local.location() == peer.location()
+            && hostsShards(local) != hostsShards(peer)
+            && local.role() != Role.RELAY
+            && peer.role() != Role.RELAY;
     if (source.loopIndex() == 0) {
       boolean readsMerchants = areNeighbors && local.role() == Role.GATEWAY;
       return readsMerchants
           ? List.of(topology.getShardAddress(peer.name(), Topology.SYSTEM_SHARD))
           : List.of();
     }
-    boolean isExpected = peer.workerCount() > 0 && (areReplicas || areNeighbors);
+    boolean offersResults = local.role() == Role.RELAY && peer.role() == Role.STORE;
+    boolean isExpected = peer.workerCount() > 0 && (areReplicas || areNeighbors || offersResults);
     return isExpected ? List.of(new Address(peer.name(), 1)) : List.of();
   }
 

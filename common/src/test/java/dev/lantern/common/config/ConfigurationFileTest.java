@@ -120,7 +120,7 @@ class ConfigurationFileTest {
           worker_count: 4      | worker_count: four | nodes[0].worker_count: expected a value of type int, got 'four'
           worker_count: 4      | worker_count: 0    | nodes[0]: worker_count must be from 1 to 256, got 0
           worker_count: 4      | workers: 4         | nodes[0].workers: unknown key; expected one of [admin, data_directory,
-          role: gateway        | role: proxy        | nodes[0].role: expected one of [gateway, store, witness, log-replica, edge], got 'proxy'
+          role: gateway        | role: proxy        | nodes[0].role: expected one of [gateway, store, witness, log-replica, edge, relay], got 'proxy'
           admin: g1:7001       | admin: g1          | nodes[0].admin: expected host:port, got 'g1'
           admin: g1:7001       | admin: g1:70000    | nodes[0].admin: port must be from 1 to 65535, got 70000
           merchant: g1:443     | # none             | nodes[0]: merchant is required

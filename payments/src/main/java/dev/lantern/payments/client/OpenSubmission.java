@@ -1,7 +1,6 @@
 package dev.lantern.payments.client;
 
 import com.google.protobuf.Message;
-import dev.lantern.payments.acquirer.PaymentTraits;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AcquirerResult;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
@@ -15,7 +14,6 @@ import dev.lantern.payments.proto.BeginIntent;
 import dev.lantern.payments.proto.BeginIntentResponse;
 import dev.lantern.payments.proto.Deferral;
 import dev.lantern.payments.proto.Operation;
-import dev.lantern.payments.proto.OperationKind;
 import dev.lantern.payments.proto.OperationView;
 import dev.lantern.payments.proto.Outcome;
 import dev.lantern.payments.proto.OutcomeResponse;
@@ -94,8 +92,7 @@ final class OpenSubmission
   private boolean needsRenewal;
   private @Nullable ReplacedAttempt replacedAttempt;
   private boolean hasReplacedAttempt;
-  private @Nullable String reservedAcquirer;
-  private boolean isOverdue;
+  private @Nullable AcquirerReservation reservation;
   private boolean isKeyClaimed;
   private @Nullable RejectionFence passedFence;
 
@@ -141,8 +138,9 @@ final class OpenSubmission
     }
     if (Operations.isPayment(operation.getKind())) {
       // Without an acquirer the leader can still replay the key.
-      reservedAcquirer = client.reserveAcquirer(shard, describePayment());
-      operation.setAcquirer(reservedAcquirer == null ? "" : reservedAcquirer);
+      reservation = AcquirerReservation.tryReserve(client, shard, operation, card, attemptEpoch);
+      operation.setAcquirer(reservation == null ? "" : reservation.getAcquirer());
+      operation.setRelayId(reservation == null ? 0 : reservation.getRelayId());
     }
     requestNewIntent();
   }
@@ -171,11 +169,8 @@ final class OpenSubmission
     if (state != State.AWAITING_INTENT || !isRoutedPayment()) {
       return false;
     }
-    // The payments of a stalled shard would otherwise take the slots that the other shards need.
-    if (reservedAcquirer != null && !isOverdue) {
-      isOverdue = true;
-      client.cancelReservation(reservedAcquirer);
-      client.overduePayments.addPayment(shard, reservedAcquirer);
+    if (reservation != null) {
+      reservation.markOverdue();
     }
     return mayAwaitGrant();
   }
@@ -307,10 +302,12 @@ final class OpenSubmission
     AcquirerCall call = Operations.createCall(operation, card);
     card = AuthorizeCall.getDefaultInstance();
     condition.awaitDecision(isMet -> {
-      if (isMet) {
+      if (!isMet) {
+        accept(NOT_SENT);
+      } else if (reservation == null) {
         client.acquirerPort.send(call, this, this);
       } else {
-        accept(NOT_SENT);
+        reservation.sendCall(call, operation.getIntentEpoch(), sendDeadlineNanos, this);
       }
     });
   }
@@ -355,6 +352,9 @@ final class OpenSubmission
 
   private void deliverOutcome(OutcomeResponse response) {
     boolean isPending = response.getOutcome() == Outcome.PENDING;
+    if (reservation != null && !isPending) {
+      reservation.confirmDecision(operation.getReference());
+    }
     if (response.getIsDeferred()) {
       operation.setDeferral(Deferral.getDefaultInstance());
     }
@@ -402,20 +402,10 @@ final class OpenSubmission
     beginAttempt();
   }
 
-  private PaymentTraits describePayment() {
-    return new PaymentTraits(
-        operation.getKind() == OperationKind.SALE
-            ? PaymentTraits.Kind.SALE
-            : PaymentTraits.Kind.AUTHORIZATION,
-        operation.getMerchant(),
-        operation.getCurrency(),
-        card.getCardBrand());
-  }
-
   private void reroutePayment() {
     if (!isRoutedPayment()
         && Operations.isPayment(operation.getKind())
-        && !client.hasEligibleAcquirer(describePayment())) {
+        && !client.hasEligibleAcquirer(AcquirerReservation.describePayment(operation, card))) {
       // That is no overload, so it must not lower the other merchants' rate limit.
       refuseSubmission(Reason.NO_ELIGIBLE_ACQUIRER);
       return;
@@ -471,18 +461,9 @@ final class OpenSubmission
   }
 
   private void releaseAcquirer() {
-    if (reservedAcquirer == null) {
-      return;
+    if (reservation != null) {
+      reservation.releaseSlot(/* wasGranted= */ state == State.AWAITING_COMMIT);
     }
-    if (isOverdue) {
-      isOverdue = false;
-      client.overduePayments.removePayment(shard, reservedAcquirer);
-    } else if (state == State.AWAITING_COMMIT) {
-      client.releaseAcquirer(reservedAcquirer);
-    } else {
-      client.cancelReservation(reservedAcquirer);
-    }
-    reservedAcquirer = null;
   }
 
   private boolean mayAwaitGrant() {

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  * shard that accepts no result grants no attempt. Other reports are dropped at a limit, which
  * leaves their operations to resolution and reconciliation.
  */
-final class OutcomeReporter {
+public final class OutcomeReporter {
   private static final long OFFER_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int MAX_BACKLOG = 50_000;
   private static final int MAX_OPEN_ABANDONMENTS_PER_SHARD = 8;
@@ -33,7 +33,7 @@ final class OutcomeReporter {
   private int resultBacklog;
   private int abandonmentBacklog;
 
-  OutcomeReporter(ShardClient shardClient, int paymentShardCount) {
+  public OutcomeReporter(ShardClient shardClient, int paymentShardCount) {
     this.shardClient = shardClient;
     this.paymentShardCount = paymentShardCount;
     this.abandonmentsByShard =
@@ -41,18 +41,18 @@ final class OutcomeReporter {
   }
 
   /** Returns the number of unaccepted reports that no merchant is waiting for. */
-  int getBacklog() {
+  public int getBacklog() {
     return resultBacklog + abandonmentBacklog;
   }
 
   /** Takes over an attempt's own result, for whose commit the merchant no longer waits. */
-  void offerResult(RecordOutcome report) {
+  public void offerResult(RecordOutcome report) {
     resultBacklog++;
     sendResult(report);
   }
 
   /** Reports a response that followed a timeout or another response. */
-  void reportLateResult(String acquirer, long reference, AcquirerResult result) {
+  public void reportLateResult(String acquirer, long reference, AcquirerResult result) {
     int shard = References.getShard(reference);
     if (shard >= 1 && shard <= paymentShardCount && resultBacklog < MAX_BACKLOG) {
       offerResult(createReport(reference, result).toBuilder().setAcquirer(acquirer).build());
@@ -86,7 +86,7 @@ final class OutcomeReporter {
         () -> sendResult(report));
   }
 
-  static RecordOutcome createReport(long reference, AcquirerResult result) {
+  public static RecordOutcome createReport(long reference, AcquirerResult result) {
     return RecordOutcome.newBuilder().setReference(reference).setResult(result).build();
   }
 

@@ -45,6 +45,7 @@ public final class PaymentClient implements OperationSubmitter {
   private final Map<String, Long> drainingUntilNanos = new HashMap<>();
   private final Predicate<String> isDraining = this::isDraining;
   private final List<LeaderClock> leaderClocks;
+  private @Nullable RelayClient relays;
   private int openSubmissionCount;
 
   /** Creates the client, and makes it the handler of {@code acquirerPort}'s late results. */
@@ -65,6 +66,11 @@ public final class PaymentClient implements OperationSubmitter {
     this.overduePayments = new OverduePayments(paymentShardCount);
     this.reporter = new OutcomeReporter(shardClient, paymentShardCount);
     acquirerPort.setLateResultHandler(reporter::reportLateResult);
+  }
+
+  /** Sends payments through the relays of {@code relayClient} while one is available. */
+  public void setRelayClient(RelayClient relayClient) {
+    relays = relayClient;
   }
 
   @Override
@@ -115,6 +121,11 @@ public final class PaymentClient implements OperationSubmitter {
     return router.reserveAcquirer(
         payment,
         overduePayments.containsShard(shard) ? isDraining.or(this::lacksStreams) : isDraining);
+  }
+
+  /** Returns null for a payment that this loop must write to {@code acquirer} itself. */
+  RelaySession.@Nullable Route selectRelay(String acquirer, long epoch) {
+    return relays == null || !shardClient.hasFormat4() ? null : relays.selectRoute(acquirer, epoch);
   }
 
   /** A verification belongs to no batch, so a draining acquirer can take it. */

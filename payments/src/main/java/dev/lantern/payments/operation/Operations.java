@@ -93,6 +93,7 @@ public final class Operations {
       Operation.Builder intent, Outcome outcome, Decision decision) {
     return intent
         .clearAttemptId()
+        .clearRelayId()
         .clearDeferral()
         .setOutcome(outcome)
         .setDecision(decision)

@@ -232,7 +232,8 @@ final class AppliedState implements ShardState {
   public void deferPayment(Operation payment) {
     // No further attempt starts while one is open (P1).
     Deferral.Builder deferral = Deferral.newBuilder().setOpenReference(payment.getReference());
-    operations.addIntent(payment.toBuilder().clearAttemptId().setDeferral(deferral).build());
+    operations.addIntent(
+        payment.toBuilder().clearAttemptId().clearRelayId().setDeferral(deferral).build());
   }
 
   @Override

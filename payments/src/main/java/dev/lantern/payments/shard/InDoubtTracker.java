@@ -1,11 +1,13 @@
 package dev.lantern.payments.shard;
 
 import dev.lantern.payments.proto.Operation;
+import dev.lantern.payments.proto.RelayedIntents;
 import dev.lantern.payments.proto.ShardStatistics;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -15,11 +17,13 @@ import java.util.function.Consumer;
  * within an epoch puts nothing in doubt.
  */
 final class InDoubtTracker {
+  private static final int MAX_RELAYED_INTENT_COUNT = 4_096;
+
   private final OperationTable operations;
   private final long epoch;
   private final long overdueNanos;
   private final Consumer<OpenOperation> resolver;
-  private final Set<OpenOperation> inDoubt = new LinkedHashSet<>();
+  private final SequencedSet<OpenOperation> inDoubt = new LinkedHashSet<>();
   private final Set<String> acquirersInDoubt = new HashSet<>();
 
   InDoubtTracker(
@@ -61,6 +65,16 @@ final class InDoubtTracker {
       dueOperations.add(open);
     }
     dueOperations.forEach(this::markInDoubt);
+  }
+
+  /** Lists the newest, because a relay can prove nothing about old ones (A4). */
+  RelayedIntents listRelayedIntents(long relayId) {
+    RelayedIntents.Builder intents = RelayedIntents.newBuilder();
+    inDoubt.reversed().stream()
+        .filter(open -> !open.isDecided() && open.getIntent().getRelayId() == relayId)
+        .limit(MAX_RELAYED_INTENT_COUNT)
+        .forEach(open -> intents.addReferences(open.getIntent().getReference()));
+    return intents.build();
   }
 
   ShardStatistics getStatistics() {

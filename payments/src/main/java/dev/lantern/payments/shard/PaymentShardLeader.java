@@ -19,6 +19,7 @@ import dev.lantern.payments.proto.FindOperationResponse;
 import dev.lantern.payments.proto.GetBalance;
 import dev.lantern.payments.proto.GetShardStatistics;
 import dev.lantern.payments.proto.ListOperations;
+import dev.lantern.payments.proto.ListRelayedIntents;
 import dev.lantern.payments.proto.Operation;
 import dev.lantern.payments.proto.ReadEvents;
 import dev.lantern.payments.proto.ReadOperations;
@@ -111,6 +112,10 @@ final class PaymentShardLeader implements ShardLeader {
     leadership.registerHandler(AbandonAttempt.getDefaultInstance(), outcomes::handleAbandonAttempt);
     leadership.registerHandler(WatchOperation.getDefaultInstance(), watchers::handleWatch);
     new AuditService(state, this, proposer, topology).registerHandlers();
+    leadership.registerHandler(
+        ListRelayedIntents.getDefaultInstance(),
+        (query, responder) ->
+            responder.accept(inDoubtTracker.listRelayedIntents(query.getRelayId())));
     leadership.registerHandler(PollWebhookWork.getDefaultInstance(), this::handleWebhookPoll);
     new PayoutService(state, this, proposer, reads).registerHandlers();
     leadership.registerHandler(

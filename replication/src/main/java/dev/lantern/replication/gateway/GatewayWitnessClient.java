@@ -18,14 +18,10 @@ import dev.lantern.replication.proto.StoreProbeResponse;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Connects a gateway to the witness group: health reports, the lease, views and readiness. Owned by
  * the control loop; the getters may be called from any thread.
- *
- * <p>Each witness grants a share of the lease. The lease is valid while a majority of the shares of
- * one epoch are unexpired, each measured from when this gateway sent its request (E1).
  */
 public final class GatewayWitnessClient {
   private static final int MAX_UNANSWERED_PROBE_PERIODS = 6;
@@ -36,19 +32,14 @@ public final class GatewayWitnessClient {
   private final Scheduler scheduler;
   private final Network network;
   private final Topology topology;
-  private final List<? extends Executor> workerLoops;
   private final GatewayHost host;
   private final String node;
   private final Location site;
   private final WitnessLink link;
   private final Lease lease;
   private final ResponseTracker storeResponses = new ResponseTracker(MAX_UNANSWERED_PROBE_PERIODS);
-  private final LeaseShares shares = new LeaseShares();
+  private final LeaseHolder holder;
   private int nextStoreIndex;
-  private long shareEpoch;
-  // Shares of epochs up to revokedEpoch are ignored; stoppedEpoch follows once the loops agree.
-  private long revokedEpoch;
-  private long stoppedEpoch;
   private boolean hasStoppedAdmitting;
   private boolean isTakeoverPending;
   private long pendingTakeoverEndNanos;
@@ -69,11 +60,11 @@ public final class GatewayWitnessClient {
     this.scheduler = scheduler;
     this.network = network;
     this.topology = topology;
-    this.workerLoops = List.copyOf(workerLoops);
     this.host = host;
     this.node = network.getLocalAddress().node();
     this.site = topology.getNode(node).location();
-    this.lease = new Lease(scheduler::getMonotonicNanos);
+    this.holder = new LeaseHolder(scheduler, workerLoops);
+    this.lease = holder.getLease();
     this.link = new WitnessLink(scheduler, network, topology, this::handleView, this::addShare);
     link.getSettings().setSource(host::getSettings);
     network.register(
@@ -129,7 +120,7 @@ public final class GatewayWitnessClient {
         NodeReport.newBuilder()
             .setGateway(
                 GatewayReport.newBuilder()
-                    .setStoppedEpoch(stoppedEpoch)
+                    .setStoppedEpoch(holder.getStoppedEpoch())
                     .setIsDrained(hasStoppedAdmitting && host.getInFlightCount() == 0)
                     .addAllUnreachableStores(storeResponses.getSilentNodes())
                     .addAllReachableAcquirers(host.getReachableAcquirers())
@@ -141,15 +132,7 @@ public final class GatewayWitnessClient {
   }
 
   private void handleView(ClusterView view) {
-    boolean isRevoking = view.getPhase() == EpochPhase.EPOCH_PHASE_REVOKING;
-    long endedEpoch = isRevoking ? view.getEpoch() : view.getEpoch() - 1;
-    boolean isNewlyRevoked = endedEpoch > revokedEpoch;
-    if (isNewlyRevoked) {
-      revokedEpoch = endedEpoch;
-      if (shareEpoch <= revokedEpoch) {
-        lease.release();
-      }
-    }
+    boolean isNewlyRevoked = holder.applyRevocation(view);
     if (link.getSettings().hasConflict()) {
       lease.release();
     }
@@ -161,13 +144,10 @@ public final class GatewayWitnessClient {
     host.updateView(view);
     refreshMode();
     if (isNewlyRevoked) {
-      runAfterWorkerLoops(() -> {
-        stoppedEpoch = Math.max(stoppedEpoch, endedEpoch);
-        sendReport();
-      });
+      holder.awaitStop(this::sendReport);
     }
     if (view.getPhase() == EpochPhase.EPOCH_PHASE_DRAINING) {
-      runAfterWorkerLoops(
+      holder.runAfterWorkerLoops(
           () -> hasStoppedAdmitting |= view.getRevision() == link.getView().getRevision());
     }
     if (mode == GatewayMode.INCOMING && isOwnSite(view.getActiveSite())) {
@@ -176,21 +156,9 @@ public final class GatewayWitnessClient {
   }
 
   private void addShare(String witness, NodeReportResponse response) {
-    long epoch = response.getGrantedEpoch();
-    if (epoch <= revokedEpoch || epoch < shareEpoch || link.getSettings().hasConflict()) {
-      return;
+    if (!link.getSettings().hasConflict() && holder.addShare(witness, response)) {
+      refreshMode();
     }
-    if (epoch > shareEpoch) {
-      shareEpoch = epoch;
-      shares.clear();
-    }
-    shares.addShare(witness, response);
-    shares
-        .findExpiryNanos()
-        .ifPresent(expiryNanos -> {
-          lease.renew(epoch, expiryNanos);
-          refreshMode();
-        });
   }
 
   private void refreshMode() {
@@ -231,18 +199,5 @@ public final class GatewayWitnessClient {
 
   private boolean isOwnSite(String label) {
     return site.getLabel().equals(label);
-  }
-
-  /** Runs {@code task} on the control loop once each worker loop has run its earlier tasks. */
-  private void runAfterWorkerLoops(Runnable task) {
-    AtomicInteger remainingCount = new AtomicInteger(workerLoops.size() + 1);
-    Runnable countDown =
-        () -> {
-          if (remainingCount.decrementAndGet() == 0) {
-            scheduler.execute(task);
-          }
-        };
-    workerLoops.forEach(loop -> loop.execute(countDown));
-    countDown.run();
   }
 }

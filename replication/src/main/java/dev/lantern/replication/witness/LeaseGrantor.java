@@ -1,5 +1,6 @@
 package dev.lantern.replication.witness;
 
+import dev.lantern.common.runtime.Role;
 import dev.lantern.common.runtime.Scheduler;
 import dev.lantern.common.runtime.Topology;
 import dev.lantern.replication.consensus.GroupMembership;
@@ -13,7 +14,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One witness's shares of the gateways' leases (E1, E2).
+ * One witness's shares of the gateways' and the relays' leases (E1, E2).
  *
  * <p>A lease needs unexpired shares from two witnesses, and the next epoch needs two witnesses that
  * have seen REVOKING commit and whose shares have all ended. The two pairs intersect, so leases of
@@ -58,16 +59,19 @@ final class LeaseGrantor {
         NodeReportResponse.newBuilder()
             .setIncarnation(report.getIncarnation())
             .setSentNanos(report.getSentNanos());
-    if (!report.hasGateway()) {
+    if (!report.hasGateway() && !report.hasRelay()) {
       return response.build();
     }
     Holder holder = new Holder(report.getNode(), report.getIncarnation());
-    long stoppedEpoch = report.getGateway().getStoppedEpoch();
+    long stoppedEpoch =
+        report.hasRelay()
+            ? report.getRelay().getStoppedEpoch()
+            : report.getGateway().getStoppedEpoch();
     sharesByHolder.computeIfPresent(holder, (_, old) -> old.epoch() <= stoppedEpoch ? null : old);
-    String site = topology.getNode(report.getNode()).location().getLabel();
+    Topology.Node node = topology.getNode(report.getNode());
     // Shares for a gateway that receives no responses would only delay the takeover.
     if (view.getPhase() != EpochPhase.EPOCH_PHASE_REVOKING
-        && view.getActiveSite().equals(site)
+        && (node.role() == Role.RELAY || view.getActiveSite().equals(node.location().getLabel()))
         && view.getEpoch() > stoppedEpoch
         && !report.getSilentWitnessesList().contains(witness)) {
       sharesByHolder.put(

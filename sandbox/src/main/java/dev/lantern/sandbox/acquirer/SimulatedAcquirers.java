@@ -44,7 +44,7 @@ public final class SimulatedAcquirers {
         model.getMaxRequestAgeMs(options),
         new AcquirerProfile.Connection(
             model.getProtocol(),
-            Map.of(Location.A, endpoint, Location.B, endpoint),
+            Map.of(Location.A, endpoint, Location.B, endpoint, Location.THIRD, endpoint),
             SERVER_NAME,
             caCertificate),
         model.getRecovery(options),

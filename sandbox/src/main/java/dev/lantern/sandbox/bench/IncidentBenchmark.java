@@ -36,6 +36,9 @@ public final class IncidentBenchmark {
   /** Earlier payments keep their {@code Server-Timing}, which bounds the heap of a long run. */
   private static final Duration ACQUIRER_RECORD_LOOKBACK = Duration.ofMinutes(3);
 
+  private static final Duration TAKEOVER_PERIOD = Duration.ofSeconds(15);
+  private static final Duration SITE_DOWNTIME = Duration.ofSeconds(4);
+
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(30);
 
   private final Incident incident;
@@ -96,6 +99,7 @@ public final class IncidentBenchmark {
       throws IOException, InterruptedException {
     BenchmarkRun.sleepUntil(measurementStartMs);
     IncidentFaults faults = planFaults();
+    String initialSite = String.valueOf(waitForService().activeSite());
     measureCpu("before", load, baselineEndMs);
     if (!faults.preparations().isEmpty()) {
       injectFaults(faults.preparations());
@@ -103,10 +107,28 @@ public final class IncidentBenchmark {
     }
     List<FaultRecord> injected = injectFaults(faults.injections());
     incidentStartMs = injected.isEmpty() ? baselineEndMs : getStartMs(injected.getFirst());
+    if (incident == Incident.REPEATED_TAKEOVERS) {
+      repeatTakeovers(initialSite);
+    }
     measureCpu("incident", load, incidentStartMs + duration.toMillis());
     injectFaults(faults.repairs());
     Thread.sleep(RECOVERY_DURATION);
     load.stopSubmitting();
+  }
+
+  /** Restarts each killed site after its takeover, and kills the other one when that is due. */
+  private void repeatTakeovers(String firstKilledSite) throws IOException, InterruptedException {
+    String killedSite = firstKilledSite;
+    for (long offsetMs = TAKEOVER_PERIOD.toMillis();
+        offsetMs < duration.toMillis();
+        offsetMs += TAKEOVER_PERIOD.toMillis()) {
+      BenchmarkRun.sleepUntil(
+          incidentStartMs + offsetMs - TAKEOVER_PERIOD.minus(SITE_DOWNTIME).toMillis());
+      injectFaults(List.of("restart " + killedSite));
+      BenchmarkRun.sleepUntil(incidentStartMs + offsetMs);
+      killedSite = String.valueOf(waitForService().activeSite());
+      injectFaults(List.of("kill " + killedSite));
+    }
   }
 
   /** A throttle's first stall follows the start of its process. Other faults begin at once. */
@@ -115,9 +137,11 @@ public final class IncidentBenchmark {
   }
 
   private IncidentFaults planFaults() {
-    ClusterHealth health =
-        cluster.waitForHealth("a site serves", STATUS_TIMEOUT, ClusterHealth::serving);
-    return IncidentFaults.plan(incident, options, cluster.getManifest(), health);
+    return IncidentFaults.plan(incident, options, cluster.getManifest(), waitForService());
+  }
+
+  private ClusterHealth waitForService() {
+    return cluster.waitForHealth("a site serves", STATUS_TIMEOUT, ClusterHealth::serving);
   }
 
   private List<FaultRecord> injectFaults(List<String> faults) throws IOException {
@@ -160,11 +184,18 @@ public final class IncidentBenchmark {
     figures.put("incident_seconds", duration.toSeconds());
     figures.put("faults", String.join("; ", injectedFaults));
     figures.put("witness_layout", cluster.getSettings().witnessLayout().toString());
+    figures.put("relays", cluster.getSettings().relayCount());
     figures.put("acquirer_time_source", hasRecords ? "acquirer_records" : "server_timing");
     ClusterMoves moves = ClusterMoves.count(health.values());
     figures.put("epoch_moves", moves.epochMoveCount());
     figures.put("leader_moves", moves.leaderMoveCount());
     figures.put("in_sync_changes", moves.inSyncChangeCount());
+    if (hasRecords) {
+      figures.putAll(
+          InquiryAnalysis.computeFigures(
+              RecordSources.fromLedgerExport(run.getRoot()),
+              RecordSources.fromAcquirerLog(run.getRoot())));
+    }
     if (heavyMerchant != null) {
       figures.putAll(heavyMerchant.getFigures(reports.getLast()));
     }

@@ -20,8 +20,8 @@ record IncidentFaults(List<String> preparations, List<String> injections, List<S
     String active = String.valueOf(health.activeSite());
     String standby = active.equals("a") ? "b" : "a";
     return switch (incident) {
-      case KILL_ACTIVE -> new IncidentFaults(List.of(), List.of("kill " + active), List.of());
-      case KILL_STANDBY -> new IncidentFaults(List.of(), List.of("kill " + standby), List.of());
+      case KILL_ACTIVE, REPEATED_TAKEOVERS -> planKill(active);
+      case KILL_STANDBY -> planKill(standby);
       case KILL_THIRD ->
           new IncidentFaults(
               List.of(),
@@ -31,6 +31,8 @@ record IncidentFaults(List<String> preparations, List<String> injections, List<S
                   .map(node -> "kill " + node.name())
                   .toList(),
               List.of("restart third"));
+      case KILL_GATEWAY -> planKill(active + "-gateway-1");
+      case KILL_RELAY -> planKill("relay-1");
       case SLOW_SITE -> planThrottle(incident, options, active);
       case SLOW_LEADER -> planThrottle(incident, options, findBusiestLeader(health));
       case SLOW_FOLLOWER -> planThrottle(incident, options, standby + "-store-1");
@@ -51,6 +53,10 @@ record IncidentFaults(List<String> preparations, List<String> injections, List<S
           new IncidentFaults(
               List.of("cut-database " + standby), List.of("kill " + active, "heal"), List.of());
     };
+  }
+
+  private static IncidentFaults planKill(String target) {
+    return new IncidentFaults(List.of(), List.of("kill " + target), List.of());
   }
 
   private static IncidentFaults planThrottle(

@@ -76,6 +76,11 @@ final class ClusterLayout {
         Location.THIRD,
         settings.edgeCount(),
         Math.ceilDiv(settings.gatewayWorkerCount(), 2));
+    addNodes(
+        Role.RELAY,
+        Location.THIRD,
+        settings.relayCount(),
+        Math.ceilDiv(settings.gatewayWorkerCount(), 2));
   }
 
   List<NodeConfiguration> getNodes() {

@@ -40,7 +40,9 @@ public record ClusterSettings(
     @JsonSetter(nulls = Nulls.AS_EMPTY) long ledgerSize,
     @JsonSetter(nulls = Nulls.AS_EMPTY) int erasureSeconds,
     WitnessLayout witnessLayout,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean singleMessageSales) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) boolean singleMessageSales,
+    // A directory of release 0.3.0 or earlier lacks it, and gets 0.
+    @JsonSetter(nulls = Nulls.AS_EMPTY) int relayCount) {
   static final int MAX_EDGE_COUNT = 8;
 
   private static final int MAX_NODES_PER_GROUP = 100;
@@ -58,6 +60,7 @@ public record ClusterSettings(
     requireRange("--stores-per-site", storesPerSite, 1, MAX_NODES_PER_GROUP);
     requireRange("--log-replicas", logReplicaCount, 1, MAX_NODES_PER_GROUP);
     requireRange("--edges", edgeCount, 0, MAX_EDGE_COUNT);
+    requireRange("--relays", relayCount, 0, MAX_NODES_PER_GROUP);
     require(
         Set.of(0, 2048, 3072, 4096).contains(rsaKeyBits),
         "--rsa-key-bits must be 0, 2048, 3072 or 4096");
@@ -112,6 +115,9 @@ public record ClusterSettings(
         /* ledgerSize= */ 0,
         /* erasureSeconds= */ 0,
         WitnessLayout.THIRD,
-        /* singleMessageSales= */ false);
+        /* singleMessageSales= */ false,
+        // Off because each site has its own acquirer links by default. Relays keep the responses
+        // through the loss of a site, for a round trip; see journal/acquirer-relay.md.
+        /* relayCount= */ 0);
   }
 }

@@ -51,6 +51,13 @@ public final class ClusterSettingsOptions {
   private @Nullable Integer edgeCount;
 
   @Option(
+      names = "--relays",
+      paramLabel = "N",
+      description =
+          "Relays, which send payments to the acquirers from outside both sites. Default: 0.")
+  private @Nullable Integer relayCount;
+
+  @Option(
       names = "--witness-layout",
       paramLabel = "LAYOUT",
       description =
@@ -96,7 +103,7 @@ public final class ClusterSettingsOptions {
       names = "--gateway-workers",
       paramLabel = "N",
       description =
-          "Worker loops of a gateway; an edge has half as many. Default: from the core count.")
+          "Worker loops of a gateway; an edge or a relay has half as many. Default: from the core count.")
   private @Nullable Integer gatewayWorkerCount;
 
   @Option(
@@ -242,7 +249,8 @@ public final class ClusterSettingsOptions {
           requireNonNullElse(ledgerSize, base.ledgerSize()),
           requireNonNullElse(erasureSeconds, base.erasureSeconds()),
           requireNonNullElse(witnessLayout, base.witnessLayout()),
-          requireNonNullElse(singleMessageSales, base.singleMessageSales()));
+          requireNonNullElse(singleMessageSales, base.singleMessageSales()),
+          requireNonNullElse(relayCount, base.relayCount()));
     } catch (IllegalArgumentException e) {
       throw new OperationException(String.valueOf(e.getMessage()));
     }

@@ -171,7 +171,7 @@ final class ProcessTable {
   private ManagedProcess createNode(NodeConfiguration node) {
     List<String> javaOptions =
         switch (node.role()) {
-          case GATEWAY, EDGE -> createHeapOptions(settings.gatewayHeapMb());
+          case GATEWAY, EDGE, RELAY -> createHeapOptions(settings.gatewayHeapMb());
           case STORE -> createHeapOptions(settings.storeHeapMb());
           case LOG_REPLICA -> createHeapOptions(Math.max(128, settings.storeHeapMb() / 2));
           case WITNESS -> settings.lightJvm() ? ON_DEMAND_HEAP_OPTIONS : List.of();

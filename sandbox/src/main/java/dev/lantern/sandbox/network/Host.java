@@ -21,6 +21,7 @@ public record Host(String name, Kind kind, @Nullable Location location) {
     LOG_REPLICA,
     EDGE,
     EDGE_API,
+    RELAY,
     ACQUIRER,
     MERCHANT
   }

@@ -6,7 +6,9 @@ import dev.lantern.payments.acquirer.AcquirerPort;
 import dev.lantern.payments.acquirer.AcquirerRouter;
 import dev.lantern.payments.acquirer.proto.AcquirerCall;
 import dev.lantern.payments.acquirer.proto.AuthorizeCall;
+import dev.lantern.payments.acquirer.proto.CardAcceptor;
 import dev.lantern.payments.client.PaymentClient;
+import dev.lantern.payments.client.RelayClient;
 import dev.lantern.payments.client.SubmissionResult;
 import dev.lantern.payments.closing.GatewaySettlement;
 import dev.lantern.payments.proto.Operation;
@@ -115,6 +117,15 @@ public final class GatewayMachine extends Machine {
       Lease lease = witness.getLease();
       this.payments =
           new PaymentClient(worker.scheduler(), shardClient, topology, lease, port, this);
+      if (!topology.getNodes(Role.RELAY).isEmpty()) {
+        payments.setRelayClient(
+            new RelayClient(
+                worker.scheduler(),
+                worker.network(),
+                topology,
+                acquirerLinks.getProfiles(),
+                _ -> CardAcceptor.getDefaultInstance()));
+      }
       this.failoverPort =
           new FailoverPort(
               worker.scheduler(), worker.rpc(), topology, port, acquirerLinks.getProfiles());

@@ -136,7 +136,9 @@ public abstract class Machine {
   protected abstract void startNode(List<ReplicaNode.Loop> loops);
 
   private ReplicaNode.Loop createLoop(SimulatedProcess process, Network network) {
-    if (network.getLocalAddress().loopIndex() == 0 || node.role() == Role.GATEWAY) {
+    if (network.getLocalAddress().loopIndex() == 0
+        || node.role() == Role.GATEWAY
+        || node.role() == Role.RELAY) {
       return new ReplicaNode.Loop(process, network, new Rpc(process, network));
     }
     SimulatedWorkerLoop worker = new SimulatedWorkerLoop(process, network, this::getSpeed);
