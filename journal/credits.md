@@ -105,6 +105,23 @@ Seeds 201 to 216 were not used for tuning. Each cell has the median, the worst, 
 
 None of them has distant edges in large number before slow stores, so they show no gain in goodput, and the worst late p99 is worse than before.
 
+## A burst is not a queue
+
+On separate machines, with 32 edges 30 ms away, a new gateway's credits stayed at a quarter of their later value while it compiled, and its loops used 45% of a core.
+Credits return together, so a loop serves a burst and then waits for a round trip. That idle time counted as one sample, whatever its length.
+
+The model has 32 such edges and two gateway loops that pause for 30 or 50% of the time, in four patterns with two seeds each. It does not fall as low as the real run.
+
+| The loop's delay | Use of the remaining capacity, 2 to 8 s after the takeover | Lowest goodput beside one flooding merchant | Decision |
+| --- | --- | --- | --- |
+| Each sample counts once | 75 to 94% | 99% | |
+| The minimum of 30 to 60 ms | 87 to 97% | **80%** | Only for the shards' credits. Its lag makes the edges' oscillate |
+| The same, less 30 ms after a takeover | 81 to 98% | Not run | No: a storm at 1.4 x cost up to 1.3 s |
+| **Idle time weighs by its length** | 79 to 94% | 100% | Kept |
+| That, and no decrease within 250 ms of idle time | 80 to 96% | **87%** | No |
+
+The gain in the model is small. `EdgeCreditsTest` has the pattern of the real run, which has not been repeated with this change.
+
 ## On real processes
 
 c9e7cfab, on the same kind of machine and with the same options as above. No run of `heavy-merchant` moved an epoch, a leader or a follower.

@@ -42,6 +42,19 @@ Speculation saves 13%, and seemed to cost nothing. That was the wrong conclusion
 
 Branches are therefore not the only traps that matter. The cache was not run in this configuration.
 
+## With the warm-up through real replication
+
+Three gateways and three stores of each site ran side by side, at 6,000 payments/s on a busy machine, in one run. The second row keeps the intrinsics, and gives up a kind of
+speculation after its first failure. Compilers' time is for the 3 s after `kill a`, at the new site and the edges.
+
+| Options | Worker loops before the fault, against the first row | Compilers' CPU seconds: gateway, store, edge |
+| --- | --- | --- |
+| Shipped | | 1.4, 1.0, 0.8 |
+| `-XX:PerMethodTrapLimit=1 -XX:PerBytecodeTrapLimit=1` | 3 to 8% less | 2.5, 2.0, 2.9 |
+| Speculation | 1 to 7% less | 2.3, 2.5, 3.7 |
+
+In the next 3 s the gateways compiled for 0.3, 3.6 and 4.1 s. Without intrinsics, creating lambdas takes 3.6% of a gateway's loop and 4.4% of a store's, over dozens of call sites.
+
 ## Decision
 
 The shipped options stay: 13% of CPU time is not worth 2 to 4 s of gap. The cache saves no more CPU time than speculation does, and its effect
