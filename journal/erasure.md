@@ -49,3 +49,17 @@ The gateways log each request instead, which helps only if the logs leave the si
 
 All runs were model-run, on a shared and heavily loaded machine.
 
+| Run | Result |
+| --- | --- |
+| `ErasureIT`: 2 shards, a deadline of 56 s, requests while site a is down | No planted marker or ciphertext remained in any raw file of a node or the archive, and the controls did. The check passed, and failed for an old archive |
+| The disks and archive of release 0.3.0, with that deadline | The check first reported 37 files, and none 62 s later. Of 9 ciphertexts in the old journals, a raw search then found 1; the data has one stored card |
+| 10,529 operations at 300/s, a hot window of 0, a retention of 30 s, and site a killed 8 s after the ledger check | All expired. The balance was unchanged, `ledger check --full` and `erasure check` passed, and an expired key paid once again. `verify` had passed before the expiry |
+| `bin/simulate 0 90 erasure` | 90 passed, with 61 takeovers |
+| Payment latency with and without erasure | **Not measured.** The one run with passes every 8 s had no failed checkout, but an added p99 of 2.4 s, at a load average of about 50 on 32 cores and with no control |
+
+A payment pays for one parse of its details, to find a customer, and for a comparison at each read. Rewrites run on the storage thread, one segment a second in each shard.
+
+## Wrong guesses
+
+- **That erasing a detached card's changes would go unnoticed.** Its `payment_method.attached` event lost its customer, and the simulator saw two answers for one key. The record now keeps the card's identity in the clear.
+- **That an empty SetupIntent is harmless.** Its `client_secret` became the id and a fixed suffix, which anyone could send. An empty secret now matches nothing.

@@ -124,27 +124,10 @@ class ErasureIT {
     Response replay = merchant.post(PAYMENTS, saleForm, "sale");
     assertThat(replay.getId()).isEqualTo(saleId);
     assertThat(replay.getText("/status")).isEqualTo("succeeded");
-    for (String target :
-        List.of(PAYMENTS + "?expand[]=data.latest_charge", "/v1/refunds", "/v1/events?limit=100")) {
-      assertThat(merchant.get(target).requireSuccess().http().body()).doesNotContain(erasedMarkers);
-    }
-    assertThat(merchant.get("/v1/customers/" + customerId).getJson("/deleted").asBoolean())
-        .isTrue();
-    assertThat(
-            browser
-                .get("/v1/setup_intents/%1$s?client_secret=%1$s_secret_".formatted(setup.getId()))
-                .getStatus())
-        .isEqualTo(404);
+    assertThatApiShowsNoMarker(merchant, browser, customerId, setup);
 
     Thread.sleep(Duration.between(Instant.now(), deadline));
-    assertThat(findMarkers(getDataDirectory(), erasedMarkers)).isEmpty();
-    assertThat(findMarkers(getArchive(), erasedMarkers)).isEmpty();
-    for (Path directory : List.of(getDataDirectory(), getArchive())) {
-      assertThat(findMarkers(directory, List.of(keptMarker))).isNotEmpty();
-      assertThat(findMarkers(directory, keptCiphertexts)).isNotEmpty();
-    }
-    assertThat(cluster.runCommand("erasure", "check", "--archive=" + getArchive()))
-        .contains(" 0 files overdue");
+    assertThatFilesHoldOnly(keptMarker, keptCiphertexts);
     assertThatCheckFindsOldCopies(oldArchive);
 
     String payment = "amount=900&currency=usd&confirm=true&payment_method=";
@@ -156,6 +139,33 @@ class ErasureIT {
     assertThat(merchant.post("/v1/refunds", "payment_intent=" + keptId).getText("/status"))
         .isEqualTo("succeeded");
     cluster.runCommand("ledger", "check");
+  }
+
+  private void assertThatApiShowsNoMarker(
+      MerchantClient merchant, MerchantClient browser, String customerId, Response setup) {
+    for (String target :
+        List.of(PAYMENTS + "?expand[]=data.latest_charge", "/v1/refunds", "/v1/events?limit=100")) {
+      assertThat(merchant.get(target).requireSuccess().http().body()).doesNotContain(erasedMarkers);
+    }
+    assertThat(merchant.get("/v1/customers/" + customerId).getJson("/deleted").asBoolean())
+        .isTrue();
+    assertThat(
+            browser
+                .get("/v1/setup_intents/%1$s?client_secret=%1$s_secret_".formatted(setup.getId()))
+                .getStatus())
+        .isEqualTo(404);
+  }
+
+  private void assertThatFilesHoldOnly(String keptMarker, Set<String> keptCiphertexts)
+      throws IOException {
+    assertThat(findMarkers(getDataDirectory(), erasedMarkers)).isEmpty();
+    assertThat(findMarkers(getArchive(), erasedMarkers)).isEmpty();
+    for (Path directory : List.of(getDataDirectory(), getArchive())) {
+      assertThat(findMarkers(directory, List.of(keptMarker))).isNotEmpty();
+      assertThat(findMarkers(directory, keptCiphertexts)).isNotEmpty();
+    }
+    assertThat(cluster.runCommand("erasure", "check", "--archive=" + getArchive()))
+        .contains(" 0 files overdue");
   }
 
   private void redactObjects(MerchantClient merchant, String objects) throws IOException {

@@ -118,7 +118,7 @@ final class AppliedState implements ShardState {
         erasure.getTable().handleSeal(command.getSealedSegment());
       }
       case EXPIRY -> {
-        expiry.applyCommand(command.getExpiry());
+        expiry.applyCommand(command.getExpiry(), journalTimeMs);
         auditor.setMinStartSequence(expiry.getAuditSequence());
       }
       case ERASURE ->

@@ -24,8 +24,8 @@ final class RecordExpirer {
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_PERIOD_NANOS = TimeUnit.MINUTES.toNanos(10);
 
-  /** Every replica has a checkpoint after an expiry by then, so no replay reads its segments. */
-  private static final long RELEASE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+  /** A replica that replays the journal from before an expiry can still read its segments. */
+  private static final long MIN_RELEASE_DELAY_MS = TimeUnit.SECONDS.toMillis(30);
 
   private final Scheduler scheduler;
   private final AppliedState state;
@@ -34,9 +34,8 @@ final class RecordExpirer {
   private final Proposer proposer;
   private final Optional<Duration> retention;
   private final long periodNanos;
+  private final long releaseDelayMs;
   private Cancellable timer;
-  private long releasableEnd;
-  private long releaseDueNanos;
 
   RecordExpirer(
       PaymentShard.Environment environment,
@@ -50,6 +49,7 @@ final class RecordExpirer {
     this.leadership = leadership;
     this.proposer = proposer;
     this.retention = settings.findRetention();
+    this.releaseDelayMs = Math.max(MIN_RELEASE_DELAY_MS, settings.getPassInterval().toMillis());
     this.periodNanos = Math.min(MAX_PERIOD_NANOS, settings.getPassInterval().toNanos() / 4);
     this.timer =
         retention.isEmpty() ? () -> {} : scheduler.schedule(RETRY_DELAY_NANOS, this::startPass);
@@ -137,12 +137,10 @@ final class RecordExpirer {
   }
 
   private void releaseSegmentsIfDue() {
-    long nowNanos = scheduler.getMonotonicNanos();
-    if (releasableEnd > storage.getReleasedEnd() && nowNanos - releaseDueNanos >= 0) {
-      proposeCommand(ExpiryCommand.newBuilder().setReleasedEnd(releasableEnd), () -> {});
-    } else if (releasableEnd <= storage.getReleasedEnd()) {
-      releasableEnd = storage.getExpiredEnd();
-      releaseDueNanos = nowNanos + RELEASE_DELAY_NANOS;
+    long endSequence =
+        state.getExpiry().findReleasableEnd(proposer.readJournalClock() - releaseDelayMs);
+    if (endSequence != 0) {
+      proposeCommand(ExpiryCommand.newBuilder().setReleasedEnd(endSequence), () -> {});
     }
   }
 

@@ -61,8 +61,24 @@ final class RecordExpiry {
         && !storage.hasLateRecord(sequence);
   }
 
-  void applyCommand(ExpiryCommand command) {
+  /** Returns the end of unreleased segments that had expired by {@code timeMs}, or 0. */
+  long findReleasableEnd(long timeMs) {
+    return state.getReleasableEnd() > storage.getReleasedEnd()
+            && state.getReleasableAtMs() <= timeMs
+        ? state.getReleasableEnd()
+        : 0;
+  }
+
+  void applyCommand(ExpiryCommand command, long timeMs) {
     storage.releaseSegments(command.getReleasedEnd());
+    applyStep(command);
+    if (state.getReleasableEnd() <= storage.getReleasedEnd()) {
+      storeState(
+          state.toBuilder().setReleasableEnd(storage.getExpiredEnd()).setReleasableAtMs(timeMs));
+    }
+  }
+
+  private void applyStep(ExpiryCommand command) {
     if (command.getIsFirst()) {
       storeState(state.toBuilder().setPlannedEnd(command.getEndSequence()));
     }
@@ -81,7 +97,8 @@ final class RecordExpiry {
       }
       storage.expireSegments(command.getEndSequence());
       storeState(
-          ExpiryState.newBuilder()
+          state.toBuilder()
+              .clearPlannedEnd()
               .setAuditSequence(Math.max(state.getAuditSequence(), command.getAuditSequence()))
               .setExpiredTimeMs(Math.max(state.getExpiredTimeMs(), command.getExpiredTimeMs())));
     }
