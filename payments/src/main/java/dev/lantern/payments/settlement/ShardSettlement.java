@@ -266,6 +266,7 @@ public final class ShardSettlement implements SettlementState {
   public boolean hasUnfinishedWork(String acquirer) {
     ShardBatches batches = tables.getBatches(acquirer);
     return batches.getStage() != BatchStage.OPEN
+        || !tables.getCaptures().getEntries(acquirer).isEmpty()
         || !shard.getLedger().getBatchTotals(acquirer, batches.getOldestBatchId()).isEmpty()
         || tables.getExceptions().getOpenCounts().getOrDefault(acquirer, 0L) > 0
         || tables.getVoids().getEntries().stream()
