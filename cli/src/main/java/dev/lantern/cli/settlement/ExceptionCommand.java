@@ -86,8 +86,10 @@ abstract class ExceptionCommand implements Callable<Integer> {
 
     @Option(
         names = "--sale",
+        arity = "1",
+        paramLabel = "BOOLEAN",
         description =
-            "The merchant asked for automatic capture, although the host lists an authorization or a capture.")
+            "Whether the merchant asked for automatic capture. Required for a host's uncaptured authorization.")
     private @Nullable Boolean sale;
 
     @Option(

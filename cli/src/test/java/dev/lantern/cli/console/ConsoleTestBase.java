@@ -12,7 +12,8 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 /** Gives each test a cluster of its own, and a browser that shows the console of witness-1. */
 @Execution(ExecutionMode.CONCURRENT)
 abstract class ConsoleTestBase {
-  @RegisterExtension final TestCluster cluster = new TestCluster();
+  /** The console's stray charges need sales that a host settles by itself. */
+  @RegisterExtension final TestCluster cluster = new TestCluster("--single-message-sales=true");
 
   ConsoleBrowser browser;
 

@@ -150,9 +150,14 @@ final class BackupIT extends FaultTestBase {
       adoptions.add(
           Json.MAPPER.writeValueAsString(
               Map.of(
-                  "id", line.get("exception_id"),
-                  "merchant", payment.get("merchant_id"),
-                  "idempotency_key", payment.get("idempotency_key"))));
+                  "id",
+                  line.get("exception_id"),
+                  "merchant",
+                  payment.get("merchant_id"),
+                  "sale",
+                  payment.get("capture_method").asString().equals("automatic"),
+                  "idempotency_key",
+                  payment.get("idempotency_key"))));
     }
     Path file = Files.write(cluster.getDirectory().resolve("adoptions.jsonl"), adoptions);
     cluster.runCommand("settlement", "adopt", "--file=" + file);

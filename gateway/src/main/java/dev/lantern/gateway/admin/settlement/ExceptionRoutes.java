@@ -16,6 +16,7 @@ import dev.lantern.gateway.admin.settlement.SettlementAdminApi.AdoptRequest;
 import dev.lantern.gateway.admin.settlement.SettlementAdminApi.ExceptionList;
 import dev.lantern.gateway.admin.settlement.SettlementAdminApi.ExceptionView;
 import dev.lantern.gateway.admin.settlement.SettlementAdminApi.SearchRequest;
+import dev.lantern.payments.acquirer.proto.TransactionKind;
 import dev.lantern.payments.batch.CutoffSchedule;
 import dev.lantern.payments.merchants.MerchantDirectory;
 import dev.lantern.payments.operation.KeyEncodings;
@@ -29,6 +30,7 @@ import dev.lantern.payments.settlement.proto.ResolveException;
 import dev.lantern.payments.settlement.proto.ResolveException.Action;
 import dev.lantern.payments.settlement.proto.SearchReference;
 import dev.lantern.payments.settlement.proto.SettlementCommand;
+import dev.lantern.payments.settlement.proto.SettlementException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -156,6 +158,9 @@ record ExceptionRoutes(
     if (body.paymentIntent() instanceof String paymentIntent) {
       command.setRootReference(parseReference("pi_", paymentIntent, "PaymentIntent"));
     }
+    if (body.sale() == null && body.merchant() != null) {
+      requireUnambiguousKind(request, command.getKey());
+    }
     command.setIsSale(Boolean.TRUE.equals(body.sale()));
     String refund = body.refund();
     if (refund != null) {
@@ -175,6 +180,28 @@ record ExceptionRoutes(
       command.setIdempotencyKey(ByteString.copyFromUtf8(key));
     }
     return resolveException(request, command);
+  }
+
+  /** A sale that is adopted as an authorization would never be captured (S7). */
+  private void requireUnambiguousKind(AdminRequest request, ExceptionKey key) {
+    if (key.getKind() != ExceptionKind.UNRECORDED_TRANSACTION
+        || profiles.stream()
+            .noneMatch(profile ->
+                profile.name().equals(key.getAcquirer())
+                    && profile.settlement().capturesSalesSeparately())) {
+      return;
+    }
+    SettlementException exception =
+        reader
+            .callShard(findShard(request, key), key, ExceptionPage.getDefaultInstance())
+            .getExceptions(0);
+    if (exception.getTransaction().getKind() == TransactionKind.TRANSACTION_KIND_AUTHORIZATION
+        && !exception.hasAdoption()) {
+      throw new AdminException(
+          HTTP_CONFLICT,
+          "Cannot adopt '%s': this host lists an uncaptured sale as an authorization. Set sale to true for automatic capture, or to false for manual capture"
+              .formatted(request.getPathParameter("id")));
+    }
   }
 
   private static long parseReference(String prefix, String id, String objectType) {
