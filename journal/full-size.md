@@ -16,7 +16,7 @@ The smallest cluster has the target's 192 cores, and about 115 for generators, s
 Model-run with the scripts in `benchmarks/hosts` on af1134b6, before this release's erasure, payouts and cold storage: 89 AMD EPYC virtual machines with 308 cores.
 Each site had six gateways of 4 cores, six stores of 5 and a witness. The third location had a witness and two log replicas. There were 32 edges of 2 cores with
 16,000 connections each, 24 generators of 4 cores, and three machines for the simulators. Round trips were 60 ms between the sites and 30 ms to everything else.
-The ledger started empty and grew to about 40 million payments. Each figure is one run's. A site was lost by a silent cut, followed by a power loss.
+The ledger started empty and grew to 40 million payments. Each figure is one run's. A site was lost by a silent cut, followed by a power loss.
 
 **The network was part of the limit.** Every packet crossed a tunnel on the machine's own cores. At 36,000/s that took 40% of an edge's cores, and Lantern 19%.
 A busy tunnel also raised the stolen time, to 20 to 24% on a saturated edge. So the edges had about a third of their 64 cores for Lantern.
@@ -93,6 +93,16 @@ kept serving new payments at a p50 of 0.2 to 1 s, by one generator's progress li
 A ramp of 1,500/s each second, from new pools, lost 1% of its checkouts from about 40,000/s, 5% at 75,000 and a fifth above 100,000. **The edges' handshakes break first:** new merchants and growing pools
 needed about 7,000 a second, and the oldest waiting ones were apparently never started. At 100,000/s the edges were 8% idle, the gateways 24% and the stores 42%. Gateways and stores carried
 about 113,000/s during the heavy merchant's run, whose connections were multiplexed.
+
+## The close and the checker
+
+**The close did not finish.** After nine minutes only the smallest acquirer, with 2.2 million charges, had settled, and two hosts had raised `voids_overdue`. Lists and uploads
+run at [about 10,000 lines a second](closing-at-a-distance.md), and the largest batch had about 10 million. The run was ended there. The export of 40 million payments took 361 s.
+
+`lantern verify --before-settlement` took 10 minutes and 20 GB of disk. Eight checks passed, over 37.9 million approvals that merchants had received and seven changes of the epoch.
+**It failed the 30 s limit on refusals,** with an outage of up to 47 s after the first takeover. The checks of settlement were not exercised, except that no key was charged twice.
+
+The machines were held for 66 minutes, and used 262 core-hours.
 
 ## Mistakes
 
